@@ -1,0 +1,100 @@
+package org.accrete.base.columns;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+
+/**
+ * One column of values as bytes, for sockets and checkpoints. Everything is little-endian.
+ *
+ * <p>A numeric column is a width (one byte, 0 to 8), a base (eight bytes), and each value less the
+ * base in that many bytes. A symbol column is each value's length (four bytes) and its bytes.
+ */
+public final class Packing {
+  private static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private Packing() {}
+
+  /** How many bytes hold every unsigned value up to {@code range}. */
+  public static int width(long range) {
+    return (Long.SIZE + 7 - Long.numberOfLeadingZeros(range)) / 8;
+  }
+
+  /** The bits that a value of this many bytes may have set. */
+  public static long mask(int width) {
+    return width == Long.BYTES ? -1L : (1L << (width * 8)) - 1;
+  }
+
+  /** Appends {@code values[0..rows)}. */
+  public static void write(ByteSink out, Type type, long[] values, int rows, Symbols symbols) {
+    if (type == Type.SYMBOL) {
+      for (int row = 0; row < rows; row++) {
+        byte[] bytes = symbols.bytes(values[row]);
+        out.putInt(bytes.length).put(bytes);
+      }
+      return;
+    }
+    long base = rows == 0 ? 0 : values[0];
+    long top = base;
+    for (int row = 0; row < rows; row++) {
+      base = Math.min(base, values[row]);
+      top = Math.max(top, values[row]);
+    }
+    int width = width(top - base);
+    out.putByte(width).putLong(base);
+    int at = out.claim(rows * width);
+    byte[] bytes = out.array();
+    for (int row = 0; row < rows; row++, at += width) {
+      LONGS.set(bytes, at, values[row] - base);
+    }
+  }
+
+  /** Reads into {@code values[0..rows)} from a little-endian buffer that wraps a whole array. */
+  public static void read(ByteBuffer in, Type type, long[] values, int rows, Symbols symbols) {
+    if (type == Type.SYMBOL) {
+      for (int row = 0; row < rows; row++) {
+        int length = in.getInt();
+        int start = skip(in, length);
+        values[row] = symbols.intern(Arrays.copyOfRange(in.array(), start, start + length));
+      }
+      return;
+    }
+    int width = in.get();
+    long base = in.getLong();
+    if (width < 0 || width > Long.BYTES) {
+      throw new IllegalArgumentException("a column cannot be " + width + " bytes wide");
+    }
+    byte[] bytes = in.array();
+    int at = skip(in, Math.multiplyExact(rows, width));
+    long mask = mask(width);
+    int room = bytes.length - Long.BYTES - at;
+    int wholeWords = room < 0 || width == 0 ? 0 : Math.min(rows, room / width + 1);
+    for (int row = 0; row < wholeWords; row++, at += width) {
+      values[row] = base + ((long) LONGS.get(bytes, at) & mask);
+    }
+    for (int row = wholeWords; row < rows; row++, at += width) {
+      long value = 0;
+      for (int i = width - 1; i >= 0; i--) {
+        value = value << 8 | (bytes[at + i] & 0xFF);
+      }
+      values[row] = base + value;
+    }
+  }
+
+  /** A buffer over the array that {@link #read} accepts. */
+  public static ByteBuffer reader(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static int skip(ByteBuffer in, int length) {
+    if (length < 0 || length > in.remaining()) {
+      throw new IllegalArgumentException("a column runs past the end of its block");
+    }
+    int start = in.position();
+    in.position(start + length);
+    return start;
+  }
+}

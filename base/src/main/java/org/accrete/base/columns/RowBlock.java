@@ -1,0 +1,56 @@
+package org.accrete.base.columns;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Some rows, column by column: what readers and generators produce, and what clients exchange with
+ * a cluster. {@code columns[c][0..rows)} are column c's values, with symbols as ids in {@code
+ * symbols}.
+ *
+ * <p>Encoded, it is the row and column counts (four bytes each), each column's {@link Type} ordinal
+ * (one byte each), and then each column as {@link Packing} writes it.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record RowBlock(List<Type> types, long[][] columns, int rows, Symbols symbols) {
+  /** The most rows that an encoded block may hold. */
+  public static final int MAX_ROWS = 1 << 22;
+
+  /** The most values that an encoded block may hold, which bounds what decoding allocates. */
+  public static final int MAX_VALUES = 1 << 23;
+
+  public byte[] encode() {
+    ByteSink out = new ByteSink().putInt(rows).putInt(types.size());
+    types.forEach(type -> out.putByte(type.ordinal()));
+    for (int column = 0; column < columns.length; column++) {
+      Packing.write(out, types.get(column), columns[column], rows, symbols);
+    }
+    return out.take();
+  }
+
+  /** Reads untrusted bytes; throws {@link IllegalArgumentException} if they are not a block. */
+  public static RowBlock decode(byte[] bytes, Symbols symbols) {
+    try {
+      ByteBuffer in = Packing.reader(bytes);
+      int rows = in.getInt();
+      int arity = in.getInt();
+      if (rows < 0 || rows > MAX_ROWS || arity < 0 || (rows + 1L) * arity > MAX_VALUES + arity) {
+        throw new IllegalArgumentException(
+            "a block cannot have " + rows + " rows of " + arity + " columns");
+      }
+      List<Type> types = new ArrayList<>();
+      for (int column = 0; column < arity; column++) {
+        types.add(Type.values()[in.get()]);
+      }
+      long[][] columns = new long[arity][rows];
+      for (int column = 0; column < arity; column++) {
+        Packing.read(in, types.get(column), columns[column], rows, symbols);
+      }
+      return new RowBlock(List.copyOf(types), columns, rows, symbols);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException("a block of rows is cut short or garbled", e);
+    }
+  }
+}

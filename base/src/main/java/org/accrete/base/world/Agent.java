@@ -1,0 +1,12 @@
+package org.accrete.base.world;
+
+/** Single-threaded logic that runs in bounded steps: on a thread of its own, or in a simulator. */
+public interface Agent {
+  /** Does a bounded amount of work and says how much. After 0 the agent may be left asleep. */
+  int step();
+
+  /** The longest that the agent may be left asleep when nobody wakes it. */
+  default long patienceNanos() {
+    return 20_000_000;
+  }
+}

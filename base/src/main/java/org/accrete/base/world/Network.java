@@ -1,0 +1,37 @@
+package org.accrete.base.world;
+
+/**
+ * The seam to sockets and routing. A frame arrives whole and at most once, perhaps late, out of
+ * order or never. Senders bound what they have in flight, so sending never blocks.
+ */
+public interface Network {
+  /** No frame is longer. */
+  int MAX_FRAME_BYTES = 64 << 20;
+
+  /** What a frame is for. Urgent traffic never queues behind the rest. */
+  enum Traffic {
+    CONTROL(true),
+    WAVES(true),
+    FACTS(false),
+    CHECKPOINTS(false),
+    PARTS(false);
+
+    private final boolean urgent;
+
+    Traffic(boolean urgent) {
+      this.urgent = urgent;
+    }
+
+    public boolean urgent() {
+      return urgent;
+    }
+  }
+
+  /** Takes frames, on any thread, without blocking. */
+  interface Receiver {
+    void receive(NodeId from, Traffic traffic, byte[] frame);
+  }
+
+  /** Safe for any thread. The destination may be this node. The frame must not change afterwards. */
+  void send(NodeId to, Traffic traffic, byte[] frame);
+}

@@ -1,0 +1,23 @@
+package org.accrete.engine.port;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.base.table.Part;
+
+/** The seam to table files. Safe for any thread, and never blocks for long. */
+public interface Parts {
+  /**
+   * Returns the part as native memory that stays valid while it is reachable. Returns nothing until
+   * this node has a verified copy; asking is enough to make it fetch one, so ask again.
+   */
+  Optional<MemorySegment> open(Part part);
+
+  /**
+   * Writes a part here and at its partition's followers. The future completes once it is fsynced on
+   * two hosts (one, if the cluster only ever had one), however the followers change meanwhile. It
+   * fails if a disk refuses or the table is no longer wanted. Until then the bytes must stay valid;
+   * afterwards they are not touched.
+   */
+  CompletableFuture<Decisions.Durable> publish(Part part, MemorySegment bytes);
+}

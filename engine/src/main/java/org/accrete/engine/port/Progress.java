@@ -1,0 +1,39 @@
+package org.accrete.engine.port;
+
+import java.util.List;
+import org.accrete.base.world.NodeId;
+
+/**
+ * A stage as the last wave saw it. Counts include work that was done twice, and work of nodes that
+ * have since been lost, as far as this leader heard of it.
+ *
+ * @param redoing whether facts that a rewind made pending are still to be fired again
+ * @param joinedByPipeline rows that each pipeline's probes produced
+ * @param rowsByStore facts that each store holds
+ */
+public record Progress(
+    long epoch,
+    Phase phase,
+    boolean redoing,
+    long pending,
+    long bytesSent,
+    long memoryBytes,
+    List<Long> joinedByPipeline,
+    List<Long> rowsByStore,
+    List<NodeLoad> nodes) {
+
+  /** Where the stage is in this epoch. */
+  public enum Phase {
+    /** Restoring partitions, or waiting for their input or their owners. */
+    RECOVERING,
+    RUNNING,
+    SEALING
+  }
+
+  /** One node's share of the stage so far. */
+  public record NodeLoad(NodeId node, long joined, long merged, long busyNanos, long pending) {}
+
+  public long joined() {
+    return joinedByPipeline.stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,27 @@
+package org.accrete.language.plan;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a finished store becomes a {@link Table}, partition by partition.
+ *
+ * @param name by which the planner will find the table again
+ * @param key the columns by which the table can be probed
+ * @param role how long the table lives
+ * @param reduction if present, the table holds one of these for each distinct {@code key}, which
+ *     must then be the store's leading columns
+ */
+public record Seal(String name, List<Integer> key, Role role, Optional<Reduction> reduction) {
+  /** What the table is for. */
+  public sealed interface Role {}
+
+  /** Lives as long as its query, and has full statistics. */
+  public record Working() implements Role {}
+
+  /** As {@link Working}, and its rows so far are an output relation's, so snapshots show them. */
+  public record Output(String relation) implements Role {}
+
+  /** Derived from data set tables alone: kept for all queries until one of those is dropped. */
+  public record Kept(List<Long> sources) implements Role {}
+}

@@ -1,0 +1,14 @@
+package org.accrete.language.plan;
+
+import java.util.List;
+
+/**
+ * The unit that the engine runs to a fixpoint, recovers and seals: a stratum, an index build, or a
+ * phase of an aggregate. A query is a series of stages, each planned when the one before has sealed
+ * and its statistics are known.
+ *
+ * @param title for progress displays
+ * @param inputs every table that a pipeline reads
+ */
+public record StagePlan(
+    String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {}

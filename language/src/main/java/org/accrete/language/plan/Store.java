@@ -1,0 +1,50 @@
+package org.accrete.language.plan;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.base.columns.Type;
+
+/**
+ * A relation that grows while its stage runs. A relation that is needed under two routes is two
+ * stores, and each derived row is emitted to both.
+ *
+ * @param name what errors and progress call it
+ * @param types of the rows emitted to it; a {@link Merge#COUNT} store's last column is read and
+ *     sealed as a number
+ * @param route for {@code MIN}, {@code MAX} and {@code COUNT}, never by the last column
+ * @param lookups the column lists by which {@link Step.ProbeStore} may search it; never a merged
+ *     column
+ * @param seal what becomes of it when the stage ends; if absent it is dropped
+ */
+public record Store(
+    String name,
+    List<Type> types,
+    Merge merge,
+    Route route,
+    List<List<Integer>> lookups,
+    Optional<Seal> seal) {
+
+  /** What happens when a row arrives. */
+  public enum Merge {
+    /** It is kept if it is new. New rows fire in order of arrival. */
+    SET,
+    /** Its last column replaces a greater one with the same key. The least fire first. */
+    MIN,
+    /** Its last column replaces a lesser one with the same key. The greatest fire first. */
+    MAX,
+    /** Its last column is a witness, and the key's value is how many distinct ones it has. */
+    COUNT,
+    /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */
+    COLLECT
+  }
+
+  /** The types of the rows that firing, probing and sealing read. */
+  public List<Type> readTypes() {
+    if (merge != Merge.COUNT) {
+      return types;
+    }
+    Type[] read = types.toArray(Type[]::new);
+    read[read.length - 1] = Type.NUMBER;
+    return List.of(read);
+  }
+}
