@@ -1,0 +1,30 @@
+package org.accrete.language.planner;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Table;
+
+/**
+ * Everything that planning depends on besides the program. No iteration order here affects a plan.
+ *
+ * @param stored by relation, the data set's tables as they were when the query was submitted
+ * @param supplied by relation, rows given with the query, which add to the stored ones
+ * @param sealed by {@code Seal} name, this query's intact tables and those kept by any query
+ * @param faults all that this query's sealed stages have reported
+ */
+public record Situation(
+    int partitions,
+    int nodes,
+    Map<String, List<Table>> stored,
+    Map<String, List<RowBlock>> supplied,
+    Map<String, Table> sealed,
+    Set<Fault> faults) {
+
+  /** A cluster with no data, for explaining a program by itself. */
+  public static Situation withoutData(int partitions, int nodes) {
+    return new Situation(partitions, nodes, Map.of(), Map.of(), Map.of(), Set.of());
+  }
+}
