@@ -1,0 +1,5 @@
+/** Where rows come from, whether files or generators, and how bad input is reported. */
+@NullMarked
+package org.accrete.base.rows;
+
+import org.jspecify.annotations.NullMarked;
