@@ -1,17 +1,23 @@
 package org.accrete.language.program;
 
-/** What expressions and tests are made of. A test yields the number 1 or 0. */
+/**
+ * What expressions and tests are made of; docs/language.md gives each one's exact meaning. Unless
+ * noted, an operator has two operands, and they and its result are all of one type.
+ */
 public enum Operator {
   ADD,
   SUBTRACT,
   MULTIPLY,
   DIVIDE,
+  /** Integers only, as are the bitwise, shift and logical operators. */
   MODULO,
   POWER,
+  /** One number or float. */
   NEGATE,
   BIT_AND,
   BIT_OR,
   BIT_XOR,
+  /** One operand. */
   BIT_NOT,
   SHIFT_LEFT,
   SHIFT_RIGHT,
@@ -19,17 +25,23 @@ public enum Operator {
   LOGICAL_AND,
   LOGICAL_OR,
   LOGICAL_XOR,
+  /** One operand. */
   LOGICAL_NOT,
   MIN,
   MAX,
+  /** One operand of any type, as for the other conversions. */
   TO_NUMBER,
   TO_UNSIGNED,
   TO_FLOAT,
   TO_STRING,
   CAT,
+  /** A symbol to a number. */
   STRLEN,
+  /** A symbol, a number (the start) and a number (the length) to a symbol. */
   SUBSTR,
+  /** A part and a whole. This and the rest are tests, which yield the number 1 or 0. */
   CONTAINS,
+  /** A pattern and a text. */
   MATCH,
   EQUAL,
   NOT_EQUAL,

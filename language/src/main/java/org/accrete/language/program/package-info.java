@@ -1,0 +1,2 @@
+/** A checked program: typed, grounded, stratified and monotone, with its shorthand expanded. */
+package org.accrete.language.program;
