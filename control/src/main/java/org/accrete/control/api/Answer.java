@@ -1,0 +1,19 @@
+package org.accrete.control.api;
+
+import java.util.List;
+import org.accrete.base.table.Part;
+
+/**
+ * A query's output relations, final or so far. Each row is in exactly one part. A snapshot's parts
+ * can be read for some minutes after a later one is taken.
+ *
+ * @param complete false while the query is in progress
+ * @param sequence an answer with a higher one shows at least as much
+ * @param program the query's text, whose directives say how each output is to be written
+ */
+public record Answer(
+    long query, boolean complete, long sequence, String program, List<Relation> relations) {
+
+  /** One output relation, with no parts if it has no rows yet. */
+  public record Relation(Schema schema, long rows, long digest, List<Part> parts) {}
+}

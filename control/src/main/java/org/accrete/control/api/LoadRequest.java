@@ -1,0 +1,14 @@
+package org.accrete.control.api;
+
+import java.util.List;
+
+/**
+ * The start of a load.
+ *
+ * @param requestId chosen at random by the client, and kept when it repeats the request
+ * @param relations every relation that the load brings, even with no rows
+ * @param append add rows to the data set's relations; otherwise the data set may exist already, but
+ *     none of these relations may
+ */
+public record LoadRequest(
+    String requestId, String dataset, List<Schema> relations, boolean append) {}

@@ -1,0 +1,36 @@
+package org.accrete.control.api;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A query as it is submitted.
+ *
+ * @param requestId chosen at random by the client, and kept when it repeats the request
+ * @param programName what errors call the program, usually its file's name
+ * @param facts by relation, encoded {@code RowBlock}s for this query alone; they take the place of
+ *     the data set's relation of that name
+ * @param saveAs the data set that the outputs become
+ * @param timeLimitMillis from submission; 0 for none
+ * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the cluster's limit
+ */
+public record QueryRequest(
+    String requestId,
+    String programName,
+    String program,
+    Optional<String> dataset,
+    Map<String, List<byte[]>> facts,
+    Optional<String> saveAs,
+    long timeLimitMillis,
+    long quotaBytes) {
+
+  /** The most that the program and its facts may take together. */
+  public static final int MAX_BYTES = 8 << 20;
+
+  /** A query over a data set, with no facts of its own and no limits. */
+  public static QueryRequest of(String requestId, String program, String dataset) {
+    return new QueryRequest(
+        requestId, "program.dl", program, Optional.of(dataset), Map.of(), Optional.empty(), 0, 0);
+  }
+}

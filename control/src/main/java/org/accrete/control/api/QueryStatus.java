@@ -1,0 +1,74 @@
+package org.accrete.control.api;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.engine.port.Progress;
+
+/**
+ * A query as the leader sees it. Times are in seconds since its submission.
+ *
+ * @param reason why it is queued, recovering, stalled, failed or cancelled; otherwise empty
+ * @param outputs empty unless it is complete
+ * @param stages those that have sealed, then the one that is running
+ */
+public record QueryStatus(
+    long id,
+    String analyst,
+    String programName,
+    Optional<String> dataset,
+    long submittedAtMillis,
+    State state,
+    String reason,
+    double seconds,
+    long tuplesJoined,
+    long bytesSent,
+    List<Recovery> recoveries,
+    List<Output> outputs,
+    List<Stage> stages) {
+
+  /** Only the last three are final. */
+  public enum State {
+    QUEUED,
+    RUNNING,
+    RECOVERING,
+    STALLED,
+    COMPLETE,
+    FAILED,
+    CANCELLED;
+
+    public boolean ended() {
+      return compareTo(COMPLETE) >= 0;
+    }
+  }
+
+  /**
+   * One fault that the query met.
+   *
+   * @param lostSeconds from the fault until everything lost was redone, or until now
+   */
+  public record Recovery(String cause, double atSeconds, double lostSeconds) {}
+
+  /**
+   * One relation of the answer.
+   *
+   * @param digest to be shown with {@code Digest.format}
+   */
+  public record Output(String relation, long rows, long digest) {}
+
+  /**
+   * One stage.
+   *
+   * @param progress the last wave's view, while the stage runs
+   */
+  public record Stage(
+      String title,
+      double atSeconds,
+      double seconds,
+      boolean sealed,
+      List<Count> joinedByRule,
+      List<Count> rowsByRelation,
+      Optional<Progress> progress) {}
+
+  /** A number that belongs to a rule's text or a relation's name. */
+  public record Count(String name, long count) {}
+}

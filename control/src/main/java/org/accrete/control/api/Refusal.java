@@ -1,0 +1,66 @@
+package org.accrete.control.api;
+
+import java.util.Objects;
+import java.util.concurrent.CompletionException;
+
+/** Why a request was not done. The message is for the user. */
+public final class Refusal extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  /** What the client should do about it. */
+  public enum Kind {
+    /** The usage, the program or the input is wrong. */
+    BAD_REQUEST,
+    /** No such data set, query, load or node. */
+    NOT_FOUND,
+    /** It belongs to another analyst. */
+    FORBIDDEN,
+    /** The operation failed, and repeating it as it is will not help. */
+    FAILED,
+    /** No answer now. The request may or may not have taken effect: repeat it. */
+    UNAVAILABLE
+  }
+
+  private final Kind kind;
+
+  public Refusal(Kind kind, String message) {
+    super(message, null, false, false);
+    this.kind = kind;
+  }
+
+  public static Refusal badRequest(String message) {
+    return new Refusal(Kind.BAD_REQUEST, message);
+  }
+
+  public static Refusal notFound(String message) {
+    return new Refusal(Kind.NOT_FOUND, message);
+  }
+
+  public static Refusal failed(String message) {
+    return new Refusal(Kind.FAILED, message);
+  }
+
+  public static Refusal unavailable(String message) {
+    return new Refusal(Kind.UNAVAILABLE, message);
+  }
+
+  /** The refusal that a future failed with. Any other failure counts as {@code FAILED}. */
+  public static Refusal of(Throwable failure) {
+    Throwable cause = failure.getCause();
+    if (failure instanceof CompletionException && cause != null) {
+      return of(cause);
+    }
+    return failure instanceof Refusal refusal
+        ? refusal
+        : failed(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+  }
+
+  public Kind kind() {
+    return kind;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

@@ -1,0 +1,77 @@
+package org.accrete.control.api;
+
+import java.lang.foreign.MemorySegment;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+
+/**
+ * What any node offers to clients. Safe for any thread, and never blocks.
+ *
+ * <p>Every future ends, at worst with a {@link Refusal}, and rides out a short change of leader. It
+ * completes on the node's control thread, so whatever depends on it must be brief or move elsewhere.
+ * Every call may be repeated, on any node, and takes effect once.
+ */
+public interface Service {
+  CompletableFuture<ClusterStatus> cluster();
+
+  /** Moves a node's partitions to the others, or stops doing so. For the operator. */
+  CompletableFuture<Void> drain(Caller caller, NodeId node, boolean draining);
+
+  /** Returns the load's id. Nothing of it is visible before {@link #commitLoad}. */
+  CompletableFuture<Long> beginLoad(Caller caller, LoadRequest request);
+
+  /**
+   * Stores some rows on two hosts. Each block becomes one part, so 100,000 to a million rows suit
+   * it. Blocks are best sent to all nodes in turn, a few at a time to each.
+   *
+   * @param block not negative, and the block's own within its relation; gaps are allowed
+   */
+  CompletableFuture<Void> putBlock(
+      Caller caller, long load, String relation, int block, RowBlock rows);
+
+  /**
+   * Makes the whole load visible. Success is the acknowledgement.
+   *
+   * @param blocks how many different blocks were put, in all relations together
+   */
+  CompletableFuture<DatasetStatus> commitLoad(Caller caller, long load, long blocks);
+
+  CompletableFuture<Void> abortLoad(Caller caller, long load);
+
+  CompletableFuture<List<DatasetStatus>> datasets();
+
+  /** Queries that already use the data set go on. */
+  CompletableFuture<Void> drop(Caller caller, String requestId, String dataset);
+
+  CompletableFuture<QueryStatus> submit(Caller caller, QueryRequest request);
+
+  /** The plan as text, given the data set's statistics and the indexes kept so far. */
+  CompletableFuture<String> explain(QueryRequest request);
+
+  CompletableFuture<QueryStatus> status(long query);
+
+  /** Answers as soon as the query has ended, or else after {@code patience} (a minute at most). */
+  CompletableFuture<QueryStatus> await(long query, Duration patience);
+
+  /** Oldest first, without the details of their stages. */
+  CompletableFuture<List<QueryStatus>> queries();
+
+  /** A query that has already ended stays as it is. */
+  CompletableFuture<QueryStatus> cancel(Caller caller, long query);
+
+  /** The outputs so far, or the final ones if the query is complete. */
+  CompletableFuture<Answer> snapshot(long query);
+
+  /** The final outputs. Refused as {@code FAILED} unless the query is complete. */
+  CompletableFuture<Answer> result(long query);
+
+  /** One part of an {@link Answer}, as a table file that stays valid while it is reachable. */
+  CompletableFuture<MemorySegment> read(Part part);
+
+  /** The live nodes at which {@link #read} needs no copying, as far as this node knows. */
+  List<NodeId> holders(Part part);
+}

@@ -1,0 +1,2 @@
+/** The seam to the consensus library. */
+package org.accrete.control.port;
