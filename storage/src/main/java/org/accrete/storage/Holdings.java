@@ -1,0 +1,15 @@
+package org.accrete.storage;
+
+import java.util.Set;
+import org.accrete.base.table.Part;
+
+/**
+ * What a node has, measured against a {@link Manifest}.
+ *
+ * @param version the manifest's
+ * @param whole the partitions placed on this node, as owner or follower, of which it holds every
+ *     committed part, verified and fsynced
+ * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
+ *     it keeps asking, so they leave this set when a holder returns
+ */
+public record Holdings(long version, Set<Integer> whole, Set<Part> unavailable) {}

@@ -1,0 +1,36 @@
+package org.accrete.storage;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.port.Orders.Replicas;
+
+/**
+ * What the coordinators have committed about files. A node is told the whole of it after each
+ * change.
+ *
+ * <p>A table id is first unissued, then open, then perhaps committed, then dead, and never goes
+ * back. A committed table never gains a part: appending takes a new id. That is why a stale
+ * manifest can make a node keep too much, but never too little.
+ *
+ * @param version rises with every change, and means the same on every node
+ * @param hosts the host of each node that can be talked to now, in the same order everywhere
+ * @param copies on how many hosts a part must be: 2, or 1 if the cluster only ever had one
+ * @param committed every live part, by {@link Part#table}
+ * @param open tables that are being written: by a load, a stage or a snapshot
+ * @param nextTable the lowest id that has not been issued
+ */
+public record Manifest(
+    long version,
+    List<Replicas> placement,
+    Map<NodeId, String> hosts,
+    int copies,
+    Map<Long, List<Part>> committed,
+    Set<Long> open,
+    long nextTable) {
+
+  /** What a node assumes until it is told: nothing is wanted, and nothing is dead. */
+  static final Manifest UNKNOWN = new Manifest(-1, List.of(), Map.of(), 2, Map.of(), Set.of(), 0);
+}
