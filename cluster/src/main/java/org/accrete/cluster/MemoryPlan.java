@@ -1,0 +1,37 @@
+package org.accrete.cluster;
+
+import java.util.List;
+
+/**
+ * How {@code --memory} is shared out, so that it bounds the whole process. Mapped files are not
+ * counted: the system takes their pages back when it needs them.
+ *
+ * @param heapBytes frames in flight, blocks being loaded, symbols and the catalogue
+ * @param directBytes socket buffers
+ * @param budgetBytes the engine's {@code Memory}
+ */
+public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
+  private static final long MEBIBYTE = 1 << 20;
+
+  /** Compiled code, class metadata, thread stacks and the collector's own tables. */
+  private static final long RUNTIME_BYTES = 160 * MEBIBYTE;
+
+  public static MemoryPlan of(long totalBytes) {
+    long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
+    long direct = Math.clamp(totalBytes / 16, 64 * MEBIBYTE, 1024 * MEBIBYTE);
+    long budget = Math.max(totalBytes - heap - direct - RUNTIME_BYTES, 32 * MEBIBYTE);
+    return new MemoryPlan(heap, direct, budget);
+  }
+
+  /** What the JVM of a node with this many worker threads should be started with. */
+  public List<String> jvmFlags(int threads) {
+    return List.of(
+        "-Xmx" + heapBytes / MEBIBYTE + "m",
+        "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
+        "-XX:+UseG1GC",
+        "-XX:ActiveProcessorCount=" + Math.max(2, threads),
+        "-XX:+ExitOnOutOfMemoryError",
+        "--enable-native-access=ALL-UNNAMED",
+        "--sun-misc-unsafe-memory-access=allow");
+  }
+}

@@ -1,0 +1,41 @@
+package org.accrete.cluster;
+
+import java.nio.file.Path;
+import java.util.List;
+
+/**
+ * Everything that an operator chooses about one node.
+ *
+ * @param listen {@code HOST:PORT}
+ * @param advertise the {@code HOST:PORT} by which others reach this node, and so its name
+ * @param coordinators the advertised addresses of the 1, 3 or 5 coordinators
+ * @param hostId nodes with the same one may be lost together
+ * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
+ * @param expectedNodes how many nodes the cluster waits for before it forms
+ * @param partitions fixed when the cluster forms; 0 to derive it from the nodes and their threads
+ * @param credentials the folder that {@code Credentials.create} made
+ * @param allowedFolders where loads may read files on this node
+ */
+public record NodeSettings(
+    Path data,
+    String listen,
+    String advertise,
+    List<String> coordinators,
+    String hostId,
+    int threads,
+    long memoryBytes,
+    int expectedNodes,
+    int partitions,
+    Path credentials,
+    Encryption encryption,
+    List<Path> allowedFolders) {
+
+  /** When connections use TLS. */
+  public enum Encryption {
+    /** Whenever the node listens off loopback. */
+    OFF_LOOPBACK,
+    ALWAYS,
+    /** Tokens and data travel in the clear: only for a network that is wholly trusted. */
+    INSECURE_PLAINTEXT
+  }
+}

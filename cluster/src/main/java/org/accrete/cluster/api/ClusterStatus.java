@@ -1,0 +1,46 @@
+package org.accrete.cluster.api;
+
+import java.util.List;
+
+/**
+ * {@code GET /api/v1/cluster}.
+ *
+ * @param url the console, on the node that answered
+ * @param ready whether the cluster has formed and takes loads and queries
+ * @param underReplicated how many partitions lack a copy
+ * @param redundant false on a one-host cluster, where no second copy can exist
+ */
+public record ClusterStatus(
+    String url,
+    long epoch,
+    boolean ready,
+    int partitions,
+    int underReplicated,
+    boolean redundant,
+    List<Member> nodes) {
+
+  /**
+   * One node.
+   *
+   * @param id the {@code HOST:PORT} at which it also answers this API
+   * @param partitions how many it owns
+   */
+  public record Member(
+      String id,
+      String host,
+      long pid,
+      String dataDir,
+      State state,
+      boolean coordinator,
+      boolean leader,
+      boolean draining,
+      int threads,
+      int partitions) {}
+
+  /** Whether a node takes part in queries. */
+  public enum State {
+    UP,
+    JOINING,
+    DOWN
+  }
+}

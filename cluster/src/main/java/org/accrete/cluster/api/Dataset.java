@@ -1,0 +1,18 @@
+package org.accrete.cluster.api;
+
+import java.util.List;
+
+/** {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name. */
+public record Dataset(String name, String owner, List<Stored> relations) {
+
+  /**
+   * One relation of a data set.
+   *
+   * @param rows as loaded, so a repeated row counts each time
+   * @param bytes of one copy
+   */
+  public record Stored(String name, List<Relation.Column> columns, long rows, long bytes) {}
+
+  /** {@code GET /api/v1/datasets}. */
+  public record Listing(List<Dataset> datasets) {}
+}

@@ -1,0 +1,68 @@
+package org.accrete.cluster.api;
+
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code GET /api/v1/queries/ID}.
+ *
+ * @param reason why it is queued, stalled, failed or cancelled
+ * @param outputs by relation; empty until the query is complete
+ * @param sizes the rows of each {@code .printsize} relation, once complete
+ * @param progress absent unless a stage is running
+ */
+public record QueryStatus(
+    String id,
+    State state,
+    @Nullable String reason,
+    double seconds,
+    long tuplesJoined,
+    long bytesSent,
+    List<Recovery> recoveries,
+    Map<String, Output> outputs,
+    Map<String, Long> sizes,
+    String owner,
+    String program,
+    @Nullable String dataset,
+    long submittedMillis,
+    @Nullable Running progress) {
+
+  /** Where a query is in its life. */
+  public enum State {
+    QUEUED,
+    RUNNING,
+    RECOVERING,
+    STALLED,
+    COMPLETE,
+    FAILED,
+    CANCELLED;
+
+    /** Whether the state can no longer change. */
+    public boolean ended() {
+      return this == COMPLETE || this == FAILED || this == CANCELLED;
+    }
+  }
+
+  /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
+  public record Recovery(String cause, double lostSeconds, double atSeconds) {}
+
+  /** The running stage, as the last wave saw it. */
+  public record Running(
+      String stage,
+      int stagesDone,
+      long facts,
+      long pending,
+      long memoryBytes,
+      List<RuleLoad> rules,
+      List<NodeLoad> nodes) {}
+
+  /** The rows that one rule has joined in this stage. */
+  public record RuleLoad(String rule, long joined) {}
+
+  /** One node's share of this stage. */
+  public record NodeLoad(String node, long joined, long merged, double busySeconds, long pending) {}
+
+  /** {@code GET /api/v1/queries}, newest first. */
+  public record Listing(List<QueryStatus> queries) {}
+}

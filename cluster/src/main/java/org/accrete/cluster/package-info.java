@@ -1,0 +1,2 @@
+/** The node process: real threads, sockets, consensus and HTTP around the deterministic node. */
+package org.accrete.cluster;

@@ -1,0 +1,78 @@
+package org.accrete.cluster.security;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.StandardOpenOption;
+import java.security.SecureRandom;
+import java.util.HexFormat;
+
+/**
+ * A cluster's secrets, in one folder that is copied to every node. Analysts get only a token and,
+ * where TLS is on, the {@linkplain #certificate certificate}.
+ */
+public record Credentials(Path folder) {
+  private static final int SECRET_BYTES = 32;
+
+  /** Makes the secret and the operator's token, unless they exist. Enough for loopback. */
+  public static Credentials create(Path folder) throws IOException {
+    Credentials credentials = new Credentials(folder);
+    Files.createDirectories(folder);
+    if (!credentials.exist()) {
+      byte[] secret = new byte[SECRET_BYTES];
+      new SecureRandom().nextBytes(secret);
+      writePrivately(credentials.operatorTokenFile(), new Tokens(secret).operator() + "\n");
+      writePrivately(credentials.secretFile(), HexFormat.of().formatHex(secret) + "\n");
+    }
+    return credentials;
+  }
+
+  /** Also makes the key and certificate for TLS, unless they exist. */
+  public static Credentials createWithTls(Path folder) throws IOException {
+    Credentials credentials = create(folder);
+    if (!credentials.haveTls()) {
+      Tls.generate(credentials);
+    }
+    return credentials;
+  }
+
+  public boolean exist() {
+    return Files.isReadable(secretFile());
+  }
+
+  public boolean haveTls() {
+    return Files.isReadable(keyStore()) && Files.isReadable(certificate());
+  }
+
+  public String operatorToken() throws IOException {
+    return Files.readString(operatorTokenFile()).strip();
+  }
+
+  public Tokens tokens() throws IOException {
+    return new Tokens(HexFormat.of().parseHex(Files.readString(secretFile()).strip()));
+  }
+
+  /** The certificate that every node presents, in PEM. It is not secret. */
+  public Path certificate() {
+    return folder.resolve("cluster.pem");
+  }
+
+  Path keyStore() {
+    return folder.resolve("node.p12");
+  }
+
+  private Path secretFile() {
+    return folder.resolve("secret");
+  }
+
+  private Path operatorTokenFile() {
+    return folder.resolve("operator.token");
+  }
+
+  private static void writePrivately(Path file, String text) throws IOException {
+    Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "draft", null);
+    Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+}
