@@ -1,0 +1,2 @@
+/** Memory off the heap, for whatever grows with the data. */
+package org.accrete.base.memory;

@@ -1,0 +1,55 @@
+package org.accrete.base.table;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.Hashing;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Rows;
+
+/** Some columns of a row, ready to be hashed as {@link Hashing#key} would. */
+public final class Key {
+  private final int[] columns;
+  private final long[] portableBits;
+
+  public Key(List<Type> types, List<Integer> columns) {
+    this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
+    this.portableBits = columns.stream().mapToLong(c -> types.get(c).portableBits()).toArray();
+  }
+
+  /** The first {@code count} columns. */
+  public static Key leading(List<Type> types, int count) {
+    return new Key(types, IntStream.range(0, count).boxed().toList());
+  }
+
+  /** The columns' positions. Not to be changed. */
+  public int[] columns() {
+    return columns;
+  }
+
+  public long hash(Rows rows, int row) {
+    long hash = Hashing.SEED;
+    for (int i = 0; i < columns.length; i++) {
+      hash = Hashing.extend(hash, rows.get(row, columns[i]) & portableBits[i]);
+    }
+    return hash;
+  }
+
+  /** Hashes the rows {@code values[..][0..count)}. */
+  public void hashAll(long[][] values, int count, long[] hashes) {
+    Arrays.fill(hashes, 0, count, Hashing.SEED);
+    for (int i = 0; i < columns.length; i++) {
+      Hashing.extendAll(hashes, values[columns[i]], portableBits[i], count);
+    }
+  }
+
+  /** One of {@code 2^bits} buckets. More bits refine the buckets and keep their order. */
+  public static int bucket(long hash, int bits) {
+    return (int) ((hash & 0xFFFFFFFFL) >>> (Integer.SIZE - bits));
+  }
+
+  /** The fewest bits that give at least this many buckets. */
+  public static int bitsFor(int buckets) {
+    return buckets <= 1 ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(buckets - 1);
+  }
+}

@@ -1,0 +1,67 @@
+package org.accrete.base.table;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.base.columns.Digest;
+import org.accrete.base.columns.Hashing;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Rows;
+
+/** Takes the {@link Statistics} of one part's rows. */
+public final class Survey {
+  private static final int BLOCK_ROWS = 1024;
+
+  /** A part samples at a fixed rate, so that parts of any size merge fairly, up to about this many. */
+  private static final int PART_SAMPLE_ROWS = 1024;
+
+  private static final int SAMPLE_ONE_IN = 16;
+
+  private Survey() {}
+
+  public static Statistics of(Rows rows, List<Type> types, Symbols symbols) {
+    List<byte[]> sketches =
+        Stream.generate(() -> new byte[1 << Statistics.SKETCH_BITS]).limit(types.size()).toList();
+    List<Statistics.Sampled> sample = new ArrayList<>();
+    long winning = Long.MAX_VALUE / Math.max(SAMPLE_ONE_IN, rows.size() / PART_SAMPLE_ROWS);
+    long digest = 0;
+    long[][] block = new long[types.size()][Math.min(BLOCK_ROWS, rows.size())];
+    for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
+      int count = Math.min(BLOCK_ROWS, rows.size() - first);
+      for (int column = 0; column < block.length; column++) {
+        rows.read(column, first, count, block[column]);
+        sketch(block[column], count, types.get(column).portableBits(), sketches.get(column));
+      }
+      digest += Digest.of(new RowBlock(types, block, count, symbols));
+      for (int i = 0; i < count; i++) {
+        long ticket = Hashing.extend(digest, i) >>> 1;
+        if (ticket < winning) {
+          sample.add(new Statistics.Sampled(ticket, portableRow(block, i, types)));
+        }
+      }
+    }
+    return new Statistics(rows.size(), digest, sketches, sample);
+  }
+
+  private static void sketch(long[] values, int count, long portableBits, byte[] registers) {
+    for (int i = 0; i < count; i++) {
+      // Not the routing hash, whose high bits are nearly constant within a partition.
+      long hash = Hashing.extend(~Hashing.SEED, values[i] & portableBits);
+      int register = (int) hash & (registers.length - 1);
+      int rank = Long.numberOfLeadingZeros(hash) + 1;
+      if (rank > registers[register]) {
+        registers[register] = (byte) rank;
+      }
+    }
+  }
+
+  private static long[] portableRow(long[][] block, int row, List<Type> types) {
+    long[] values = new long[block.length];
+    for (int column = 0; column < values.length; column++) {
+      values[column] = block[column][row] & types.get(column).portableBits();
+    }
+    return values;
+  }
+}

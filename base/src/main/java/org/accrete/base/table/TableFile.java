@@ -1,0 +1,209 @@
+package org.accrete.base.table;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.lang.ref.Reference;
+import java.util.Arrays;
+import java.util.List;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+
+/**
+ * Reads one part of a table where it lies, touching only the columns and keys asked for. See {@link
+ * Header} for the layout. For one thread at a time.
+ */
+public final class TableFile {
+  /** What {@link #find} gives for a key that is not there. */
+  public static final int ABSENT = -1;
+
+  private final MemorySegment file;
+  private final Header header;
+  private final Symbols symbols;
+  private final Field.Placed[] columns;
+  private final Field.Placed buckets;
+  private final Field.Placed starts;
+  private final Field.Placed symbolStarts;
+  private final int[] key;
+  private final boolean[] isKey;
+  private final boolean[] isSymbol;
+  private final boolean oneRowEach;
+  private long[] symbolIds = new long[0];
+
+  /** Holds the result of reads that are made only to warm the cache, so that they are not elided. */
+  @SuppressWarnings("unused")
+  private long touched;
+
+  private TableFile(MemorySegment file, Symbols symbols) {
+    this.file = file;
+    this.symbols = symbols;
+    header = Header.read(file);
+    int arity = header.types().size();
+    columns = new Field.Placed[arity];
+    isKey = new boolean[arity];
+    isSymbol = new boolean[arity];
+    for (int column = 0; column < arity; column++) {
+      columns[column] = new Field.Placed(header.columns().get(column), file.address());
+      isKey[column] = header.key().contains(column);
+      isSymbol[column] = header.types().get(column) == Type.SYMBOL;
+    }
+    buckets = new Field.Placed(header.buckets(), file.address());
+    starts = new Field.Placed(header.starts(), file.address());
+    symbolStarts = new Field.Placed(header.symbolStarts(), file.address());
+    key = header.key().stream().mapToInt(Integer::intValue).toArray();
+    oneRowEach = header.groups() == header.rows();
+  }
+
+  /** Opens native memory whose checksum has been verified. Symbols are read into the dictionary. */
+  public static TableFile open(MemorySegment file, Symbols symbols) {
+    if (!file.isNative()) {
+      throw new IllegalArgumentException("a table file must be in native memory");
+    }
+    return new TableFile(file, symbols);
+  }
+
+  public int rows() {
+    return header.rows();
+  }
+
+  /** The number of distinct keys. */
+  public int groups() {
+    return header.groups();
+  }
+
+  public List<Type> types() {
+    return header.types();
+  }
+
+  public boolean isKey(int column) {
+    return isKey[column];
+  }
+
+  /** A group's first row. The group after the last starts at {@link #rows}. */
+  public int start(int group) {
+    return oneRowEach ? group : (int) starts.get(group);
+  }
+
+  /** Every column of consecutive rows. */
+  public RowBlock read(int fromRow, int count) {
+    long[][] values = new long[columns.length][count];
+    for (int column = 0; column < columns.length; column++) {
+      read(column, fromRow, count, values[column]);
+    }
+    return new RowBlock(types(), values, count, symbols);
+  }
+
+  /** One column of consecutive rows. */
+  public void read(int column, int fromRow, int count, long[] out) {
+    if (!isKey[column] || oneRowEach) {
+      readStored(column, fromRow, count, out, 0);
+      return;
+    }
+    for (int done = 0, group = groupOf(fromRow); done < count; group++) {
+      int end = Math.min(count, start(group + 1) - fromRow);
+      Arrays.fill(out, done, end, value(column, group));
+      done = end;
+    }
+    Reference.reachabilityFence(file);
+  }
+
+  /** Consecutive values as stored: by group for a key column, and by row for any other. */
+  public void readStored(int column, int from, int count, long[] out, int outStart) {
+    Field.Placed field = columns[column];
+    for (int i = 0; i < count; i++) {
+      out[outStart + i] = field.get(from + i);
+    }
+    translate(column, out, outStart, count);
+  }
+
+  /** Scattered values as stored: by group for a key column, and by row for any other. */
+  public void gather(int column, int[] positions, int count, long[] out) {
+    Field.Placed field = columns[column];
+    for (int i = 0; i < count; i++) {
+      out[i] = field.get(positions[i]);
+    }
+    translate(column, out, 0, count);
+  }
+
+  /**
+   * Finds each key's group, or {@link #ABSENT}. The first two loops have no branches, so that the
+   * processor overlaps their cache misses; the third then finds everything at hand.
+   *
+   * @param keys one array for each key column, in the table's key order
+   */
+  public void find(long[][] keys, long[] hashes, int count, int[] groups) {
+    if (key.length == 0 || header.groups() == 0) {
+      Arrays.fill(groups, 0, count, header.groups() == 0 ? ABSENT : 0);
+      return;
+    }
+    int bits = header.bucketBits();
+    for (int i = 0; i < count; i++) {
+      groups[i] = (int) buckets.get(Key.bucket(hashes[i], bits));
+    }
+    Field.Placed first = columns[key[0]];
+    int last = header.groups() - 1;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += first.get(Math.min(groups[i], last));
+    }
+    touched = sum;
+    for (int i = 0; i < count; i++) {
+      int end = (int) buckets.get(Key.bucket(hashes[i], bits) + 1);
+      int group = groups[i];
+      while (group < end && !hasKey(group, keys, i)) {
+        group++;
+      }
+      groups[i] = group < end ? group : ABSENT;
+    }
+    Reference.reachabilityFence(file);
+  }
+
+  private boolean hasKey(int group, long[][] keys, int i) {
+    for (int k = 0; k < key.length; k++) {
+      if (value(key[k], group) != keys[k][i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int groupOf(int row) {
+    int low = 0;
+    for (int high = header.groups() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (start(middle) <= row) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  private long value(int column, int position) {
+    long stored = columns[column].get(position);
+    return isSymbol[column] ? symbolId((int) stored) : stored;
+  }
+
+  private void translate(int column, long[] values, int start, int count) {
+    if (isSymbol[column]) {
+      for (int i = start; i < start + count; i++) {
+        values[i] = symbolId((int) values[i]);
+      }
+    }
+    Reference.reachabilityFence(file);
+  }
+
+  /** Symbols join the dictionary only when read, so a selective query pays for few of them. */
+  private long symbolId(int place) {
+    if (symbolIds.length == 0) {
+      symbolIds = new long[header.symbolStarts().count()];
+    }
+    if (symbolIds[place] == 0) {
+      long start = symbolStarts.get(place);
+      MemorySegment bytes = file.asSlice(start, symbolStarts.get(place + 1) - start);
+      symbolIds[place] = symbols.intern(bytes.toArray(ValueLayout.JAVA_BYTE));
+    }
+    return symbolIds[place];
+  }
+}

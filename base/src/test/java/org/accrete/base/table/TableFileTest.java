@@ -1,0 +1,125 @@
+package org.accrete.base.table;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.Digest;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Memory;
+import org.accrete.base.memory.NativeMemory;
+import org.accrete.base.memory.Rows;
+import org.junit.jupiter.api.Test;
+
+class TableFileTest {
+  private final Memory memory = new NativeMemory();
+  private final Symbols symbols = new Symbols();
+
+  @Test
+  void loadedRowsReadBackInOrderThroughAnotherDictionary() {
+    for (int seed = 0; seed < 200; seed++) {
+      RowBlock block = randomBlock(new Random(seed));
+      RowBlock received = RowBlock.decode(block.encode(), new Symbols());
+      try (TableImage image = TableWriter.segment(received, memory)) {
+        TableFile file = TableFile.open(image.bytes(), symbols);
+        assertEquals(rowsOf(block), rowsOf(file.read(0, file.rows())), "seed " + seed);
+        assertEquals(Digest.of(block), image.statistics().digest());
+      }
+    }
+  }
+
+  @Test
+  void everyKeyFindsExactlyItsDistinctRows() {
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      RowBlock block = randomBlock(random);
+      List<Integer> columns = new ArrayList<>(IntStream.range(0, block.types().size()).boxed().toList());
+      Collections.shuffle(columns, random);
+      List<Integer> key = columns.subList(0, random.nextInt(columns.size() + 1));
+      TableFile file = index(block, key);
+
+      Map<List<Long>, Set<List<Long>>> expected =
+          rowsOf(block).stream()
+              .collect(
+                  Collectors.groupingBy(
+                      row -> key.stream().map(row::get).toList(), Collectors.toSet()));
+      assertEquals(expected.size(), file.groups(), "seed " + seed);
+      assertEquals(new HashSet<>(rowsOf(block)).size(), file.rows(), "seed " + seed);
+      for (Set<List<Long>> rows : expected.values()) {
+        int group = find(file, key, rows.iterator().next());
+        int start = file.start(group);
+        assertEquals(rows, new HashSet<>(rowsOf(file.read(start, file.start(group + 1) - start))));
+      }
+      if (!key.isEmpty()) {
+        assertEquals(TableFile.ABSENT, find(file, key, Collections.nCopies(4, -77_777L)));
+      }
+    }
+  }
+
+  @Test
+  void statisticsOfPartsAddUp() {
+    Statistics total = Statistics.EMPTY;
+    for (int part = 0; part < 10; part++) {
+      int offset = part * 10_000;
+      long[] ids = IntStream.range(0, 20_000).mapToLong(i -> offset + i).toArray();
+      long[] skewed = Arrays.stream(ids).map(id -> id % 4 == 0 ? 7 : id).toArray();
+      RowBlock block =
+          new RowBlock(List.of(Type.NUMBER, Type.NUMBER), new long[][] {ids, skewed}, 20_000, symbols);
+      total = total.plus(TableWriter.segment(block, memory).statistics());
+    }
+    assertEquals(200_000, total.rows());
+    assertEquals(110_000, total.distinct(0), 20_000);
+    long hits = total.sample().stream().filter(row -> row.values()[1] == 7).count();
+    assertTrue(Math.abs(hits * 4.0 / total.sample().size() - 1) < 0.15, hits + " hits");
+  }
+
+  private TableFile index(RowBlock block, List<Integer> key) {
+    Rows rows = new Rows(memory, block.types().size());
+    rows.append(block.columns(), block.rows());
+    Rows grouped = Grouping.of(rows, block.types(), key, false, memory);
+    Statistics counted = Statistics.counted(grouped.size());
+    return TableFile.open(
+        TableWriter.write(grouped, block.types(), key, counted, symbols, memory).bytes(), symbols);
+  }
+
+  private static int find(TableFile file, List<Integer> key, List<Long> row) {
+    long[][] values = row.stream().map(value -> new long[] {value}).toArray(long[][]::new);
+    long[] hashes = new long[1];
+    new Key(file.types(), key).hashAll(values, 1, hashes);
+    int[] groups = new int[1];
+    file.find(key.stream().map(c -> values[c]).toArray(long[][]::new), hashes, 1, groups);
+    return groups[0];
+  }
+
+  private RowBlock randomBlock(Random random) {
+    int rows = random.nextInt(20) == 0 ? 70_000 : random.nextInt(1 << random.nextInt(9));
+    List<Type> types =
+        random.ints(random.nextInt(5), 0, 4).mapToObj(i -> Type.values()[i]).toList();
+    long[][] columns = new long[types.size()][];
+    for (int column = 0; column < columns.length; column++) {
+      int shift = random.nextInt(64);
+      columns[column] = random.longs(rows).map(bits -> bits >> shift).toArray();
+      if (types.get(column) == Type.SYMBOL) {
+        columns[column] = Arrays.stream(columns[column]).map(v -> symbols.intern("é" + v)).toArray();
+      }
+    }
+    return new RowBlock(types, columns, rows, symbols);
+  }
+
+  private static List<List<Long>> rowsOf(RowBlock block) {
+    return IntStream.range(0, block.rows())
+        .mapToObj(row -> Arrays.stream(block.columns()).map(column -> column[row]).toList())
+        .toList();
+  }
+}
