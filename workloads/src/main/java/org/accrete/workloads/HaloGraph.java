@@ -1,0 +1,57 @@
+package org.accrete.workloads;
+
+import java.util.List;
+import org.accrete.base.rows.RowSource;
+
+/**
+ * The haloes of a {@link MergerHistory} as a deep, thin graph. Edges lead from each halo to its
+ * progenitors, weighted by the snapshots between them, and to the satellites about to merge into it.
+ * There is one component for each halo of the last snapshot.
+ */
+final class HaloGraph {
+  private static final int SNAPSHOTS_AS_SATELLITE = 50;
+
+  private final MergerHistory history;
+
+  HaloGraph(Recipe recipe) {
+    // How long haloes live depends on how large they grow, so measure a first try.
+    MergerHistory trial = new MergerHistory(recipe, 0.5);
+    double edges = 0;
+    for (int cell = 0; cell < trial.cells; cell++) {
+      int life = trial.mergesAt(cell);
+      edges += life + (life < trial.snapshots ? Math.min(life, SNAPSHOTS_AS_SATELLITE) : -1);
+    }
+    history = new MergerHistory(recipe, 0.98 * edges / trial.cells / trial.snapshots);
+  }
+
+  List<RowSource> sources() {
+    return List.of(
+        history.bySnapshot(Graphs.EDGE, 2, this::edges), history.galaxies(Graphs.SOURCE));
+  }
+
+  private void edges(int snapshot, int fromCell, int toCell, Generated.Rows rows) {
+    if (snapshot == history.snapshots - 1) {
+      return;
+    }
+    int[] now = history.haloes(snapshot);
+    int[] next = history.haloes(snapshot + 1);
+    int[] afterNext = snapshot + 2 < history.snapshots ? history.haloes(snapshot + 2) : next;
+    for (int halo = fromCell; halo < toCell; halo++) {
+      if (now[halo] != halo || history.lost(snapshot, halo)) {
+        continue;
+      }
+      long id = history.id(snapshot, halo);
+      if (history.lost(snapshot + 1, next[halo])) {
+        rows.add(history.id(snapshot + 2, afterNext[halo]), id, 2);
+      } else {
+        rows.add(history.id(snapshot + 1, next[halo]), id, 1);
+      }
+      int merger = history.mergesAt(halo);
+      if (merger < history.snapshots
+          && merger - snapshot <= SNAPSHOTS_AS_SATELLITE
+          && !history.lost(snapshot, now[halo - 1])) {
+        rows.add(history.id(snapshot, now[halo - 1]), id, 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,138 @@
+package org.accrete.workloads;
+
+import java.util.Arrays;
+import java.util.stream.IntStream;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.rows.RowSource;
+
+/**
+ * Which haloes there are in each snapshot of a toy universe.
+ *
+ * <p>Matter is a line of equal <i>cells</i>, and a halo is a run of them, known by its first. Each
+ * cell starts as a halo of its own, and at some snapshot its halo merges into the one on its left,
+ * or never does. That one number a cell is the whole history, and is cheap enough (thousands of
+ * times smaller than the data) for every machine to work out for itself.
+ */
+final class MergerHistory {
+  static final Option SNAPSHOTS = new Option("snapshots", "900", "how many snapshots there are");
+  static final Option GALAXIES =
+      new Option("galaxies", "25", "the percentage of the last snapshot's haloes to start from");
+
+  /** Haloes of more than m cells number about m to the minus this, as in simulations. */
+  private static final double MASS_SLOPE = 0.9;
+
+  private static final int LARGEST_HALO_SHARE = 20;
+  private static final int FEWEST_CELLS = 4;
+  private static final int LOST_ONE_IN = 25;
+
+  /** Adds the rows of some cells in one snapshot. */
+  interface Slice {
+    void make(int snapshot, int fromCell, int toCell, Generated.Rows rows);
+  }
+
+  final int snapshots;
+  final int cells;
+  private final int[] mergesAt;
+  private final long galaxyPercent;
+  private final Dice sizes;
+  private final Dice times;
+  private final Dice losses;
+  private final Dice ids;
+
+  /** A history large enough for the recipe, if a cell makes so many rows in each snapshot. */
+  MergerHistory(Recipe recipe, double rowsPerCell) {
+    snapshots = (int) recipe.number(SNAPSHOTS, Math.max(2, recipe.rows() / 100_000_000), 100_000);
+    galaxyPercent = recipe.number(GALAXIES, 1, 100);
+    cells = (int) Math.max(FEWEST_CELLS, recipe.rows() / rowsPerCell / snapshots);
+    sizes = recipe.dice("sizes");
+    times = recipe.dice("times");
+    losses = recipe.dice("losses");
+    ids = recipe.dice("haloes");
+    mergesAt = new int[cells];
+    int largest = Math.max(FEWEST_CELLS, cells / LARGEST_HALO_SHARE);
+    for (int first = 0; first < cells; ) {
+      double size = StrictMath.pow(sizes.fraction(-1L - first), -1 / MASS_SLOPE);
+      int end = Math.min(cells, first + (int) Math.min(size, largest));
+      mergesAt[first] = snapshots;
+      assemble(first, end, snapshots - 1);
+      first = end;
+    }
+  }
+
+  /** The first snapshot in which this cell no longer begins a halo; {@link #snapshots} if none. */
+  int mergesAt(int cell) {
+    return mergesAt[cell];
+  }
+
+  /** For each cell, the first cell of its halo. */
+  int[] haloes(int snapshot) {
+    int[] firsts = new int[cells];
+    for (int cell = 1; cell < cells; cell++) {
+      firsts[cell] = mergesAt[cell] > snapshot ? cell : firsts[cell - 1];
+    }
+    return firsts;
+  }
+
+  long id(int snapshot, int halo) {
+    return ids.bits(position(snapshot, halo));
+  }
+
+  /** Whether the halo finder misses a halo. It never does twice running, or in the last snapshot. */
+  boolean lost(int snapshot, int halo) {
+    return snapshot % 2 == 1
+        && snapshot < snapshots - 1
+        && losses.below(position(snapshot, halo), LOST_ONE_IN) == 0;
+  }
+
+  long position(int snapshot, int cell) {
+    return (long) snapshot * cells + cell;
+  }
+
+  /** Every so-manyth halo of the last snapshot by size, so that each seed gives a like sample. */
+  RowSource galaxies(Heading heading) {
+    int[] firsts = IntStream.range(0, cells).filter(cell -> mergesAt[cell] == snapshots).toArray();
+    long[] bySize = new long[firsts.length];
+    for (int i = 0; i < firsts.length; i++) {
+      long size = (i + 1 < firsts.length ? firsts[i + 1] : cells) - firsts[i];
+      bySize[i] = -size << Integer.SIZE | firsts[i];
+    }
+    Arrays.sort(bySize);
+    return Generated.rowByRow(
+        heading,
+        Math.ceilDiv(firsts.length * galaxyPercent, 100),
+        (index, rows) ->
+            rows.add(id(snapshots - 1, (int) bySize[(int) (index * 100 / galaxyPercent)])));
+  }
+
+  /** A relation that runs through the snapshots in order, as a simulation's files do. */
+  RowSource bySnapshot(Heading heading, int mostRowsPerCell, Slice slice) {
+    return new Generated(
+        heading,
+        position(snapshots, 0),
+        mostRowsPerCell,
+        (from, to, rows) -> {
+          for (int snapshot = (int) (from / cells); position(snapshot, 0) < to; snapshot++) {
+            long start = position(snapshot, 0);
+            slice.make(
+                snapshot, (int) Math.max(0, from - start), (int) Math.min(cells, to - start), rows);
+          }
+        });
+  }
+
+  /**
+   * Takes a halo apart, backwards in time. Most mergers are minor, and the smaller the piece, the
+   * shorter the wait since the merger before it.
+   */
+  private void assemble(int first, int end, double time) {
+    while (end - first > 1) {
+      int size = end - first;
+      long roll = (long) first * cells + end;
+      int piece = (int) StrictMath.pow((size + 1) / 2.0, sizes.fraction(roll));
+      time *= StrictMath.pow(times.fraction(roll), (double) piece / size);
+      int boundary = end - piece;
+      mergesAt[boundary] = (int) Math.ceil(time);
+      assemble(boundary, end, time);
+      end = boundary;
+    }
+  }
+}
