@@ -18,7 +18,7 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
 
   public static MemoryPlan of(long totalBytes) {
     long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
-    long direct = Math.clamp(totalBytes / 16, 64 * MEBIBYTE, 1024 * MEBIBYTE);
+    long direct = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
     long budget = Math.max(totalBytes - heap - direct - RUNTIME_BYTES, 32 * MEBIBYTE);
     return new MemoryPlan(heap, direct, budget);
   }

@@ -11,10 +11,12 @@ public interface Network {
   /** What a frame is for. Urgent traffic never queues behind the rest. */
   enum Traffic {
     CONTROL(true),
+    CONSENSUS(true),
     WAVES(true),
     FACTS(false),
     CHECKPOINTS(false),
-    PARTS(false);
+    PARTS(false),
+    REQUESTS(false);
 
     private final boolean urgent;
 

@@ -1,6 +1,7 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
+import org.accrete.control.api.Schema;
 
 /** {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name. */
 public record Dataset(String name, String owner, List<Stored> relations) {
@@ -11,7 +12,7 @@ public record Dataset(String name, String owner, List<Stored> relations) {
    * @param rows as loaded, so a repeated row counts each time
    * @param bytes of one copy
    */
-  public record Stored(String name, List<Relation.Column> columns, long rows, long bytes) {}
+  public record Stored(String name, List<Schema.Column> columns, long rows, long bytes) {}
 
   /** {@code GET /api/v1/datasets}. */
   public record Listing(List<Dataset> datasets) {}

@@ -1,13 +1,14 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
+import org.accrete.control.api.Schema;
 
 /**
  * A load that has begun. Nothing of it can be seen until it is committed.
  *
  * <p>A client begins it, has rows stored (blocks that it sends, or tasks that nodes run) in parallel
- * at any nodes, and commits the receipts. Only committed receipts count, so whatever got no answer
- * is simply sent again, to any node.
+ * at any nodes, and commits. Blocks have numbers and count once each, so whatever got no answer is
+ * simply sent again, to any node.
  */
 public record Load(String id) {
 
@@ -16,13 +17,13 @@ public record Load(String id) {
    *
    * @param requestId chosen by the client; repeating it gives the same load
    */
-  public record Begin(String requestId, String dataset, boolean append, List<Relation> relations) {}
+  public record Begin(String requestId, String dataset, boolean append, List<Schema> relations) {}
 
-  /** Opaque proof that some rows are on disk on two hosts. */
-  public record Receipt(String receipt, long rows) {}
+  /** Says that some blocks are on disk on two hosts. */
+  public record Receipt(long blocks, long rows) {}
 
-  /** {@code POST /api/v1/loads/ID/commit}, which answers with the {@link Dataset}. */
-  public record Commit(List<String> receipts) {}
+  /** {@code POST /api/v1/loads/ID/commit}, with the sum of the receipts' blocks. */
+  public record Commit(long blocks) {}
 
   /**
    * {@code POST /api/v1/sources/files}: each {@code .input} of a program, read on the nodes from a
@@ -34,7 +35,7 @@ public record Load(String id) {
    * What a source holds, and its rows cut into tasks: the answer for {@link ServerFiles}, and for a
    * generator's {@code Recipe} at {@code POST /api/v1/sources/generated}.
    */
-  public record Source(List<Relation> relations, List<Task> tasks) {}
+  public record Source(List<Schema> relations, List<Task> tasks) {}
 
   /** {@code POST /api/v1/loads/ID/tasks}: the node that is asked does the work. */
   public record Task(String task) {}

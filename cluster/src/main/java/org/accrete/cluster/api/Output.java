@@ -1,6 +1,7 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
+import org.accrete.control.api.Schema;
 
 /**
  * One output relation. Its rows are read in pages, in any order and from any nodes: {@code GET
@@ -8,7 +9,7 @@ import java.util.List;
  *
  * @param digest independent of the rows' order
  */
-public record Output(long rows, String digest, List<Relation.Column> columns) {
+public record Output(long rows, String digest, List<Schema.Column> columns) {
   /** The most rows in a page. A page is shorter than its limit only at the relation's end. */
   public static final int PAGE_ROWS = 1 << 16;
 

@@ -11,6 +11,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
+import org.accrete.control.api.Caller;
 
 /**
  * Mints and checks tokens: {@code NAME.EXPIRY.SIGNATURE}, signed with the cluster's secret, so that
@@ -29,7 +30,7 @@ public final class Tokens {
   }
 
   public String operator() {
-    return mint(Caller.OPERATOR.name(), Optional.empty());
+    return mint(Caller.OPERATOR.analyst(), Optional.empty());
   }
 
   public String mint(String name, Optional<Instant> expiry) {
@@ -47,10 +48,11 @@ public final class Tokens {
     if (!parts.matches()) {
       return Optional.empty();
     }
+    String name = parts.group(1);
     long expiry = Long.parseLong(parts.group(2));
     boolean live = expiry == NEVER || now.getEpochSecond() < expiry;
-    return live && verify("token " + parts.group(1) + "." + expiry, parts.group(3))
-        ? Optional.of(new Caller(parts.group(1)))
+    return live && verify("token " + name + "." + expiry, parts.group(3))
+        ? Optional.of(new Caller(name, name.equals(Caller.OPERATOR.analyst())))
         : Optional.empty();
   }
 
