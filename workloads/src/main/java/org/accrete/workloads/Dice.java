@@ -25,7 +25,9 @@ record Dice(long key) {
     return ((bits(position) >>> 11) + 1) * 0x1p-53;
   }
 
-  /** SplitMix64's finaliser. It differs from the engine's hash, so ids tell nothing of placement. */
+  /**
+   * SplitMix64's finaliser. It differs from the engine's hash, so ids tell nothing of placement.
+   */
   private static long mix(long x) {
     x = (x ^ (x >>> 30)) * 0xBF58476D1CE4E5B9L;
     x = (x ^ (x >>> 27)) * 0x94D049BB133111EBL;

@@ -5,8 +5,8 @@ import org.accrete.base.rows.RowSource;
 
 /**
  * The haloes of a {@link MergerHistory} as a deep, thin graph. Edges lead from each halo to its
- * progenitors, weighted by the snapshots between them, and to the satellites about to merge into it.
- * There is one component for each halo of the last snapshot.
+ * progenitors, weighted by the snapshots between them, and to the satellites about to merge into
+ * it. There is one component for each halo of the last snapshot.
  */
 final class HaloGraph {
   private static final int SNAPSHOTS_AS_SATELLITE = 50;

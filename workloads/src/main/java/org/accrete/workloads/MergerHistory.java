@@ -77,7 +77,9 @@ final class MergerHistory {
     return ids.bits(position(snapshot, halo));
   }
 
-  /** Whether the halo finder misses a halo. It never does twice running, or in the last snapshot. */
+  /**
+   * Whether the halo finder misses a halo. It never does twice running, or in the last snapshot.
+   */
   boolean lost(int snapshot, int halo) {
     return snapshot % 2 == 1
         && snapshot < snapshots - 1

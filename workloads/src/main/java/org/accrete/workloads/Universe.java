@@ -5,8 +5,8 @@ import org.accrete.base.rows.Heading;
 import org.accrete.base.rows.RowSource;
 
 /**
- * Raw particle membership for a {@link MergerHistory}. A third of the particles fall in late, and at
- * any time a few are visiting another halo, so that descent cannot be read off single particles.
+ * Raw particle membership for a {@link MergerHistory}. A third of the particles fall in late, and
+ * at any time a few are visiting another halo, so that descent cannot be read off single particles.
  */
 final class Universe {
   private static final int PARTICLES_PER_CELL = 24;

@@ -42,7 +42,8 @@ final class Membership {
         member, block -> place(block, particles.number(block, 0), haloes.number(block, 2)));
     starts = new int[haloes.size()];
     ends = new int[haloes.size()];
-    members = IntStream.range(0, haloOf.length).parallel().mapToObj(this::group).toArray(int[][]::new);
+    members =
+        IntStream.range(0, haloOf.length).parallel().mapToObj(this::group).toArray(int[][]::new);
   }
 
   private void place(RowBlock block, int[] particles, int[] haloes) {

@@ -1,0 +1,42 @@
+package org.accrete.formats;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.accrete.formats.common.Directive;
+import org.accrete.formats.common.Split;
+import org.accrete.formats.text.Dialect;
+import org.accrete.formats.text.TextSplits;
+
+/** The values of a directive's {@code format} option. */
+enum Format {
+  FACTS,
+  CSV,
+  CONSISTENT_TREES;
+
+  /** Text is Soufflé's unless the directive says otherwise, even in a file named {@code .csv}. */
+  static Format of(Path file, Directive directive) {
+    String label = directive.option("format").orElse("facts");
+    return Arrays.stream(values())
+        .filter(format -> format.label().equals(label))
+        .findFirst()
+        .orElseThrow(() ->
+            directive.error(
+                "there is no format " + label,
+                "Choose from " + Arrays.stream(values()).map(Format::label).toList() + "."));
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  List<Split> splits(Path file, Directive directive, long inputBytes) {
+    return switch (this) {
+      case FACTS -> TextSplits.of(file, directive, Dialect.facts(directive), inputBytes);
+      case CSV -> TextSplits.of(file, directive, Dialect.csv(directive), inputBytes);
+      case CONSISTENT_TREES ->
+          TextSplits.of(file, directive, Dialect.consistentTrees(), inputBytes);
+    };
+  }
+}

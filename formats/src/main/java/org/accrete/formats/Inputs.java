@@ -1,0 +1,85 @@
+package org.accrete.formats;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.rows.InputError;
+import org.accrete.base.rows.RowSource;
+import org.accrete.formats.common.Directive;
+import org.accrete.formats.common.Problems;
+import org.accrete.formats.common.Split;
+
+/** Finds and opens the files of an {@code .input}. Every failure is an {@link InputError}. */
+public final class Inputs {
+  /** Not {@code .csv}: that is what results are called, and one could be taken for an input. */
+  private static final List<String> USUAL_ENDINGS =
+      List.of(".facts", ".facts.gz", ".parquet", ".hdf5", ".h5");
+
+  private Inputs() {}
+
+  /** The relation's rows, or nothing if the folder has no file for it. */
+  public static Optional<RowSource> open(
+      Path folder, Heading heading, Map<String, String> options) {
+    List<Path> files = files(folder, heading, options);
+    return files.isEmpty() ? Optional.empty() : Optional.of(open(files, heading, options));
+  }
+
+  /** Reads exactly these files, and no others. Only their headers are read now. */
+  public static RowSource open(List<Path> files, Heading heading, Map<String, String> options) {
+    Directive directive = new Directive(heading, options);
+    long inputBytes = files.stream().mapToLong(Inputs::size).sum();
+    return new FileRows(
+        heading,
+        files.stream()
+            .flatMap(
+                file -> Format.of(file, directive).splits(file, directive, inputBytes).stream())
+            .toList());
+  }
+
+  /**
+   * The files that a directive means, in order of name. They may lie outside the folder, so a
+   * server must check them before it opens them.
+   */
+  public static List<Path> files(Path folder, Heading heading, Map<String, String> options) {
+    String pattern = options.get("filename");
+    if (pattern != null) {
+      return Glob.expand(folder, pattern);
+    }
+    Stream<Path> usual =
+        USUAL_ENDINGS.stream().map(end -> folder.resolve(heading.relation() + end));
+    return usual.filter(Files::exists).limit(1).toList();
+  }
+
+  private static long size(Path file) {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new InputError(
+          file.toString(),
+          "this is not an ordinary file",
+          "For the files in a folder, write filename=\"folder/*\". Save a pipe's output first.");
+    }
+    try {
+      return Files.size(file);
+    } catch (IOException e) {
+      throw Problems.unreadable(file, e);
+    }
+  }
+
+  private record FileRows(Heading heading, List<Split> pieces) implements RowSource {
+    @Override
+    public int splits() {
+      return pieces.size();
+    }
+
+    @Override
+    public void read(int split, Consumer<RowBlock> blocks) {
+      pieces.get(split).read(blocks);
+    }
+  }
+}

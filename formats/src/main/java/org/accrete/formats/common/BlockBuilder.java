@@ -1,0 +1,65 @@
+package org.accrete.formats.common;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.function.Consumer;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.rows.RowSource;
+
+/** Collects rows one at a time, and hands on a block whenever it has grown large enough. */
+public final class BlockBuilder {
+  private static final int FIRST_CAPACITY = 1024;
+
+  /** Symbols count each time they occur, so that the encoded block stays small too. */
+  private static final int MOST_SYMBOL_BYTES = 8 << 20;
+
+  private final List<Type> types;
+  private final Consumer<RowBlock> blocks;
+  private final int mostRows;
+  private int capacity;
+  private long[][] columns;
+  private Symbols symbols = new Symbols();
+  private long symbolBytes;
+  private int rows;
+
+  public BlockBuilder(List<Type> types, Consumer<RowBlock> blocks) {
+    this.types = types;
+    this.blocks = blocks;
+    mostRows = RowSource.blockRows(types.size());
+    capacity = Math.min(FIRST_CAPACITY, mostRows);
+    columns = new long[types.size()][capacity];
+  }
+
+  /** Sets a value of the row being built. */
+  public void set(int column, long value) {
+    columns[column][rows] = value;
+  }
+
+  public void setSymbol(int column, byte[] bytes) {
+    symbolBytes += bytes.length;
+    set(column, symbols.intern(bytes));
+  }
+
+  public void endRow() {
+    if (++rows == mostRows || symbolBytes > MOST_SYMBOL_BYTES) {
+      flush();
+    } else if (rows == capacity) {
+      capacity = Math.min(mostRows, capacity * 4);
+      Arrays.setAll(columns, column -> Arrays.copyOf(columns[column], capacity));
+    }
+  }
+
+  /** Hands on the rows so far, if there are any. */
+  public void flush() {
+    if (rows > 0) {
+      blocks.accept(new RowBlock(types, columns, rows, symbols));
+      capacity = Math.min(FIRST_CAPACITY, mostRows);
+      columns = new long[types.size()][capacity];
+      symbols = new Symbols();
+      symbolBytes = 0;
+      rows = 0;
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package org.accrete.formats.common;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Locale;
+import java.util.stream.IntStream;
+import org.accrete.base.rows.InputError;
+
+/** The names that a file gives its columns. */
+public record ColumnNames(Path file, List<String> names) {
+  private static final int MOST_LISTED = 60;
+
+  /**
+   * The position of a column. Tools disagree on spelling, so failing an exact match, the only name
+   * that differs just in case and underscores will do: {@code halo_id} finds {@code haloId}.
+   */
+  public int find(String wanted) {
+    if (names.contains(wanted)) {
+      return names.indexOf(wanted);
+    }
+    int[] alike =
+        IntStream.range(0, names.size())
+            .filter(position -> plain(names.get(position)).equals(plain(wanted)))
+            .toArray();
+    if (alike.length == 1) {
+      return alike[0];
+    }
+    throw new InputError(
+        file.toString(),
+        (alike.length == 0 ? "no column is named " : "several columns are named like ") + wanted,
+        "Name the declaration's columns after the file's, or choose with columns=\"a:b\". It has: "
+            + String.join(", ", names.stream().limit(MOST_LISTED).map(Problems::excerpt).toList())
+            + (names.size() > MOST_LISTED ? ", and more." : "."));
+  }
+
+  /** As {@link #find}, but a number is taken for a position, counted from 0 as in Soufflé. */
+  public int findOrCount(String wanted) {
+    return isPosition(wanted) ? Integer.parseInt(wanted) : find(wanted);
+  }
+
+  public static boolean isPosition(String wanted) {
+    return wanted.matches("\\d{1,5}");
+  }
+
+  private static String plain(String name) {
+    return name.replace("_", "").toLowerCase(Locale.ROOT);
+  }
+}

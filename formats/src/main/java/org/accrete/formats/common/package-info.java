@@ -1,0 +1,5 @@
+/** What all formats share: a directive's options, choosing columns, and filling blocks. */
+@NullMarked
+package org.accrete.formats.common;
+
+import org.jspecify.annotations.NullMarked;

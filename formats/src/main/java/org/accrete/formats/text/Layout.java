@@ -1,0 +1,43 @@
+package org.accrete.formats.text;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.accrete.base.rows.Heading;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.Directive;
+
+/**
+ * Which field of a file's rows holds each column of a relation.
+ *
+ * @param width how many fields a row has at least
+ * @param exact whether more fields than that are a fault
+ */
+record Layout(Heading heading, List<Integer> fieldOf, int width, boolean exact) {
+  static Layout of(Path file, Directive directive, Dialect dialect, List<String> names) {
+    Heading heading = directive.heading();
+    boolean byName =
+        dialect.header() == Dialect.Header.NAMES
+            || dialect.header() == Dialect.Header.CONSISTENT_TREES;
+    if (!byName && directive.option("columns").isEmpty()) {
+      List<Integer> inOrder = IntStream.range(0, heading.arity()).boxed().toList();
+      return new Layout(heading, inOrder, heading.arity(), true);
+    }
+    List<String> wanted = directive.wantedColumns();
+    if (dialect.header() == Dialect.Header.NONE
+        && !wanted.stream().allMatch(ColumnNames::isPosition)) {
+      throw directive.error(
+          "columns are chosen by name, but no header is expected",
+          "Add headers=true, or give positions counted from 0, as in columns=\"2:0\".");
+    }
+    List<Integer> fieldOf = wanted.stream().map(new ColumnNames(file, names)::findOrCount).toList();
+    int width = fieldOf.stream().mapToInt(field -> field + 1).max().orElse(0);
+    // A row that disagrees with its header has been cut short, or has its fields out of place.
+    return new Layout(heading, fieldOf, byName ? Math.max(width, names.size()) : width, byName);
+  }
+
+  /** Whether a row is just the relation's columns, in order. */
+  boolean isWholeRow() {
+    return width == fieldOf.size() && IntStream.range(0, width).allMatch(i -> fieldOf.get(i) == i);
+  }
+}

@@ -1,0 +1,151 @@
+package org.accrete.formats.text;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import org.accrete.base.columns.Type;
+import org.accrete.base.columns.Values;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.Problems;
+
+/**
+ * Turns lines into rows. A line of nothing but plain numbers is read in one pass; any other is cut
+ * into fields first, which is also where every fault is found and explained.
+ */
+final class RowParser {
+  private final Layout layout;
+  private final Type[] types;
+  private final int[] fieldOf;
+  private final boolean plainNumbers;
+  private final byte delimiter;
+  private final boolean emptyLineIsRow;
+  private final Fields fields;
+  private final Digits digits = new Digits();
+  private final BlockBuilder rows;
+
+  RowParser(Dialect dialect, Layout layout, BlockBuilder rows) {
+    this.layout = layout;
+    this.rows = rows;
+    List<Type> columnTypes = layout.heading().types();
+    types = columnTypes.toArray(Type[]::new);
+    fieldOf = layout.fieldOf().stream().mapToInt(Integer::intValue).toArray();
+    fields = new Fields(dialect);
+    String separator = dialect.delimiter().isEmpty() ? " " : dialect.delimiter();
+    delimiter = (byte) separator.charAt(0);
+    plainNumbers =
+        layout.isWholeRow()
+            && types.length > 0
+            && !columnTypes.contains(Type.SYMBOL)
+            && separator.matches("[\t ,;:|]")
+            && !dialect.comment().matches("[-0-9].*");
+    emptyLineIsRow = types.length == 0 || (layout.width() == 1 && types[0] == Type.SYMBOL);
+  }
+
+  /** Parses every record that begins before the offset {@code end}. */
+  void parse(Lines lines, long end) throws IOException {
+    while (lines.offset() < end && lines.hasNext()) {
+      if (plainNumbers) {
+        int stop =
+            lines.position + (int) Math.min(lines.limit - lines.position, end - lines.offset());
+        lines.position = plainRows(lines.text, lines.position, stop);
+        if (lines.position >= stop) {
+          continue;
+        }
+      }
+      int next = lines.cutInto(fields);
+      anyRow(lines.text);
+      lines.position = next;
+    }
+  }
+
+  /** Returns the start of the first line that is not plain, or not before {@code stop}. */
+  private int plainRows(byte[] text, int lineStart, int stop) {
+    int last = types.length - 1;
+    while (lineStart < stop) {
+      int at = lineStart;
+      for (int column = 0; column <= last; column++) {
+        at = digits.read(types[column], text, at);
+        if (at == Digits.DECLINED) {
+          return lineStart;
+        }
+        if (column == last && text[at] == '\r') {
+          at++;
+        }
+        if (text[at++] != (column == last ? '\n' : delimiter)) {
+          return lineStart;
+        }
+        rows.set(column, digits.value);
+      }
+      rows.endRow();
+      lineStart = at;
+    }
+    return lineStart;
+  }
+
+  private void anyRow(byte[] text) {
+    if (fields.count() == 0 || (fields.count() == 1 && !emptyLineIsRow && fields.blankFrom(0))) {
+      return;
+    }
+    checkWidth();
+    for (int column = 0; column < types.length; column++) {
+      int field = fieldOf[column];
+      if (types[column] == Type.SYMBOL) {
+        rows.setSymbol(column, fields.bytes(field));
+      } else if (digits.read(types[column], text, fields.start(field)) == fields.end(field)) {
+        rows.set(column, digits.value);
+      } else {
+        rows.set(column, unusualNumber(column, field));
+      }
+    }
+    rows.endRow();
+  }
+
+  private void checkWidth() {
+    int width = layout.width();
+    if (fields.count() < width) {
+      throw new BadField(fields.count(), widthProblem(), shortRowRemedy());
+    }
+    boolean nullaryRow = width == 0 && fields.count() == 1 && fields.string(0).equals("()");
+    if (layout.exact() && !fields.blankFrom(width) && !nullaryRow) {
+      throw new BadField(
+          width,
+          widthProblem(),
+          "Correct the row or the declaration, or choose fields with columns=\"0:2\".");
+    }
+  }
+
+  private String widthProblem() {
+    return "expected %d field%s for %s but found %d"
+        .formatted(
+            layout.width(),
+            layout.width() == 1 ? "" : "s",
+            layout.heading().relation(),
+            fields.count());
+  }
+
+  private String shortRowRemedy() {
+    String only = fields.count() == 1 ? fields.string(0) : "";
+    if (only.contains(",")) {
+      return "For commas, give the .input delimiter=\",\", or format=\"csv\" if there is a header.";
+    }
+    return only.contains(" ") || only.contains("\t")
+        ? "For any spaces and tabs between fields, give the .input delimiter=\"whitespace\"."
+        : "Complete or remove the row. If it is the last, the file may have been cut short.";
+  }
+
+  private long unusualNumber(int column, int field) {
+    String text = fields.string(field);
+    try {
+      return Values.parseNumeric(types[column], text);
+    } catch (NumberFormatException e) {
+      throw new BadField(
+          field,
+          String.valueOf(e.getMessage()).replace(text, Problems.excerpt(text)),
+          "Column %s of %s is declared %s. Correct the value or the type; if this is a header, say headers=true."
+              .formatted(
+                  layout.heading().columns().get(column),
+                  layout.heading().relation(),
+                  types[column].name().toLowerCase(Locale.ROOT)));
+    }
+  }
+}

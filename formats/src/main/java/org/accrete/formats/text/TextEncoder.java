@@ -1,0 +1,82 @@
+package org.accrete.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.util.List;
+import java.util.zip.GZIPOutputStream;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Type;
+import org.accrete.base.columns.Values;
+import org.accrete.formats.common.Encoder;
+
+/** Writes rows as lines. Threads print their blocks side by side, and queue only to write. */
+public final class TextEncoder implements Encoder {
+  private static final int CHUNK_BYTES = 256 << 10;
+  private static final byte[] NULLARY_ROW = {'(', ')'};
+  private static final byte[] NEWLINE = {'\n'};
+
+  private final OutputStream out;
+  private final boolean quoted;
+  private final byte[] delimiter;
+
+  public TextEncoder(OutputStream out, List<String> columns, Dialect dialect, boolean gzipped)
+      throws IOException {
+    this.out = gzipped ? new GZIPOutputStream(out, CHUNK_BYTES) : out;
+    quoted = dialect.quoted();
+    String separator = dialect.delimiter().isEmpty() ? " " : dialect.delimiter();
+    delimiter = separator.getBytes(UTF_8);
+    if (dialect.header() != Dialect.Header.NONE) {
+      this.out.write((String.join(separator, columns) + "\n").getBytes(UTF_8));
+    }
+  }
+
+  @Override
+  public void write(RowBlock block) throws IOException {
+    Type[] types = block.types().toArray(Type[]::new);
+    TextBuffer text = new TextBuffer();
+    for (int row = 0; row < block.rows(); row++) {
+      if (types.length == 0) {
+        text.append(NULLARY_ROW);
+      }
+      for (int column = 0; column < types.length; column++) {
+        if (column > 0) {
+          text.append(delimiter);
+        }
+        long value = block.columns()[column][row];
+        switch (types[column]) {
+          case NUMBER -> text.appendSigned(value);
+          case UNSIGNED -> text.appendUnsigned(value);
+          case FLOAT ->
+              text.append(Values.print(Type.FLOAT, value, block.symbols()).getBytes(UTF_8));
+          case SYMBOL -> appendSymbol(text, block.symbols().bytes(value));
+        }
+      }
+      text.append(NEWLINE);
+      if (text.size() >= CHUNK_BYTES) {
+        drain(text);
+      }
+    }
+    drain(text);
+  }
+
+  @Override
+  public synchronized void finish() throws IOException {
+    if (out instanceof GZIPOutputStream compressed) {
+      compressed.finish();
+    }
+  }
+
+  private void appendSymbol(TextBuffer text, byte[] symbol) {
+    if (quoted) {
+      text.appendQuoted(symbol);
+    } else {
+      text.append(symbol);
+    }
+  }
+
+  private synchronized void drain(TextBuffer text) throws IOException {
+    text.drainTo(out);
+  }
+}

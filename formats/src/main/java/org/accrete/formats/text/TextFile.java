@@ -1,0 +1,72 @@
+package org.accrete.formats.text;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.zip.GZIPInputStream;
+import org.accrete.base.rows.InputError;
+import org.accrete.formats.common.Problems;
+
+/** A file of lines, gzipped or not. Offsets count the bytes of the text, not of the file. */
+record TextFile(Path path, long size, boolean gzipped) {
+  private static final byte[] GZIP_MAGIC = {0x1F, (byte) 0x8B};
+  private static final int BUFFER_BYTES = 64 << 10;
+
+  /** Something done with a file's lines. */
+  interface Reading<T> {
+    T from(Lines lines) throws IOException;
+  }
+
+  static TextFile of(Path path) {
+    try (InputStream in = Files.newInputStream(path)) {
+      boolean gzipped = Arrays.equals(in.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
+      return new TextFile(path, Files.size(path), gzipped);
+    } catch (IOException e) {
+      throw Problems.unreadable(path, e);
+    }
+  }
+
+  /** Reads from an offset on, and gives any fault its place in the file. */
+  <T> T read(long offset, Reading<T> reading) {
+    try (Lines lines = new Lines(open(offset), offset)) {
+      try {
+        return reading.from(lines);
+      } catch (BadField bad) {
+        throw new InputError(
+            path.toString(), lineAt(lines.offset()), bad.field + 1, bad.problem, bad.remedy);
+      }
+    } catch (IOException e) {
+      throw Problems.unreadable(path, e);
+    }
+  }
+
+  /** A split does not know how many lines precede it, so they are counted only for an error. */
+  private long lineAt(long offset) throws IOException {
+    long line = 1;
+    byte[] buffer = new byte[BUFFER_BYTES];
+    try (InputStream in = open(0)) {
+      for (int count;
+          (count = in.readNBytes(buffer, 0, (int) Math.min(offset, BUFFER_BYTES))) > 0; ) {
+        for (int at = 0; at < count; at++) {
+          line += buffer[at] == '\n' ? 1 : 0;
+        }
+        offset -= count;
+      }
+    }
+    return line;
+  }
+
+  private InputStream open(long offset) throws IOException {
+    InputStream raw = Files.newInputStream(path);
+    try {
+      InputStream in = gzipped ? new GZIPInputStream(raw, BUFFER_BYTES) : raw;
+      in.skipNBytes(offset);
+      return in;
+    } catch (IOException e) {
+      raw.close();
+      throw e;
+    }
+  }
+}

@@ -1,0 +1,88 @@
+package org.accrete.formats.text;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Type;
+import org.accrete.base.rows.RowSource;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.Directive;
+import org.accrete.formats.common.Split;
+
+/** Cuts a text file into ranges of bytes. A line belongs to the range in which it begins. */
+public final class TextSplits {
+  private static final long FEWEST_BYTES = 64 << 10;
+  private static final long MOST_BYTES = 32 << 20;
+
+  /** Below this, parallel reading is not worth refusing a quoted line end in an unread field. */
+  private static final long SMALL_FILE_BYTES = 32 << 20;
+
+  private final TextFile file;
+  private final Dialect dialect;
+  private final Layout layout;
+  private final long firstRow;
+  private final long splitBytes;
+
+  private TextSplits(Path path, Directive directive, Dialect dialect, long inputBytes) {
+    this.dialect = dialect;
+    file = TextFile.of(path);
+    Preamble preamble = file.read(0, lines -> Preamble.read(lines, dialect));
+    layout = Layout.of(path, directive, dialect, preamble.names());
+    firstRow = preamble.end();
+    splitBytes = RowSource.splitSize(inputBytes, FEWEST_BYTES, MOST_BYTES);
+  }
+
+  /** The splits of one of an input's files, which have {@code inputBytes} in all. */
+  public static List<Split> of(Path path, Directive directive, Dialect dialect, long inputBytes) {
+    return new TextSplits(path, directive, dialect, inputBytes).splits();
+  }
+
+  private List<Split> splits() {
+    boolean recordsMaySpanLines =
+        dialect.quoted()
+            && (layout.heading().types().contains(Type.SYMBOL) || file.size() < SMALL_FILE_BYTES);
+    if (file.gzipped() || recordsMaySpanLines) {
+      return List.of(blocks -> read(firstRow, Long.MAX_VALUE, blocks));
+    }
+    List<Split> splits = new ArrayList<>();
+    for (long offset = firstRow; offset < file.size(); offset += splitBytes) {
+      long start = offset;
+      splits.add(blocks -> read(start, Math.min(file.size(), start + splitBytes), blocks));
+    }
+    return splits;
+  }
+
+  private void read(long start, long end, Consumer<RowBlock> blocks) {
+    BlockBuilder rows = new BlockBuilder(layout.heading().types(), blocks);
+    RowParser parser = new RowParser(dialect, layout, rows);
+    // The byte before the range tells whether a line begins exactly at its start.
+    file.read(
+        start == firstRow ? start : start - 1,
+        lines -> {
+          if (start != firstRow) {
+            skipLine(lines);
+          }
+          while (lines.offset() < end && lines.hasNext()) {
+            parser.parse(lines, Math.min(end, lines.offset() + splitBytes));
+            rows.flush();
+          }
+          if (end != Long.MAX_VALUE && lines.offset() < end) {
+            throw new EOFException();
+          }
+          return rows;
+        });
+  }
+
+  private static void skipLine(Lines lines) throws IOException {
+    if (lines.hasNext()) {
+      while (lines.text[lines.position] != '\n') {
+        lines.position++;
+      }
+      lines.position++;
+    }
+  }
+}

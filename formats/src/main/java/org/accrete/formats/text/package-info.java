@@ -1,0 +1,5 @@
+/** Delimited text, parsed as bytes: Soufflé's facts, CSV and consistent-trees. */
+@NullMarked
+package org.accrete.formats.text;
+
+import org.jspecify.annotations.NullMarked;
