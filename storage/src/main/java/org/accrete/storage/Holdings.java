@@ -1,5 +1,6 @@
 package org.accrete.storage;
 
+import java.util.Optional;
 import java.util.Set;
 import org.accrete.base.table.Part;
 
@@ -11,5 +12,7 @@ import org.accrete.base.table.Part;
  *     committed part, verified and fsynced
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
  *     it keeps asking, so they leave this set when a holder returns
+ * @param diskFault why the disk refuses parts that this node needs, while it does
  */
-public record Holdings(long version, Set<Integer> whole, Set<Part> unavailable) {}
+public record Holdings(
+    long version, Set<Integer> whole, Set<Part> unavailable, Optional<String> diskFault) {}

@@ -1,0 +1,159 @@
+package org.accrete.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.NoSuchElementException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.accrete.base.world.Disk;
+import org.accrete.base.world.Network;
+import org.accrete.engine.port.Checkpoints;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checkpoint streams as files, never fsynced.
+ *
+ * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each piece is checksummed
+ * together with its position, and a stream takes no more pieces after a failed write or a restart,
+ * when its end may have been lost.
+ */
+public final class DiskCheckpoints implements Checkpoints {
+  private static final String FOLDER = "checkpoints";
+  private static final Pattern NAME = Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})");
+  private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final long CLOSED = -1;
+
+  private final Disk disk;
+
+  /** Where each stream's next piece goes. */
+  private final NavigableMap<Stream, Long> ends =
+      new ConcurrentSkipListMap<>(
+          Comparator.comparingLong(Stream::stage)
+              .thenComparingInt(Stream::partition)
+              .thenComparingLong(Stream::id));
+
+  public DiskCheckpoints(Disk disk) {
+    this.disk = disk;
+    try {
+      disk.list(FOLDER).stream()
+          .map(NAME::matcher)
+          .filter(Matcher::matches)
+          .forEach(name -> ends.put(parse(name), CLOSED));
+    } catch (IOException | NumberFormatException unreadable) {
+      // A checkpoint that cannot be found only costs time.
+    }
+  }
+
+  @Override
+  public void append(Stream stream, byte[] piece) throws IOException {
+    Long known = ends.get(stream);
+    long end = known == null ? 0 : known;
+    if (end == CLOSED) {
+      throw new IOException(name(stream) + " may have lost its end; start another stream");
+    }
+    ends.put(stream, CLOSED);
+    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(piece.length).putInt(checksum(end, piece));
+    disk.write(name(stream), end, MemorySegment.ofArray(header.array()));
+    disk.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(piece));
+    ends.put(stream, end + HEADER_BYTES + piece.length);
+  }
+
+  @Override
+  public List<Stream> streams(long stage, int partition) {
+    Stream lowest = new Stream(stage, partition, Long.MIN_VALUE);
+    Stream highest = new Stream(stage, partition, Long.MAX_VALUE);
+    return List.copyOf(ends.subMap(lowest, true, highest, true).keySet());
+  }
+
+  @Override
+  public Iterator<byte[]> read(Stream stream) {
+    return new Pieces(name(stream));
+  }
+
+  @Override
+  public void delete(Stream stream) {
+    try {
+      disk.delete(name(stream));
+      ends.remove(stream);
+    } catch (IOException refused) {
+      // The stream stays listed, so the next call to retain tries again.
+      ends.replace(stream, CLOSED);
+    }
+  }
+
+  @Override
+  public void retain(Set<Long> stages) {
+    ends.keySet().stream().filter(stream -> !stages.contains(stream.stage())).toList().forEach(this::delete);
+  }
+
+  private static int checksum(long position, byte[] piece) {
+    CRC32C checksum = new CRC32C();
+    checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
+    checksum.update(piece);
+    return (int) checksum.getValue();
+  }
+
+  private static String name(Stream stream) {
+    return FOLDER + "/" + stream.stage() + "_" + stream.partition() + "_" + stream.id();
+  }
+
+  private static Stream parse(Matcher name) {
+    return new Stream(
+        Long.parseLong(name.group(1)), Integer.parseInt(name.group(2)), Long.parseLong(name.group(3)));
+  }
+
+  private final class Pieces implements Iterator<byte[]> {
+    private final String name;
+    private long position;
+    private byte @Nullable [] upcoming;
+
+    Pieces(String name) {
+      this.name = name;
+    }
+
+    @Override
+    public boolean hasNext() {
+      if (upcoming == null && position != CLOSED) {
+        upcoming = readPiece();
+        position = upcoming == null ? CLOSED : position + HEADER_BYTES + upcoming.length;
+      }
+      return upcoming != null;
+    }
+
+    @Override
+    public byte[] next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      byte[] piece = requireNonNull(upcoming);
+      upcoming = null;
+      return piece;
+    }
+
+    private byte @Nullable [] readPiece() {
+      try {
+        ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
+        disk.read(name, position, MemorySegment.ofArray(header.array()));
+        int length = header.getInt();
+        if (length < 0 || length > Math.min(Network.MAX_FRAME_BYTES, disk.size(name) - position)) {
+          return null;
+        }
+        byte[] piece = new byte[length];
+        disk.read(name, position + HEADER_BYTES, MemorySegment.ofArray(piece));
+        return header.getInt() == checksum(position, piece) ? piece : null;
+      } catch (IOException tornOrDeleted) {
+        return null;
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.accrete.storage;
+
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+
+/**
+ * Deletes files: those of dead tables, and spare copies of partitions that have moved away.
+ *
+ * <p>Invariant: deleting a spare copy never leaves a live part on too few hosts, however stale this
+ * node's manifest is. It goes only when the partition's keepers each confirm a sound copy that they
+ * mean to keep by a manifest at least as new. Such a keeper can drop its own copy only under a still
+ * newer manifest, by the same rule, so the chain of promises always ends at nodes that hold the part.
+ */
+final class Disposal {
+  private static final long SWEEP_NANOS = SECOND;
+
+  /** A spare copy may have been fetched for a reader who has yet to open it. */
+  private static final int GRACE_SECONDS = 5;
+
+  private static final int MAX_PER_SWEEP = 1024;
+  private static final int SWEEPS_PER_ROUND = 3;
+
+  private final Surroundings world;
+  private final Ledger ledger;
+  private final PartStore store;
+  private final Map<Part, Set<NodeId>> confirmations = new LinkedHashMap<>();
+  private long sweptNanos;
+  private long sweeps;
+  private long round;
+
+  Disposal(Surroundings world, Ledger ledger, PartStore store) {
+    this.world = world;
+    this.ledger = ledger;
+    this.store = store;
+    this.sweptNanos = world.nanos();
+  }
+
+  void advance() {
+    if (world.nanos() - sweptNanos >= SWEEP_NANOS) {
+      sweptNanos = world.nanos();
+      store.olderThan(0).stream().filter(ledger::isDead).limit(MAX_PER_SWEEP).forEach(store::remove);
+      if (++sweeps % SWEEPS_PER_ROUND == 0) {
+        askAboutSpares();
+      }
+    }
+  }
+
+  /** Promises that were made under another placement no longer count. */
+  void placementChanged() {
+    confirmations.clear();
+  }
+
+  void confirm(NodeId from, Message.Confirm request) {
+    if (ledger.manifest().version() >= request.version()) {
+      List<Part> kept =
+          request.parts().stream()
+              .filter(part -> ledger.placed().contains(part.partition()) && store.isSound(part))
+              .toList();
+      world.send(from, new Message.Confirmed(request.round(), kept));
+    }
+  }
+
+  void confirmed(NodeId from, Message.Confirmed reply) {
+    for (Part part : reply.parts()) {
+      Set<NodeId> confirmers = confirmations.get(part);
+      if (confirmers != null && reply.round() == round) {
+        confirmers.add(from);
+        List<NodeId> keepers = ledger.keepers(part.partition());
+        if (confirmers.containsAll(keepers) && ledger.spanEnoughHosts(keepers)) {
+          store.remove(part);
+        }
+      }
+    }
+  }
+
+  private void askAboutSpares() {
+    round = world.nanos();
+    confirmations.clear();
+    Map<NodeId, List<Part>> questions = new LinkedHashMap<>();
+    for (Part part : store.olderThan(GRACE_SECONDS)) {
+      boolean spare = !ledger.placed().contains(part.partition()) && ledger.isCommitted(part);
+      if (spare && confirmations.size() < MAX_PER_SWEEP) {
+        confirmations.put(part, new HashSet<>());
+        for (NodeId keeper : ledger.keepers(part.partition())) {
+          questions.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(part);
+        }
+      }
+    }
+    long version = ledger.manifest().version();
+    questions.forEach((keeper, parts) -> world.send(keeper, new Message.Confirm(round, version, parts)));
+  }
+}

@@ -1,0 +1,241 @@
+package org.accrete.storage;
+
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.zip.CRC32C;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Pulls one part, chunk by chunk, from whoever has it.
+ *
+ * <p>The receiver asks for every chunk, so it alone bounds what is in flight and mends what is lost.
+ * Chunks are written in order and the part arrives only if they add up to its checksum, so they may
+ * come from any mix of sources.
+ */
+final class Download {
+  /** Why a part is wanted, most urgent first. */
+  enum Urgency {
+    /** Somebody is waiting to read it. */
+    DEMANDED,
+    /** Somebody is waiting for it to be durable. */
+    OFFERED,
+    REPAIR
+  }
+
+  private static final int WINDOW_CHUNKS = 16;
+  private static final long SOURCE_PATIENCE_NANOS = SECOND;
+  private static final long WINDOW_PATIENCE_NANOS = 4 * SECOND;
+
+  private final Surroundings world;
+  private final Ledger ledger;
+  private final Part part;
+  private final Destination destination;
+  private final Map<Integer, MemorySegment> unwritten = new HashMap<>();
+  private final CRC32C checksum = new CRC32C();
+  private final Set<NodeId> contributors = new LinkedHashSet<>();
+  private Urgency urgency;
+  private Search search;
+  private @Nullable NodeId source;
+  private @Nullable IOException cancellation;
+  private int written;
+  private int received;
+  private int requested;
+  private boolean ended;
+  private long heardNanos;
+
+  Download(Surroundings world, Ledger ledger, Part part, Urgency urgency, Destination destination) {
+    this.world = world;
+    this.ledger = ledger;
+    this.part = part;
+    this.urgency = urgency;
+    this.destination = destination;
+    this.search = new Search(world, ledger, part);
+    this.heardNanos = world.nanos();
+  }
+
+  Part part() {
+    return part;
+  }
+
+  Urgency urgency() {
+    return urgency;
+  }
+
+  void hurry(Urgency wanted) {
+    urgency = wanted.compareTo(urgency) < 0 ? wanted : urgency;
+  }
+
+  boolean hasEnded() {
+    return ended;
+  }
+
+  boolean isHopeless() {
+    return source == null && search.isHopeless();
+  }
+
+  boolean isStuck() {
+    return source == null && search.isSlow();
+  }
+
+  long silentNanos() {
+    return world.nanos() - heardNanos;
+  }
+
+  /** Chunks that have been asked for and are not yet written. */
+  int window() {
+    return requested - written;
+  }
+
+  void presentAt(NodeId node) {
+    if (source == null) {
+      source = node;
+      heardNanos = world.nanos();
+      for (int chunk = received; chunk < requested; chunk++) {
+        if (!unwritten.containsKey(chunk)) {
+          world.send(node, new Message.Want(part, chunk));
+        }
+      }
+    }
+  }
+
+  void absentAt(NodeId node) {
+    if (node.equals(source)) {
+      searchAgain();
+    } else {
+      search.absentAt(node);
+    }
+  }
+
+  /** Other nodes may have the part than last time. */
+  void nodesChanged() {
+    if (source == null || !ledger.isUp(source)) {
+      searchAgain();
+      closeWindow();
+    }
+  }
+
+  /** Takes a first chunk that came with its offer. */
+  void acceptUnasked(NodeId from, MemorySegment bytes) {
+    requested = Math.max(requested, 1);
+    accept(from, 0, bytes);
+  }
+
+  void accept(NodeId from, int chunk, MemorySegment bytes) {
+    if (chunk >= received && chunk < requested && bytes.byteSize() == Message.chunkLength(part, chunk)) {
+      unwritten.put(chunk, bytes);
+      contributors.add(from);
+      heardNanos = world.nanos();
+    }
+  }
+
+  /** Takes effect once no write is under way. */
+  void cancel(String reason) {
+    cancellation = new IOException(reason);
+  }
+
+  /** Asks for at most {@code allowance} more chunks, and says how many. */
+  int advance(int allowance) {
+    if (ended) {
+      return 0;
+    } else if (cancellation != null) {
+      if (received == written) {
+        fail(cancellation);
+      }
+      return 0;
+    }
+    if (received == written && unwritten.containsKey(received)) {
+      writeWhatIsInOrder();
+    }
+    if (source != null && requested == received + unwritten.size()) {
+      heardNanos = world.nanos();
+    } else if (source != null && silentNanos() > SOURCE_PATIENCE_NANOS) {
+      searchAgain();
+    }
+    if (source != null) {
+      return request(source, allowance);
+    }
+    search.advance();
+    if (silentNanos() > WINDOW_PATIENCE_NANOS) {
+      closeWindow();
+    }
+    return 0;
+  }
+
+  private int request(NodeId from, int allowance) {
+    int count = Math.min(Message.chunks(part) - requested, WINDOW_CHUNKS - window());
+    count = Math.max(0, Math.min(count, allowance));
+    for (int i = 0; i < count; i++) {
+      world.send(from, new Message.Want(part, requested++));
+    }
+    return count;
+  }
+
+  private void writeWhatIsInOrder() {
+    int first = received;
+    List<MemorySegment> run = new ArrayList<>();
+    while (unwritten.containsKey(received)) {
+      run.add(unwritten.remove(received++));
+    }
+    boolean last = received == Message.chunks(part);
+    world.fetch(
+        () -> write(first, run, last),
+        sealed -> {
+          written = received;
+          if (sealed) {
+            ended = true;
+            destination.arrived();
+          } else if (last) {
+            startOver();
+          }
+        },
+        this::fail);
+  }
+
+  private boolean write(int first, List<MemorySegment> run, boolean last) throws IOException {
+    for (int i = 0; i < run.size(); i++) {
+      checksum.update(run.get(i).asByteBuffer());
+      destination.write(Message.chunkStart(first + i), run.get(i));
+    }
+    if (!last || (int) checksum.getValue() != part.checksum()) {
+      return false;
+    }
+    destination.seal();
+    return true;
+  }
+
+  private void startOver() {
+    contributors.forEach(node -> world.send(node, new Message.Suspect(part)));
+    contributors.clear();
+    checksum.reset();
+    written = 0;
+    received = 0;
+    closeWindow();
+    searchAgain();
+  }
+
+  private void searchAgain() {
+    source = null;
+    search = new Search(world, ledger, part);
+  }
+
+  /** Lets other downloads use the room that this one cannot. */
+  private void closeWindow() {
+    unwritten.clear();
+    requested = received;
+  }
+
+  private void fail(IOException cause) {
+    ended = true;
+    destination.failed(cause);
+  }
+}

@@ -1,0 +1,110 @@
+package org.accrete.storage;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.zip.CRC32C;
+import org.accrete.base.table.Checksums;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.Disk;
+
+/**
+ * Parts as files. Every method waits for the disk.
+ *
+ * <p>A file's name spells out its whole {@link Part}, length and checksum included, and nothing is
+ * trusted until it has been checked against that name. So a write is atomic without a rename: a torn
+ * file is no part at all.
+ */
+final class PartFiles {
+  private static final String FOLDER = "parts";
+  private static final Pattern NAME =
+      Pattern.compile(FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
+
+  private final Disk disk;
+
+  PartFiles(Disk disk) {
+    this.disk = disk;
+  }
+
+  /** What the folder claims to hold. Files that are not ours are left alone. */
+  List<Part> list() throws IOException {
+    return disk.list(FOLDER).stream()
+        .map(NAME::matcher)
+        .filter(Matcher::matches)
+        .map(PartFiles::parse)
+        .toList();
+  }
+
+  /** Writing at the start begins a new file, since an old one may still be mapped. */
+  void write(Part part, long position, MemorySegment bytes) throws IOException {
+    if (position == 0) {
+      delete(part);
+    }
+    disk.write(name(part), position, bytes);
+  }
+
+  void sync(Part part) throws IOException {
+    disk.sync(name(part));
+  }
+
+  void read(Part part, long position, MemorySegment into) throws IOException {
+    disk.read(name(part), position, into);
+  }
+
+  void delete(Part part) throws IOException {
+    disk.delete(name(part));
+  }
+
+  /** Checks the file without mapping it. */
+  void verify(Part part) throws IOException {
+    CRC32C checksum = new CRC32C();
+    expect(part, disk.size(name(part)), part.checksum());
+    byte[] buffer = new byte[Message.chunkLength(part, 0)];
+    for (int chunk = 0; chunk < Message.chunks(part); chunk++) {
+      int length = Message.chunkLength(part, chunk);
+      read(part, Message.chunkStart(chunk), MemorySegment.ofArray(buffer).asSlice(0, length));
+      checksum.update(buffer, 0, length);
+    }
+    expect(part, part.bytes(), (int) checksum.getValue());
+  }
+
+  /** Checking through the mapping also takes the page faults that a worker would have taken. */
+  MemorySegment mapVerified(Part part) throws IOException {
+    MemorySegment bytes = disk.map(name(part));
+    expect(part, bytes.byteSize(), Checksums.of(bytes));
+    return bytes;
+  }
+
+  private static void expect(Part part, long bytes, int checksum) throws Damaged {
+    if (bytes != part.bytes() || checksum != part.checksum()) {
+      throw new Damaged(name(part) + " does not match its length and checksum");
+    }
+  }
+
+  static String name(Part part) {
+    return FOLDER + "/" + part.table() + "-" + part.partition() + "-" + part.ordinal() + "-"
+        + part.rows() + "-" + part.bytes() + "-" + HexFormat.of().toHexDigits(part.checksum());
+  }
+
+  private static Part parse(Matcher name) {
+    return new Part(
+        Long.parseLong(name.group(1)),
+        Integer.parseInt(name.group(2)),
+        Integer.parseInt(name.group(3)),
+        Long.parseLong(name.group(4)),
+        Long.parseLong(name.group(5)),
+        HexFormat.fromHexDigits(name.group(6)));
+  }
+
+  /** The file was read, and is not the part. Other failures may pass, so they delete nothing. */
+  static final class Damaged extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    Damaged(String reason) {
+      super(reason);
+    }
+  }
+}

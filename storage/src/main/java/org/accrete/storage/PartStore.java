@@ -1,0 +1,204 @@
+package org.accrete.storage;
+
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.accrete.base.table.Part;
+
+/**
+ * The state of each part's file on this node.
+ *
+ * <p>Invariant: a part is {@linkplain #isSound sound} only if this process has both seen its bytes
+ * match its name and fsynced it, and is handed to the engine only through a mapping that matched too.
+ * At most one errand changes or checks a file at a time.
+ */
+final class PartStore {
+  private static final System.Logger LOG = System.getLogger(PartStore.class.getName());
+  private static final int MAX_CHECKS = 8;
+
+  /** Well below the 65,530 mappings that Linux allows a process. */
+  private static final int MAX_MAPPINGS = 16_384;
+
+  private enum State {
+    /** Being written or deleted. */
+    CLAIMED,
+    /** Left by an earlier process. Peers may read it, since they check what they get. */
+    FOUND,
+    SOUND
+  }
+
+  private static final class Copy {
+    State state;
+    boolean checking;
+    long sinceNanos;
+
+    Copy(State state, long sinceNanos) {
+      this.state = state;
+      this.sinceNanos = sinceNanos;
+    }
+  }
+
+  private final Surroundings world;
+  private final PartFiles files;
+  private final Map<Part, Copy> copies = new LinkedHashMap<>();
+  private final Map<Part, MemorySegment> mappings = new ConcurrentHashMap<>();
+  private final Set<Part> mappingOrder = new LinkedHashSet<>();
+  private int checks;
+  private long losses;
+
+  PartStore(Surroundings world, PartFiles files) {
+    this.world = world;
+    this.files = files;
+  }
+
+  /** Notes a file that is on the disk, if it is news. */
+  void found(Part part) {
+    copies.putIfAbsent(part, new Copy(State.FOUND, world.nanos()));
+  }
+
+  /** Safe for any thread. */
+  Optional<MemorySegment> mapping(Part part) {
+    return Optional.ofNullable(mappings.get(part));
+  }
+
+  boolean isSound(Part part) {
+    Copy copy = copies.get(part);
+    return copy != null && copy.state == State.SOUND;
+  }
+
+  /** Whether there is a finished file, checked or not. */
+  boolean has(Part part) {
+    Copy copy = copies.get(part);
+    return copy != null && copy.state != State.CLAIMED;
+  }
+
+  boolean isVacant(Part part) {
+    return !copies.containsKey(part);
+  }
+
+  /** The finished files that have been here for at least so many seconds, oldest first. */
+  List<Part> olderThan(int seconds) {
+    long now = world.nanos();
+    return copies.entrySet().stream()
+        .filter(entry -> entry.getValue().state != State.CLAIMED)
+        .filter(entry -> now - entry.getValue().sinceNanos >= seconds * SECOND)
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
+  /** Rises whenever a part stops being sound. */
+  long losses() {
+    return losses;
+  }
+
+  /** Reserves a vacant part's file for one writer, who must then install or abandon it. */
+  void claim(Part part) {
+    copies.put(part, new Copy(State.CLAIMED, world.nanos()));
+  }
+
+  void install(Part part) {
+    copies.put(part, new Copy(State.SOUND, world.nanos()));
+  }
+
+  /** Deletes a file that the caller claimed. If that fails, the next listing finds it again. */
+  void abandon(Part part) {
+    forget(part);
+    claim(part);
+    world.perform(() -> files.delete(part), () -> copies.remove(part), _ -> copies.remove(part));
+  }
+
+  /** Deletes a finished file, unless it is being checked. */
+  void remove(Part part) {
+    if (isIdle(part)) {
+      abandon(part);
+    }
+  }
+
+  /** Starts checking a finished file. Says false, and does nothing, if it cannot start now. */
+  boolean verify(Part part) {
+    return check(
+        part,
+        () -> {
+          files.verify(part);
+          return Optional.empty();
+        });
+  }
+
+  /** Like {@link #verify}, and leaves a {@link #mapping}. */
+  void map(Part part) {
+    if (!mappings.containsKey(part)) {
+      check(part, () -> Optional.of(files.mapVerified(part)));
+    }
+  }
+
+  private boolean check(Part part, Surroundings.Errand<Optional<MemorySegment>> errand) {
+    Copy copy = copies.get(part);
+    if (copy == null || checks >= MAX_CHECKS || !isIdle(part)) {
+      return false;
+    }
+    // A process that was killed may have left a whole file in the page cache and nowhere else.
+    boolean unsynced = copy.state == State.FOUND;
+    copy.checking = true;
+    checks++;
+    world.fetch(
+        () -> {
+          Optional<MemorySegment> mapping = errand.run();
+          if (unsynced) {
+            files.sync(part);
+          }
+          return mapping;
+        },
+        mapping -> {
+          checks--;
+          copy.checking = false;
+          copy.state = State.SOUND;
+          mapping.ifPresent(bytes -> keepMapping(part, bytes));
+        },
+        failure -> {
+          checks--;
+          distrust(part, failure);
+        });
+    return true;
+  }
+
+  private void distrust(Part part, IOException failure) {
+    LOG.log(System.Logger.Level.WARNING, "fetching a part again: {0}", failure.getMessage());
+    if (failure instanceof PartFiles.Damaged) {
+      abandon(part);
+    } else {
+      forget(part);
+    }
+  }
+
+  private void keepMapping(Part part, MemorySegment bytes) {
+    mappings.put(part, bytes);
+    mappingOrder.add(part);
+    if (mappingOrder.size() > MAX_MAPPINGS) {
+      unmap(mappingOrder.iterator().next());
+    }
+  }
+
+  private void forget(Part part) {
+    losses += has(part) ? 1 : 0;
+    copies.remove(part);
+    unmap(part);
+  }
+
+  private void unmap(Part part) {
+    mappings.remove(part);
+    mappingOrder.remove(part);
+  }
+
+  private boolean isIdle(Part part) {
+    Copy copy = copies.get(part);
+    return copy != null && copy.state != State.CLAIMED && !copy.checking;
+  }
+}

@@ -1,0 +1,79 @@
+package org.accrete.storage;
+
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import org.accrete.base.table.Part;
+
+/**
+ * Compares the disk with what the node believes, so that a copy that vanished or rotted is replaced
+ * before the other one is needed. It lists the folder often and reads the files again slowly.
+ */
+final class Patrol {
+  private static final long LISTING_NANOS = 5 * SECOND;
+  private static final int REREAD_AFTER_SECONDS = 600;
+  private static final long REREAD_BYTES_PER_SECOND = 4 << 20;
+
+  private final Surroundings world;
+  private final PartFiles files;
+  private final PartStore store;
+  private final Set<Part> suspects = new LinkedHashSet<>();
+  private final Queue<Part> rereads = new ArrayDeque<>();
+  private long nextListingNanos;
+  private long nextRereadNanos;
+  private boolean listing;
+  private boolean listed;
+
+  Patrol(Surroundings world, PartFiles files, PartStore store) {
+    this.world = world;
+    this.files = files;
+    this.store = store;
+    this.nextListingNanos = world.nanos();
+    this.nextRereadNanos = world.nanos();
+  }
+
+  /** Until then the node does not know what it has, so it must not say that it lacks anything. */
+  boolean hasListed() {
+    return listed;
+  }
+
+  void suspect(Part part) {
+    if (store.has(part)) {
+      suspects.add(part);
+    }
+  }
+
+  void advance() {
+    long now = world.nanos();
+    if (!listing && now - nextListingNanos >= 0) {
+      listing = true;
+      nextListingNanos = now + LISTING_NANOS;
+      List<Part> believed = store.olderThan(0);
+      world.fetch(files::list, seen -> compare(believed, seen), _ -> listing = false);
+    }
+    suspects.removeIf(part -> !store.has(part) || store.verify(part));
+    if (now - nextRereadNanos >= 0) {
+      if (rereads.isEmpty()) {
+        rereads.addAll(store.olderThan(REREAD_AFTER_SECONDS));
+      }
+      Optional<Part> next = Optional.ofNullable(rereads.poll());
+      next.ifPresent(this::suspect);
+      nextRereadNanos = now + SECOND * (1 + next.map(Part::bytes).orElse(0L) / REREAD_BYTES_PER_SECOND);
+    }
+  }
+
+  /** A file may come or go during the listing; checking it settles the matter either way. */
+  private void compare(List<Part> believed, List<Part> seen) {
+    listing = false;
+    listed = true;
+    seen.forEach(store::found);
+    Set<Part> present = new HashSet<>(seen);
+    believed.stream().filter(part -> !present.contains(part)).forEach(this::suspect);
+  }
+}

@@ -1,0 +1,121 @@
+package org.accrete.storage;
+
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.port.Decisions.Durable;
+
+/**
+ * One new part on its way to its keepers.
+ *
+ * <p>It succeeds only when the keepers of the current manifest have each said that they fsynced it,
+ * and they span enough hosts. It ends only when no errand is reading the publisher's bytes.
+ */
+final class Publication {
+  private static final long REPEAT_NANOS = SECOND / 2;
+
+  private final Surroundings world;
+  private final Ledger ledger;
+  private final Part part;
+  private final MemorySegment bytes;
+  private final CompletableFuture<Durable> outcome;
+  private final Set<NodeId> holders = new LinkedHashSet<>();
+  private final Map<NodeId, String> refusals = new LinkedHashMap<>();
+  private final Map<NodeId, Long> offeredNanos = new HashMap<>();
+  private int readers;
+  private boolean ending;
+
+  Publication(
+      Surroundings world, Ledger ledger, Part part, MemorySegment bytes, CompletableFuture<Durable> outcome) {
+    this.world = world;
+    this.ledger = ledger;
+    this.part = part;
+    this.bytes = bytes;
+    this.outcome = outcome;
+  }
+
+  Part part() {
+    return part;
+  }
+
+  void storedAt(NodeId node) {
+    holders.add(node);
+  }
+
+  void refusedAt(NodeId node, String reason) {
+    refusals.put(node, reason);
+  }
+
+  /** The bytes, which stay valid until a matching {@link #release}; nothing once it is ending. */
+  Optional<MemorySegment> acquire() {
+    if (ending) {
+      return Optional.empty();
+    }
+    readers++;
+    return Optional.of(bytes);
+  }
+
+  void release() {
+    readers--;
+  }
+
+  /** Reminds the keepers that have not answered, and says whether the publication is over. */
+  boolean advance(Consumer<Publication> keepHere) {
+    // A node that left may come back with an empty disk.
+    holders.removeIf(node -> !ledger.isUp(node));
+    List<NodeId> keepers = ledger.keepers(part.partition());
+    Optional<String> failure = failure(keepers);
+    boolean durable = holders.containsAll(keepers) && ledger.spanEnoughHosts(keepers);
+    ending = durable || failure.isPresent();
+    if (!ending) {
+      for (NodeId keeper : keepers) {
+        if (!holders.contains(keeper)) {
+          if (keeper.equals(world.self())) {
+            keepHere.accept(this);
+          } else {
+            offer(keeper);
+          }
+        }
+      }
+    } else if (readers == 0) {
+      failure.ifPresentOrElse(
+          reason -> outcome.completeExceptionally(new IOException(reason)),
+          () -> outcome.complete(new Durable(part, keepers)));
+      return true;
+    }
+    return false;
+  }
+
+  private Optional<String> failure(List<NodeId> keepers) {
+    if (ledger.isDead(part)) {
+      return Optional.of("table " + part.table() + " is no longer wanted");
+    }
+    return keepers.stream()
+        .filter(refusals::containsKey)
+        .findFirst()
+        .map(node -> "node " + node + " cannot store a table: " + refusals.get(node));
+  }
+
+  private void offer(NodeId keeper) {
+    Long last = offeredNanos.get(keeper);
+    if (last == null || world.nanos() - last > REPEAT_NANOS) {
+      offeredNanos.put(keeper, world.nanos());
+      boolean inline = last == null && Message.chunks(part) == 1;
+      Frame frame = Frame.of(new Message.Offer(part), inline ? (int) part.bytes() : 0);
+      frame.payload().copyFrom(bytes.asSlice(0, frame.payload().byteSize()));
+      world.send(keeper, frame);
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package org.accrete.storage;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import org.accrete.base.table.Part;
+
+/** The parts that this node is publishing. A bounded number are under way; the rest wait in order. */
+final class Publications {
+  private static final int MAX_UNDER_WAY = 128;
+
+  private final Surroundings world;
+  private final PartFiles files;
+  private final PartStore store;
+  private final Intake intake;
+  private final List<Publication> underWay = new ArrayList<>();
+
+  /** Bounded by the publishers' memory, which holds the bytes of each. */
+  private final Queue<Publication> waiting = new ArrayDeque<>();
+
+  Publications(Surroundings world, PartFiles files, PartStore store, Intake intake) {
+    this.world = world;
+    this.files = files;
+    this.store = store;
+    this.intake = intake;
+  }
+
+  void add(Publication publication) {
+    waiting.add(publication);
+  }
+
+  List<Publication> of(Part part) {
+    return underWay.stream().filter(publication -> publication.part().equals(part)).toList();
+  }
+
+  boolean isIdle() {
+    return underWay.isEmpty();
+  }
+
+  void advance() {
+    underWay.removeIf(publication -> publication.advance(this::keepHere));
+    while (underWay.size() < MAX_UNDER_WAY && !waiting.isEmpty()) {
+      Publication next = waiting.remove();
+      if (!next.advance(this::keepHere)) {
+        underWay.add(next);
+      }
+    }
+  }
+
+  private void keepHere(Publication publication) {
+    Part part = publication.part();
+    if (store.isSound(part)) {
+      world.post(() -> publication.storedAt(world.self()));
+    } else if (store.isVacant(part)) {
+      publication.acquire().ifPresent(bytes -> write(publication, bytes));
+    } else {
+      store.verify(part);
+    }
+  }
+
+  private void write(Publication publication, MemorySegment bytes) {
+    Part part = publication.part();
+    store.claim(part);
+    world.perform(
+        () -> {
+          files.write(part, 0, bytes);
+          files.sync(part);
+        },
+        () -> {
+          publication.release();
+          intake.install(part);
+          publication.storedAt(world.self());
+        },
+        failure -> {
+          publication.release();
+          store.abandon(part);
+          publication.refusedAt(world.self(), String.valueOf(failure.getMessage()));
+        });
+  }
+}

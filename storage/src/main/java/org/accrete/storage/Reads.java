@@ -1,0 +1,103 @@
+package org.accrete.storage;
+
+import static java.util.Objects.requireNonNull;
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.base.memory.Memory;
+import org.accrete.base.memory.MemoryExhausted;
+import org.accrete.base.table.Part;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lends parts to readers such as a result fetch. A part that is elsewhere is pulled into memory, so
+ * reading leaves nothing on this node's disk and works when that is full.
+ */
+final class Reads {
+  private static final long PATIENCE_NANOS = 20 * SECOND;
+
+  private final PartStore store;
+  private final Downloads downloads;
+  private final Memory memory;
+
+  /** Bounded by the readers, who each wait for a few parts at a time. */
+  private final List<Read> reads = new ArrayList<>();
+
+  Reads(PartStore store, Downloads downloads, Memory memory) {
+    this.store = store;
+    this.downloads = downloads;
+    this.memory = memory;
+  }
+
+  void add(Part part, CompletableFuture<Borrowed> outcome) {
+    reads.add(new Read(part, outcome));
+  }
+
+  void advance() {
+    reads.removeIf(Read::advance);
+  }
+
+  private final class Read implements Destination {
+    final Part part;
+    final CompletableFuture<Borrowed> outcome;
+    @Nullable Download download;
+    @Nullable MemorySegment buffer;
+
+    Read(Part part, CompletableFuture<Borrowed> outcome) {
+      this.part = part;
+      this.outcome = outcome;
+    }
+
+    /** Says whether the read is over. */
+    boolean advance() {
+      if (download != null) {
+        if (download.isHopeless() || download.silentNanos() > PATIENCE_NANOS || outcome.isDone()) {
+          download.cancel(
+              "no reachable node holds partition " + part.partition() + " of table " + part.table()
+                  + "; try again when one of its holders is back");
+        }
+      } else if (store.has(part)) {
+        store.map(part);
+        store.mapping(part).ifPresent(bytes -> outcome.complete(new Borrowed(bytes, () -> {})));
+      } else {
+        download = downloads.start(part, Download.Urgency.DEMANDED, this);
+      }
+      return outcome.isDone() && (download == null || download.hasEnded());
+    }
+
+    @Override
+    public void write(long position, MemorySegment bytes) throws IOException {
+      if (buffer == null) {
+        try {
+          buffer = memory.allocate(part.bytes());
+        } catch (MemoryExhausted e) {
+          throw new IOException(e.getMessage(), e);
+        }
+      }
+      buffer.asSlice(position).copyFrom(bytes);
+    }
+
+    @Override
+    public void seal() {}
+
+    @Override
+    public void arrived() {
+      MemorySegment bytes = requireNonNull(buffer);
+      if (!outcome.complete(new Borrowed(bytes, () -> memory.free(bytes)))) {
+        memory.free(bytes);
+      }
+    }
+
+    @Override
+    public void failed(IOException cause) {
+      if (buffer != null) {
+        memory.free(buffer);
+      }
+      outcome.completeExceptionally(cause);
+    }
+  }
+}

@@ -1,0 +1,70 @@
+package org.accrete.storage;
+
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+
+/**
+ * Looks for a node that can supply a part: first among its replicas, then among all nodes.
+ *
+ * <p>Silence is not absence. A part is hopeless only when every node has denied having it in two
+ * rounds running; one round could miss a copy that moved while it was being asked for.
+ */
+final class Search {
+  private static final long FIRST_PAUSE_NANOS = SECOND / 4;
+  private static final long LONGEST_PAUSE_NANOS = 4 * SECOND;
+
+  private final Surroundings world;
+  private final Ledger ledger;
+  private final Part part;
+  private final Set<NodeId> awaited = new LinkedHashSet<>();
+  private int rounds;
+  private boolean askedAll;
+  private int fruitlessRounds;
+  private long nextRoundNanos;
+
+  Search(Surroundings world, Ledger ledger, Part part) {
+    this.world = world;
+    this.ledger = ledger;
+    this.part = part;
+  }
+
+  void advance() {
+    boolean denied = awaited.isEmpty() && !askedAll && ledger.isCommitted(part);
+    if (rounds > 0 && !denied && world.nanos() - nextRoundNanos < 0) {
+      return;
+    }
+    askedAll = rounds > 0 && ledger.isCommitted(part);
+    awaited.clear();
+    awaited.addAll(askedAll ? ledger.manifest().hosts().keySet() : ledger.replicas(part.partition()));
+    awaited.remove(world.self());
+    awaited.forEach(node -> world.send(node, new Message.Ask(part)));
+    nextRoundNanos = world.nanos() + Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(rounds / 2, 8));
+    rounds++;
+    countIfFruitless();
+  }
+
+  void absentAt(NodeId node) {
+    if (awaited.remove(node)) {
+      countIfFruitless();
+    }
+  }
+
+  boolean isHopeless() {
+    return fruitlessRounds >= 2;
+  }
+
+  /** Whether it has gone on for so long that it should not keep other repairs waiting. */
+  boolean isSlow() {
+    return rounds > 1;
+  }
+
+  private void countIfFruitless() {
+    if (askedAll && awaited.isEmpty()) {
+      fruitlessRounds++;
+    }
+  }
+}

@@ -1,0 +1,112 @@
+package org.accrete.storage;
+
+import static java.util.Objects.requireNonNull;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
+import org.accrete.base.memory.Memory;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.Disk;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.NodeId;
+import org.accrete.base.world.Scheduler;
+import org.accrete.engine.port.Decisions.Durable;
+import org.accrete.engine.port.Parts;
+
+/** One node's table files, and its share in keeping each on two hosts. Safe for any thread. */
+public final class Storage implements Parts {
+  /** Further frames are dropped, which the protocol mends like any other loss. */
+  private static final long MAX_QUEUED_FRAME_BYTES = 96 << 20;
+
+  private static final int FRAME_OVERHEAD_BYTES = 256;
+
+  private final Surroundings world;
+  private final PartStore store;
+  private final StorageAgent agent;
+  private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
+  private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
+  private final AtomicBoolean updateQueued = new AtomicBoolean();
+  private final AtomicLong queuedFrameBytes = new AtomicLong();
+
+  /** Starts the agent. */
+  public Storage(NodeId self, Scheduler scheduler, Network network, Disk disk, Memory memory) {
+    PartFiles files = new PartFiles(disk);
+    world = new Surroundings(self, scheduler, network);
+    store = new PartStore(world, files);
+    agent = new StorageAgent(world, files, store, memory);
+    world.start(agent);
+  }
+
+  public void update(Manifest manifest) {
+    latest.set(manifest);
+    if (!updateQueued.getAndSet(true)) {
+      world.post(
+          () -> {
+            updateQueued.set(false);
+            agent.update(requireNonNull(latest.get()));
+          });
+    }
+  }
+
+  public Holdings holdings() {
+    return agent.holdings();
+  }
+
+  /**
+   * Takes a frame of {@code Traffic.PARTS}.
+   *
+   * @throws MalformedMessage if it is garbage
+   */
+  public void receive(NodeId from, byte[] bytes) {
+    Frame frame = Frame.decode(bytes);
+    long cost = (long) bytes.length + FRAME_OVERHEAD_BYTES;
+    if (queuedFrameBytes.get() < MAX_QUEUED_FRAME_BYTES) {
+      queuedFrameBytes.addAndGet(cost);
+      world.post(
+          () -> {
+            queuedFrameBytes.addAndGet(-cost);
+            agent.receive(from, frame);
+          });
+    }
+  }
+
+  @Override
+  public Optional<MemorySegment> open(Part part) {
+    Optional<MemorySegment> mapping = store.mapping(part);
+    if (mapping.isEmpty() && queuedDemands.add(part)) {
+      world.post(
+          () -> {
+            queuedDemands.remove(part);
+            agent.demand(part);
+          });
+    }
+    return mapping;
+  }
+
+  /** Works from any node: the part goes to its partition's replicas, be this node one or not. */
+  @Override
+  public CompletableFuture<Durable> publish(Part part, MemorySegment bytes) {
+    if (bytes.byteSize() != part.bytes()) {
+      throw new IllegalArgumentException(part + " cannot be " + bytes.byteSize() + " bytes long");
+    }
+    CompletableFuture<Durable> outcome = new CompletableFuture<>();
+    world.post(() -> agent.publish(part, bytes, outcome));
+    return outcome;
+  }
+
+  /**
+   * Lends a part, wherever it is kept. Fails with an {@link java.io.IOException} if no node that can
+   * be reached has it.
+   */
+  public CompletableFuture<Borrowed> read(Part part) {
+    CompletableFuture<Borrowed> outcome = new CompletableFuture<>();
+    world.post(() -> agent.read(part, outcome));
+    return outcome;
+  }
+}

@@ -1,0 +1,119 @@
+package org.accrete.storage;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.base.memory.Memory;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.Agent;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.port.Decisions.Durable;
+
+/** The one thread that owns a node's storage state: it routes each event, then moves everything on. */
+final class StorageAgent implements Agent {
+  private static final int EVENTS_PER_STEP = 256;
+  private static final long BUSY_PATIENCE_NANOS = 20_000_000;
+  private static final long IDLE_PATIENCE_NANOS = 500_000_000;
+
+  private final Surroundings world;
+  private final Ledger ledger;
+  private final Downloads downloads;
+  private final Intake intake;
+  private final Publications publications;
+  private final Supply supply;
+  private final Reads reads;
+  private final Repair repair;
+  private final Disposal disposal;
+  private final Patrol patrol;
+  private volatile Holdings holdings =
+      new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Optional.empty());
+
+  StorageAgent(Surroundings world, PartFiles files, PartStore store, Memory memory) {
+    this.world = world;
+    ledger = new Ledger(world.self());
+    downloads = new Downloads(world, ledger);
+    intake = new Intake(world, ledger, files, store, downloads);
+    publications = new Publications(world, files, store, intake);
+    supply = new Supply(world, files, store, publications);
+    reads = new Reads(store, downloads, memory);
+    repair = new Repair(ledger, store, intake);
+    disposal = new Disposal(world, ledger, store);
+    patrol = new Patrol(world, files, store);
+  }
+
+  @Override
+  public int step() {
+    int events = world.runPosted(EVENTS_PER_STEP);
+    patrol.advance();
+    if (patrol.hasListed()) {
+      publications.advance();
+      supply.advance();
+      reads.advance();
+      repair.advance();
+      intake.advance();
+      downloads.advance();
+      disposal.advance();
+      holdings = new Holdings(ledger.manifest().version(), repair.whole(), intake.unavailable(), intake.diskFault());
+    }
+    return events;
+  }
+
+  @Override
+  public long patienceNanos() {
+    return downloads.isIdle() && publications.isIdle() ? IDLE_PATIENCE_NANOS : BUSY_PATIENCE_NANOS;
+  }
+
+  /** Safe for any thread. */
+  Holdings holdings() {
+    return holdings;
+  }
+
+  void update(Manifest next) {
+    Manifest previous = ledger.manifest();
+    if (next.version() < previous.version()) {
+      return;
+    }
+    ledger.update(next);
+    repair.manifestChanged();
+    if (!next.placement().equals(previous.placement())) {
+      disposal.placementChanged();
+    }
+    if (!next.hosts().equals(previous.hosts())) {
+      downloads.nodesChanged();
+    }
+  }
+
+  void demand(Part part) {
+    intake.wish(part, Download.Urgency.DEMANDED);
+  }
+
+  void publish(Part part, MemorySegment bytes, CompletableFuture<Durable> outcome) {
+    publications.add(new Publication(world, ledger, part, bytes, outcome));
+  }
+
+  void read(Part part, CompletableFuture<Borrowed> outcome) {
+    reads.add(part, outcome);
+  }
+
+  void receive(NodeId from, Frame frame) {
+    if (!patrol.hasListed()) {
+      return;
+    }
+    switch (frame.message()) {
+      case Message.Offer(Part part) -> intake.offered(from, part, frame.payload());
+      case Message.Stored(Part part) -> publications.of(part).forEach(each -> each.storedAt(from));
+      case Message.Refused(Part part, String reason) ->
+          publications.of(part).forEach(each -> each.refusedAt(from, reason));
+      case Message.Ask(Part part) -> supply.asked(from, part);
+      case Message.Present(Part part) -> downloads.of(part).forEach(each -> each.presentAt(from));
+      case Message.Absent(Part part) -> downloads.of(part).forEach(each -> each.absentAt(from));
+      case Message.Want(Part part, int chunk) -> supply.wanted(from, part, chunk);
+      case Message.Chunk(Part part, int chunk) ->
+          downloads.of(part).forEach(each -> each.accept(from, chunk, frame.payload()));
+      case Message.Suspect(Part part) -> patrol.suspect(part);
+      case Message.Confirm request -> disposal.confirm(from, request);
+      case Message.Confirmed reply -> disposal.confirmed(from, reply);
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.accrete.storage;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+
+/**
+ * Answers peers' downloads, from a part that is being published or from the disk. Chunks are read
+ * a few at a time, off the agent's thread.
+ */
+final class Supply {
+  private static final int MAX_READS = 8;
+
+  /** Further requests are dropped, and made again by their downloads. */
+  private static final int MAX_WAITING = 16_384;
+
+  private record Request(NodeId from, Part part, int chunk) {}
+
+  private final Surroundings world;
+  private final PartFiles files;
+  private final PartStore store;
+  private final Publications publications;
+  private final LinkedHashSet<Request> waiting = new LinkedHashSet<>();
+  private final Set<Request> reading = new HashSet<>();
+
+  Supply(Surroundings world, PartFiles files, PartStore store, Publications publications) {
+    this.world = world;
+    this.files = files;
+    this.store = store;
+    this.publications = publications;
+  }
+
+  void asked(NodeId from, Part part) {
+    boolean present = store.has(part) || !publications.of(part).isEmpty();
+    world.send(from, present ? new Message.Present(part) : new Message.Absent(part));
+  }
+
+  void wanted(NodeId from, Part part, int chunk) {
+    Request request = new Request(from, part, chunk);
+    boolean valid = chunk >= 0 && chunk < Message.chunks(part);
+    if (valid && waiting.size() < MAX_WAITING && !reading.contains(request)) {
+      waiting.add(request);
+    }
+  }
+
+  void advance() {
+    while (reading.size() < MAX_READS && !waiting.isEmpty()) {
+      serve(waiting.removeFirst());
+    }
+  }
+
+  private void serve(Request request) {
+    Part part = request.part();
+    long start = Message.chunkStart(request.chunk());
+    for (Publication publication : publications.of(part)) {
+      Optional<MemorySegment> bytes = publication.acquire();
+      if (bytes.isPresent()) {
+        send(request, into -> into.copyFrom(bytes.get().asSlice(start, into.byteSize())), publication::release);
+        return;
+      }
+    }
+    if (store.has(part)) {
+      send(request, into -> files.read(part, start, into), () -> {});
+    } else {
+      world.send(request.from(), new Message.Absent(part));
+    }
+  }
+
+  private interface Filler {
+    void fill(MemorySegment into) throws IOException;
+  }
+
+  private void send(Request request, Filler filler, Runnable afterwards) {
+    Part part = request.part();
+    Runnable finish =
+        () -> {
+          reading.remove(request);
+          afterwards.run();
+        };
+    reading.add(request);
+    world.perform(
+        () -> {
+          Frame frame = Frame.of(new Message.Chunk(part, request.chunk()), Message.chunkLength(part, request.chunk()));
+          filler.fill(frame.payload());
+          world.send(request.from(), frame);
+        },
+        finish,
+        _ -> {
+          finish.run();
+          store.verify(part);
+        });
+  }
+}

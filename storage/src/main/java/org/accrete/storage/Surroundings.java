@@ -1,0 +1,99 @@
+package org.accrete.storage;
+
+import java.io.IOException;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.accrete.base.world.Agent;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.accrete.base.world.Scheduler;
+
+/** How the storage agent reaches peers, the clock and slow work, and how those reach it. */
+final class Surroundings {
+  static final long SECOND = 1_000_000_000L;
+
+  /** Work that waits for a disk. */
+  interface Errand<T> {
+    T run() throws IOException;
+  }
+
+  /** An errand with no result. */
+  interface Chore {
+    void run() throws IOException;
+  }
+
+  private final NodeId self;
+  private final Scheduler scheduler;
+  private final Network network;
+  private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+  private volatile Runnable waker = () -> {};
+
+  Surroundings(NodeId self, Scheduler scheduler, Network network) {
+    this.self = self;
+    this.scheduler = scheduler;
+    this.network = network;
+  }
+
+  void start(Agent agent) {
+    waker = scheduler.start("storage", agent);
+    waker.run();
+  }
+
+  NodeId self() {
+    return self;
+  }
+
+  long nanos() {
+    return scheduler.nanos();
+  }
+
+  void send(NodeId to, Message message) {
+    send(to, Frame.of(message, 0));
+  }
+
+  void send(NodeId to, Frame frame) {
+    network.send(to, Traffic.PARTS, frame.bytes());
+  }
+
+  /** Has the agent run an event. Safe for any thread; each caller bounds what it posts. */
+  void post(Runnable event) {
+    mailbox.add(event);
+    waker.run();
+  }
+
+  int runPosted(int limit) {
+    int ran = 0;
+    for (Runnable event; ran < limit && (event = mailbox.poll()) != null; ran++) {
+      event.run();
+    }
+    return ran;
+  }
+
+  /** Runs the errand off the agent's thread, and then one of the two outcomes on it. */
+  <T> void fetch(Errand<T> errand, Consumer<T> succeeded, Consumer<IOException> failed) {
+    scheduler.blocking(
+        () -> {
+          try {
+            T result = errand.run();
+            post(() -> succeeded.accept(result));
+          } catch (IOException e) {
+            post(() -> failed.accept(e));
+          } catch (InternalError e) {
+            // How the JVM reports that a mapped file was cut short or could not be read.
+            post(() -> failed.accept(new IOException("a mapped file cannot be read", e)));
+          }
+        });
+  }
+
+  void perform(Chore chore, Runnable succeeded, Consumer<IOException> failed) {
+    fetch(
+        () -> {
+          chore.run();
+          return true;
+        },
+        _ -> succeeded.run(),
+        failed);
+  }
+}

@@ -1,0 +1,140 @@
+package org.accrete.storage.local;
+
+import static java.util.Objects.requireNonNull;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileStore;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.accrete.base.world.Disk;
+
+/**
+ * A node's folder. It keeps a reserve: files and spills are refused while the file system is nearly
+ * full, so that a coordinator's log on the same disk can still record the failure.
+ */
+public final class FileDisk implements Disk {
+  private static final long RESERVE_BYTES = 256 << 20;
+
+  /** On a small volume the reserve is this fraction instead. */
+  private static final int RESERVE_DIVISOR = 16;
+
+  /** Bounds the direct buffer that the JDK keeps for each thread that writes from the heap. */
+  private static final int HEAP_SLICE_BYTES = 256 << 10;
+
+  private static final int NATIVE_SLICE_BYTES = 8 << 20;
+
+  private final Path root;
+  private final FileStore volume;
+  private final long reserveBytes;
+  private final Unmapper unmapper = new Unmapper();
+
+  public FileDisk(Path root) throws IOException {
+    this.root = Files.createDirectories(root.toAbsolutePath());
+    this.volume = Files.getFileStore(this.root);
+    this.reserveBytes = Math.min(RESERVE_BYTES, volume.getTotalSpace() / RESERVE_DIVISOR);
+  }
+
+  @Override
+  public void write(String name, long position, MemorySegment bytes) throws IOException {
+    requireRoom(bytes.byteSize());
+    int sliceBytes = bytes.isNative() ? NATIVE_SLICE_BYTES : HEAP_SLICE_BYTES;
+    try (FileChannel file = create(name)) {
+      for (long done = 0; done < bytes.byteSize(); ) {
+        MemorySegment slice = bytes.asSlice(done, Math.min(sliceBytes, bytes.byteSize() - done));
+        done += file.write(slice.asByteBuffer(), position + done);
+      }
+    }
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    Path file = root.resolve(name);
+    force(file);
+    force(requireNonNull(file.getParent()));
+  }
+
+  @Override
+  public void read(String name, long position, MemorySegment into) throws IOException {
+    try (FileChannel file = FileChannel.open(root.resolve(name))) {
+      for (long done = 0; done < into.byteSize(); ) {
+        MemorySegment slice = into.asSlice(done, Math.min(HEAP_SLICE_BYTES, into.byteSize() - done));
+        int count = file.read(slice.asByteBuffer(), position + done);
+        if (count < 0) {
+          throw new EOFException(root.resolve(name) + " is cut short");
+        }
+        done += count;
+      }
+    }
+  }
+
+  @Override
+  public MemorySegment map(String name) throws IOException {
+    try (FileChannel file = FileChannel.open(root.resolve(name))) {
+      MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
+      unmapper.mapped(name, mapping);
+      return mapping;
+    }
+  }
+
+  @Override
+  public long size(String name) throws IOException {
+    return Files.size(root.resolve(name));
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    if (Files.deleteIfExists(root.resolve(name))) {
+      unmapper.deleted(name);
+    }
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    try (Stream<Path> files = Files.list(root.resolve(folder))) {
+      return files.map(file -> folder + "/" + file.getFileName()).sorted().toList();
+    } catch (NoSuchFileException absent) {
+      return List.of();
+    } catch (UncheckedIOException e) {
+      throw new IOException(e.getMessage(), e);
+    }
+  }
+
+  void requireRoom(long bytes) throws IOException {
+    long free = volume.getUsableSpace();
+    if (free - bytes < reserveBytes) {
+      throw new IOException(
+          "the disk under " + root + " is full (" + (free >> 20) + " MiB free, " + (reserveBytes >> 20)
+              + " MiB kept in reserve); drop data sets or results, or free some space");
+    }
+  }
+
+  /** Opens a file for reading and writing, creating it and its folder if need be. */
+  FileChannel create(String name) throws IOException {
+    Path file = root.resolve(name);
+    Set<StandardOpenOption> options =
+        Set.of(StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
+    try {
+      return FileChannel.open(file, options);
+    } catch (NoSuchFileException noFolder) {
+      Files.createDirectories(requireNonNull(file.getParent()));
+      force(root);
+      return FileChannel.open(file, options);
+    }
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel file = FileChannel.open(path)) {
+      file.force(true);
+    }
+  }
+}
