@@ -29,7 +29,8 @@ import org.jspecify.annotations.Nullable;
  */
 public final class DiskCheckpoints implements Checkpoints {
   private static final String FOLDER = "checkpoints";
-  private static final Pattern NAME = Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})");
+  private static final Pattern NAME =
+      Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})");
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
   private static final long CLOSED = -1;
 
@@ -62,7 +63,8 @@ public final class DiskCheckpoints implements Checkpoints {
       throw new IOException(name(stream) + " may have lost its end; start another stream");
     }
     ends.put(stream, CLOSED);
-    ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES).putInt(piece.length).putInt(checksum(end, piece));
+    ByteBuffer header =
+        ByteBuffer.allocate(HEADER_BYTES).putInt(piece.length).putInt(checksum(end, piece));
     disk.write(name(stream), end, MemorySegment.ofArray(header.array()));
     disk.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(piece));
     ends.put(stream, end + HEADER_BYTES + piece.length);
@@ -93,7 +95,10 @@ public final class DiskCheckpoints implements Checkpoints {
 
   @Override
   public void retain(Set<Long> stages) {
-    ends.keySet().stream().filter(stream -> !stages.contains(stream.stage())).toList().forEach(this::delete);
+    ends.keySet().stream()
+        .filter(stream -> !stages.contains(stream.stage()))
+        .toList()
+        .forEach(this::delete);
   }
 
   private static int checksum(long position, byte[] piece) {
@@ -109,7 +114,9 @@ public final class DiskCheckpoints implements Checkpoints {
 
   private static Stream parse(Matcher name) {
     return new Stream(
-        Long.parseLong(name.group(1)), Integer.parseInt(name.group(2)), Long.parseLong(name.group(3)));
+        Long.parseLong(name.group(1)),
+        Integer.parseInt(name.group(2)),
+        Long.parseLong(name.group(3)));
   }
 
   private final class Pieces implements Iterator<byte[]> {

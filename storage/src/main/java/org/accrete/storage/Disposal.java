@@ -16,8 +16,9 @@ import org.accrete.base.world.NodeId;
  *
  * <p>Invariant: deleting a spare copy never leaves a live part on too few hosts, however stale this
  * node's manifest is. It goes only when the partition's keepers each confirm a sound copy that they
- * mean to keep by a manifest at least as new. Such a keeper can drop its own copy only under a still
- * newer manifest, by the same rule, so the chain of promises always ends at nodes that hold the part.
+ * mean to keep by a manifest at least as new. Such a keeper can drop its own copy only under a
+ * still newer manifest, by the same rule, so the chain of promises always ends at nodes that hold
+ * the part.
  */
 final class Disposal {
   private static final long SWEEP_NANOS = SECOND;
@@ -46,7 +47,10 @@ final class Disposal {
   void advance() {
     if (world.nanos() - sweptNanos >= SWEEP_NANOS) {
       sweptNanos = world.nanos();
-      store.olderThan(0).stream().filter(ledger::isDead).limit(MAX_PER_SWEEP).forEach(store::remove);
+      store.olderThan(0).stream()
+          .filter(ledger::isDead)
+          .limit(MAX_PER_SWEEP)
+          .forEach(store::remove);
       if (++sweeps % SWEEPS_PER_ROUND == 0) {
         askAboutSpares();
       }
@@ -95,6 +99,7 @@ final class Disposal {
       }
     }
     long version = ledger.manifest().version();
-    questions.forEach((keeper, parts) -> world.send(keeper, new Message.Confirm(round, version, parts)));
+    questions.forEach(
+        (keeper, parts) -> world.send(keeper, new Message.Confirm(round, version, parts)));
   }
 }

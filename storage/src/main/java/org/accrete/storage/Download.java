@@ -18,9 +18,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pulls one part, chunk by chunk, from whoever has it.
  *
- * <p>The receiver asks for every chunk, so it alone bounds what is in flight and mends what is lost.
- * Chunks are written in order and the part arrives only if they add up to its checksum, so they may
- * come from any mix of sources.
+ * <p>The receiver asks for every chunk, so it alone bounds what is in flight and mends what is
+ * lost. Chunks are written in order and the part arrives only if they add up to its checksum, so
+ * they may come from any mix of sources.
  */
 final class Download {
   /** Why a part is wanted, most urgent first. */
@@ -131,7 +131,9 @@ final class Download {
   }
 
   void accept(NodeId from, int chunk, MemorySegment bytes) {
-    if (chunk >= received && chunk < requested && bytes.byteSize() == Message.chunkLength(part, chunk)) {
+    if (chunk >= received
+        && chunk < requested
+        && bytes.byteSize() == world.chunking().length(part, chunk)) {
       unwritten.put(chunk, bytes);
       contributors.add(from);
       heardNanos = world.nanos();
@@ -172,7 +174,7 @@ final class Download {
   }
 
   private int request(NodeId from, int allowance) {
-    int count = Math.min(Message.chunks(part) - requested, WINDOW_CHUNKS - window());
+    int count = Math.min(world.chunking().count(part) - requested, WINDOW_CHUNKS - window());
     count = Math.max(0, Math.min(count, allowance));
     for (int i = 0; i < count; i++) {
       world.send(from, new Message.Want(part, requested++));
@@ -186,7 +188,7 @@ final class Download {
     while (unwritten.containsKey(received)) {
       run.add(unwritten.remove(received++));
     }
-    boolean last = received == Message.chunks(part);
+    boolean last = received == world.chunking().count(part);
     world.fetch(
         () -> write(first, run, last),
         sealed -> {
@@ -204,7 +206,7 @@ final class Download {
   private boolean write(int first, List<MemorySegment> run, boolean last) throws IOException {
     for (int i = 0; i < run.size(); i++) {
       checksum.update(run.get(i).asByteBuffer());
-      destination.write(Message.chunkStart(first + i), run.get(i));
+      destination.write(world.chunking().start(first + i), run.get(i));
     }
     if (!last || (int) checksum.getValue() != part.checksum()) {
       return false;

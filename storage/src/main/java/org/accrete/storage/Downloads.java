@@ -11,13 +11,14 @@ import org.accrete.base.table.Part;
 import org.accrete.storage.Download.Urgency;
 
 /**
- * Shares one bounded window among all downloads, the most urgent first. Repair gets little of it, at
- * a limited rate, and almost none while a reader is waiting.
+ * Shares one bounded window among all downloads, the most urgent first. Repair gets little of it,
+ * at a limited rate, and almost none while a reader is waiting.
  */
 final class Downloads {
   private static final int WINDOW_CHUNKS = 96;
   private static final int REPAIR_WINDOW_CHUNKS = 32;
-  private static final long NANOS_PER_REPAIR_CHUNK = SECOND * Message.CHUNK_BYTES / (128 << 20);
+  private static final long NANOS_PER_REPAIR_CHUNK =
+      SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
 
   private final Surroundings world;
   private final Ledger ledger;
@@ -59,7 +60,8 @@ final class Downloads {
     all.sort(Comparator.comparing(Download::urgency));
     window = all.stream().mapToInt(Download::window).sum();
     long now = world.nanos();
-    repairPaidNanos = now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
+    repairPaidNanos =
+        now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
     int repairWindow = REPAIR_WINDOW_CHUNKS;
     for (Download download : all) {
       if (ledger.isDead(download.part())) {
@@ -68,7 +70,8 @@ final class Downloads {
       if (download.urgency() == Urgency.REPAIR) {
         int affordable = (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
         repairWindow -= download.window();
-        int asked = download.advance(Math.min(affordable, Math.min(repairWindow, WINDOW_CHUNKS - window)));
+        int asked =
+            download.advance(Math.min(affordable, Math.min(repairWindow, WINDOW_CHUNKS - window)));
         repairPaidNanos += asked * NANOS_PER_REPAIR_CHUNK;
         repairWindow -= asked;
         window += asked;

@@ -17,8 +17,9 @@ import org.accrete.storage.Download.Urgency;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets sound copies onto this node's disk, for whoever keeps wishing for them: a reader, a peer that
- * offers a part, or repair. A wish that is not repeated lapses, and its half-written file goes.
+ * Gets sound copies onto this node's disk, for whoever keeps wishing for them: a reader, a peer
+ * that offers a part, or repair. A wish that is not repeated lapses, and its half-written file
+ * goes.
  */
 final class Intake {
   private static final long LEASE_NANOS = 15 * SECOND;
@@ -77,17 +78,17 @@ final class Intake {
   /** Whether a wish for the part is getting nowhere for now. */
   boolean isStuck(Part part) {
     Wish wish = wishes.get(part);
-    return wish != null && (wish.fault != null || (wish.download != null && wish.download.isStuck()));
+    return wish != null
+        && (wish.fault != null || (wish.download != null && wish.download.isStuck()));
   }
 
   Set<Part> unavailable() {
     Set<Part> unavailable = new LinkedHashSet<>();
-    wishes.forEach(
-        (part, wish) -> {
-          if (wish.download != null && wish.download.isHopeless()) {
-            unavailable.add(part);
-          }
-        });
+    wishes.forEach((part, wish) -> {
+      if (wish.download != null && wish.download.isHopeless()) {
+        unavailable.add(part);
+      }
+    });
     return Collections.unmodifiableSet(unavailable);
   }
 

@@ -60,7 +60,8 @@ final class Ledger {
     if (!manifest.committed().containsKey(table)) {
       return Set.of();
     }
-    Listing listing = listings.computeIfAbsent(table, _ -> new Listing(partsOf(table), new HashMap<>()));
+    Listing listing =
+        listings.computeIfAbsent(table, _ -> new Listing(partsOf(table), new HashMap<>()));
     return listing
         .byPartition()
         .computeIfAbsent(

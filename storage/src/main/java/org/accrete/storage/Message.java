@@ -5,9 +5,6 @@ import org.accrete.base.table.Part;
 
 /** What nodes say to each other about parts. Any of it may be lost, late or said again. */
 sealed interface Message {
-  /** Small enough for the collector to treat as an ordinary object. */
-  int CHUNK_BYTES = 256 << 10;
-
   /** Keep this part; ask me for its chunks. If it has only one, that may be the frame's payload. */
   record Offer(Part part) implements Message {}
 
@@ -36,16 +33,4 @@ sealed interface Message {
   record Confirm(long round, long version, List<Part> parts) implements Message {}
 
   record Confirmed(long round, List<Part> parts) implements Message {}
-
-  static int chunks(Part part) {
-    return (int) Math.max(1, Math.ceilDiv(part.bytes(), CHUNK_BYTES));
-  }
-
-  static long chunkStart(int chunk) {
-    return (long) chunk * CHUNK_BYTES;
-  }
-
-  static int chunkLength(Part part, int chunk) {
-    return (int) Math.min(CHUNK_BYTES, part.bytes() - chunkStart(chunk));
-  }
 }

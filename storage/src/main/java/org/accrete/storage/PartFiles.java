@@ -15,13 +15,14 @@ import org.accrete.base.world.Disk;
  * Parts as files. Every method waits for the disk.
  *
  * <p>A file's name spells out its whole {@link Part}, length and checksum included, and nothing is
- * trusted until it has been checked against that name. So a write is atomic without a rename: a torn
- * file is no part at all.
+ * trusted until it has been checked against that name. So a write is atomic without a rename: a
+ * torn file is no part at all.
  */
 final class PartFiles {
   private static final String FOLDER = "parts";
   private static final Pattern NAME =
-      Pattern.compile(FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
+      Pattern.compile(
+          FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
 
   private final Disk disk;
 
@@ -62,10 +63,10 @@ final class PartFiles {
   void verify(Part part) throws IOException {
     CRC32C checksum = new CRC32C();
     expect(part, disk.size(name(part)), part.checksum());
-    byte[] buffer = new byte[Message.chunkLength(part, 0)];
-    for (int chunk = 0; chunk < Message.chunks(part); chunk++) {
-      int length = Message.chunkLength(part, chunk);
-      read(part, Message.chunkStart(chunk), MemorySegment.ofArray(buffer).asSlice(0, length));
+    byte[] buffer = new byte[Chunking.DEFAULT.length(part, 0)];
+    for (int chunk = 0; chunk < Chunking.DEFAULT.count(part); chunk++) {
+      int length = Chunking.DEFAULT.length(part, chunk);
+      read(part, Chunking.DEFAULT.start(chunk), MemorySegment.ofArray(buffer).asSlice(0, length));
       checksum.update(buffer, 0, length);
     }
     expect(part, part.bytes(), (int) checksum.getValue());
@@ -85,8 +86,19 @@ final class PartFiles {
   }
 
   static String name(Part part) {
-    return FOLDER + "/" + part.table() + "-" + part.partition() + "-" + part.ordinal() + "-"
-        + part.rows() + "-" + part.bytes() + "-" + HexFormat.of().toHexDigits(part.checksum());
+    return FOLDER
+        + "/"
+        + part.table()
+        + "-"
+        + part.partition()
+        + "-"
+        + part.ordinal()
+        + "-"
+        + part.rows()
+        + "-"
+        + part.bytes()
+        + "-"
+        + HexFormat.of().toHexDigits(part.checksum());
   }
 
   private static Part parse(Matcher name) {

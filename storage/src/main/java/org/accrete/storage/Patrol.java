@@ -64,7 +64,8 @@ final class Patrol {
       }
       Optional<Part> next = Optional.ofNullable(rereads.poll());
       next.ifPresent(this::suspect);
-      nextRereadNanos = now + SECOND * (1 + next.map(Part::bytes).orElse(0L) / REREAD_BYTES_PER_SECOND);
+      nextRereadNanos =
+          now + SECOND * (1 + next.map(Part::bytes).orElse(0L) / REREAD_BYTES_PER_SECOND);
     }
   }
 

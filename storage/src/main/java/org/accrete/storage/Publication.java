@@ -38,7 +38,11 @@ final class Publication {
   private boolean ending;
 
   Publication(
-      Surroundings world, Ledger ledger, Part part, MemorySegment bytes, CompletableFuture<Durable> outcome) {
+      Surroundings world,
+      Ledger ledger,
+      Part part,
+      MemorySegment bytes,
+      CompletableFuture<Durable> outcome) {
     this.world = world;
     this.ledger = ledger;
     this.part = part;
@@ -112,7 +116,7 @@ final class Publication {
     Long last = offeredNanos.get(keeper);
     if (last == null || world.nanos() - last > REPEAT_NANOS) {
       offeredNanos.put(keeper, world.nanos());
-      boolean inline = last == null && Message.chunks(part) == 1;
+      boolean inline = last == null && world.chunking().count(part) == 1;
       Frame frame = Frame.of(new Message.Offer(part), inline ? (int) part.bytes() : 0);
       frame.payload().copyFrom(bytes.asSlice(0, frame.payload().byteSize()));
       world.send(keeper, frame);

@@ -7,7 +7,9 @@ import java.util.List;
 import java.util.Queue;
 import org.accrete.base.table.Part;
 
-/** The parts that this node is publishing. A bounded number are under way; the rest wait in order. */
+/**
+ * The parts that this node is publishing. A bounded number are under way; the rest wait in order.
+ */
 final class Publications {
   private static final int MAX_UNDER_WAY = 128;
 

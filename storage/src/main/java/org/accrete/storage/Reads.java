@@ -57,7 +57,10 @@ final class Reads {
       if (download != null) {
         if (download.isHopeless() || download.silentNanos() > PATIENCE_NANOS || outcome.isDone()) {
           download.cancel(
-              "no reachable node holds partition " + part.partition() + " of table " + part.table()
+              "no reachable node holds partition "
+                  + part.partition()
+                  + " of table "
+                  + part.table()
                   + "; try again when one of its holders is back");
         }
       } else if (store.has(part)) {

@@ -77,7 +77,9 @@ final class Repair {
     for (int partition : ledger.placed()) {
       Set<Part> lacking = new LinkedHashSet<>();
       for (long table : ledger.manifest().committed().keySet()) {
-        ledger.committed(table, partition).stream().filter(part -> !store.isSound(part)).forEach(lacking::add);
+        ledger.committed(table, partition).stream()
+            .filter(part -> !store.isSound(part))
+            .forEach(lacking::add);
       }
       missing.put(partition, lacking);
     }

@@ -39,10 +39,12 @@ final class Search {
     }
     askedAll = rounds > 0 && ledger.isCommitted(part);
     awaited.clear();
-    awaited.addAll(askedAll ? ledger.manifest().hosts().keySet() : ledger.replicas(part.partition()));
+    awaited.addAll(
+        askedAll ? ledger.manifest().hosts().keySet() : ledger.replicas(part.partition()));
     awaited.remove(world.self());
     awaited.forEach(node -> world.send(node, new Message.Ask(part)));
-    nextRoundNanos = world.nanos() + Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(rounds / 2, 8));
+    nextRoundNanos =
+        world.nanos() + Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(rounds / 2, 8));
     rounds++;
     countIfFruitless();
   }

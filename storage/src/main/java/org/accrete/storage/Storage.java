@@ -36,8 +36,18 @@ public final class Storage implements Parts {
 
   /** Starts the agent. */
   public Storage(NodeId self, Scheduler scheduler, Network network, Disk disk, Memory memory) {
+    this(self, scheduler, network, disk, memory, Chunking.DEFAULT);
+  }
+
+  public Storage(
+      NodeId self,
+      Scheduler scheduler,
+      Network network,
+      Disk disk,
+      Memory memory,
+      Chunking chunking) {
     PartFiles files = new PartFiles(disk);
-    world = new Surroundings(self, scheduler, network);
+    world = new Surroundings(self, scheduler, network, chunking);
     store = new PartStore(world, files);
     agent = new StorageAgent(world, files, store, memory);
     world.start(agent);
@@ -46,11 +56,10 @@ public final class Storage implements Parts {
   public void update(Manifest manifest) {
     latest.set(manifest);
     if (!updateQueued.getAndSet(true)) {
-      world.post(
-          () -> {
-            updateQueued.set(false);
-            agent.update(requireNonNull(latest.get()));
-          });
+      world.post(() -> {
+        updateQueued.set(false);
+        agent.update(requireNonNull(latest.get()));
+      });
     }
   }
 
@@ -68,11 +77,10 @@ public final class Storage implements Parts {
     long cost = (long) bytes.length + FRAME_OVERHEAD_BYTES;
     if (queuedFrameBytes.get() < MAX_QUEUED_FRAME_BYTES) {
       queuedFrameBytes.addAndGet(cost);
-      world.post(
-          () -> {
-            queuedFrameBytes.addAndGet(-cost);
-            agent.receive(from, frame);
-          });
+      world.post(() -> {
+        queuedFrameBytes.addAndGet(-cost);
+        agent.receive(from, frame);
+      });
     }
   }
 
@@ -80,11 +88,10 @@ public final class Storage implements Parts {
   public Optional<MemorySegment> open(Part part) {
     Optional<MemorySegment> mapping = store.mapping(part);
     if (mapping.isEmpty() && queuedDemands.add(part)) {
-      world.post(
-          () -> {
-            queuedDemands.remove(part);
-            agent.demand(part);
-          });
+      world.post(() -> {
+        queuedDemands.remove(part);
+        agent.demand(part);
+      });
     }
     return mapping;
   }
@@ -101,8 +108,8 @@ public final class Storage implements Parts {
   }
 
   /**
-   * Lends a part, wherever it is kept. Fails with an {@link java.io.IOException} if no node that can
-   * be reached has it.
+   * Lends a part, wherever it is kept. Fails with an {@link java.io.IOException} if no node that
+   * can be reached has it.
    */
   public CompletableFuture<Borrowed> read(Part part) {
     CompletableFuture<Borrowed> outcome = new CompletableFuture<>();

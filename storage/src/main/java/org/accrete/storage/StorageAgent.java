@@ -10,7 +10,9 @@ import org.accrete.base.world.Agent;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Decisions.Durable;
 
-/** The one thread that owns a node's storage state: it routes each event, then moves everything on. */
+/**
+ * The one thread that owns a node's storage state: it routes each event, then moves everything on.
+ */
 final class StorageAgent implements Agent {
   private static final int EVENTS_PER_STEP = 256;
   private static final long BUSY_PATIENCE_NANOS = 20_000_000;
@@ -54,7 +56,12 @@ final class StorageAgent implements Agent {
       intake.advance();
       downloads.advance();
       disposal.advance();
-      holdings = new Holdings(ledger.manifest().version(), repair.whole(), intake.unavailable(), intake.diskFault());
+      holdings =
+          new Holdings(
+              ledger.manifest().version(),
+              repair.whole(),
+              intake.unavailable(),
+              intake.diskFault());
     }
     return events;
   }

@@ -10,8 +10,8 @@ import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
 
 /**
- * Answers peers' downloads, from a part that is being published or from the disk. Chunks are read
- * a few at a time, off the agent's thread.
+ * Answers peers' downloads, from a part that is being published or from the disk. Chunks are read a
+ * few at a time, off the agent's thread.
  */
 final class Supply {
   private static final int MAX_READS = 8;
@@ -42,7 +42,7 @@ final class Supply {
 
   void wanted(NodeId from, Part part, int chunk) {
     Request request = new Request(from, part, chunk);
-    boolean valid = chunk >= 0 && chunk < Message.chunks(part);
+    boolean valid = chunk >= 0 && chunk < world.chunking().count(part);
     if (valid && waiting.size() < MAX_WAITING && !reading.contains(request)) {
       waiting.add(request);
     }
@@ -56,11 +56,14 @@ final class Supply {
 
   private void serve(Request request) {
     Part part = request.part();
-    long start = Message.chunkStart(request.chunk());
+    long start = world.chunking().start(request.chunk());
     for (Publication publication : publications.of(part)) {
       Optional<MemorySegment> bytes = publication.acquire();
       if (bytes.isPresent()) {
-        send(request, into -> into.copyFrom(bytes.get().asSlice(start, into.byteSize())), publication::release);
+        send(
+            request,
+            into -> into.copyFrom(bytes.get().asSlice(start, into.byteSize())),
+            publication::release);
         return;
       }
     }
@@ -85,7 +88,10 @@ final class Supply {
     reading.add(request);
     world.perform(
         () -> {
-          Frame frame = Frame.of(new Message.Chunk(part, request.chunk()), Message.chunkLength(part, request.chunk()));
+          Frame frame =
+              Frame.of(
+                  new Message.Chunk(part, request.chunk()),
+                  world.chunking().length(part, request.chunk()));
           filler.fill(frame.payload());
           world.send(request.from(), frame);
         },

@@ -27,10 +27,12 @@ final class Surroundings {
   private final NodeId self;
   private final Scheduler scheduler;
   private final Network network;
+  private final Chunking chunking;
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
   private volatile Runnable waker = () -> {};
 
-  Surroundings(NodeId self, Scheduler scheduler, Network network) {
+  Surroundings(NodeId self, Scheduler scheduler, Network network, Chunking chunking) {
+    this.chunking = chunking;
     this.self = self;
     this.scheduler = scheduler;
     this.network = network;
@@ -43,6 +45,10 @@ final class Surroundings {
 
   NodeId self() {
     return self;
+  }
+
+  Chunking chunking() {
+    return chunking;
   }
 
   long nanos() {
@@ -73,18 +79,17 @@ final class Surroundings {
 
   /** Runs the errand off the agent's thread, and then one of the two outcomes on it. */
   <T> void fetch(Errand<T> errand, Consumer<T> succeeded, Consumer<IOException> failed) {
-    scheduler.blocking(
-        () -> {
-          try {
-            T result = errand.run();
-            post(() -> succeeded.accept(result));
-          } catch (IOException e) {
-            post(() -> failed.accept(e));
-          } catch (InternalError e) {
-            // How the JVM reports that a mapped file was cut short or could not be read.
-            post(() -> failed.accept(new IOException("a mapped file cannot be read", e)));
-          }
-        });
+    scheduler.blocking(() -> {
+      try {
+        T result = errand.run();
+        post(() -> succeeded.accept(result));
+      } catch (IOException e) {
+        post(() -> failed.accept(e));
+      } catch (InternalError e) {
+        // How the JVM reports that a mapped file was cut short or could not be read.
+        post(() -> failed.accept(new IOException("a mapped file cannot be read", e)));
+      }
+    });
   }
 
   void perform(Chore chore, Runnable succeeded, Consumer<IOException> failed) {

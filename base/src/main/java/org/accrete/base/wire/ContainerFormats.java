@@ -97,11 +97,10 @@ final class ContainerFormats {
         (out, value) -> {
           Map<?, ?> entries = (Map<?, ?>) value;
           out.unsigned(entries.size());
-          entries.forEach(
-              (key, each) -> {
-                keys.write(out, key);
-                values.write(out, each);
-              });
+          entries.forEach((key, each) -> {
+            keys.write(out, key);
+            values.write(out, each);
+          });
         },
         in -> {
           Map<Object, Object> entries = new LinkedHashMap<>();

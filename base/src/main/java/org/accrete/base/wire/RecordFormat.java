@@ -17,7 +17,8 @@ final class RecordFormat implements Format {
   private volatile @Nullable List<Format> formats;
 
   RecordFormat(Class<?> type) {
-    accessors = Arrays.stream(type.getRecordComponents()).map(RecordComponent::getAccessor).toList();
+    accessors =
+        Arrays.stream(type.getRecordComponents()).map(RecordComponent::getAccessor).toList();
     accessors.forEach(accessor -> accessor.setAccessible(true));
     try {
       constructor =

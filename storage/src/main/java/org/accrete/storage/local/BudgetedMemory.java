@@ -50,7 +50,8 @@ public final class BudgetedMemory implements Memory {
   public MemorySegment allocate(long bytes) {
     long size = blockSize(bytes);
     long limit = size < LARGE_BYTES ? budgetBytes : budgetBytes - budgetBytes / SMALL_SHARE_DIVISOR;
-    long address = usedBytes.addAndGet(size) <= limit || size < Spills.LEAST_BYTES ? obtain(size, bytes) : 0;
+    long address =
+        usedBytes.addAndGet(size) <= limit || size < Spills.LEAST_BYTES ? obtain(size, bytes) : 0;
     if (address == 0) {
       usedBytes.addAndGet(-size);
     }
@@ -93,7 +94,10 @@ public final class BudgetedMemory implements Memory {
       return spills.allocate(bytes);
     } catch (IOException e) {
       throw new MemoryExhausted(
-          "the node's " + (budgetBytes >> 20) + " MiB of memory for data is in use, and it cannot spill: " + e.getMessage());
+          "the node's "
+              + (budgetBytes >> 20)
+              + " MiB of memory for data is in use, and it cannot spill: "
+              + e.getMessage());
     }
   }
 

@@ -67,7 +67,8 @@ public final class FileDisk implements Disk {
   public void read(String name, long position, MemorySegment into) throws IOException {
     try (FileChannel file = FileChannel.open(root.resolve(name))) {
       for (long done = 0; done < into.byteSize(); ) {
-        MemorySegment slice = into.asSlice(done, Math.min(HEAP_SLICE_BYTES, into.byteSize() - done));
+        MemorySegment slice =
+            into.asSlice(done, Math.min(HEAP_SLICE_BYTES, into.byteSize() - done));
         int count = file.read(slice.asByteBuffer(), position + done);
         if (count < 0) {
           throw new EOFException(root.resolve(name) + " is cut short");
@@ -80,7 +81,8 @@ public final class FileDisk implements Disk {
   @Override
   public MemorySegment map(String name) throws IOException {
     try (FileChannel file = FileChannel.open(root.resolve(name))) {
-      MemorySegment mapping = file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
+      MemorySegment mapping =
+          file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
       unmapper.mapped(name, mapping);
       return mapping;
     }
@@ -113,7 +115,12 @@ public final class FileDisk implements Disk {
     long free = volume.getUsableSpace();
     if (free - bytes < reserveBytes) {
       throw new IOException(
-          "the disk under " + root + " is full (" + (free >> 20) + " MiB free, " + (reserveBytes >> 20)
+          "the disk under "
+              + root
+              + " is full ("
+              + (free >> 20)
+              + " MiB free, "
+              + (reserveBytes >> 20)
               + " MiB kept in reserve); drop data sets or results, or free some space");
     }
   }

@@ -26,12 +26,12 @@ final class Libc {
   private static final long MAP_FAILED = -1;
 
   private static final MethodHandle CALLOC = link("calloc", JAVA_LONG, JAVA_LONG, JAVA_LONG);
-  private static final MethodHandle FREE =
-      link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
   private static final MethodHandle MMAP =
       link("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MUNMAP = link("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
-  private static final MethodHandle MADVISE = link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle MADVISE =
+      link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
   private Libc() {}
 
@@ -41,11 +41,10 @@ final class Libc {
   }
 
   static void free(long address) {
-    call(
-        () -> {
-          FREE.invokeExact(address);
-          return 0;
-        });
+    call(() -> {
+      FREE.invokeExact(address);
+      return 0;
+    });
   }
 
   /** Zeroed whole pages, or 0 if there are none. They go straight back to the system. */
@@ -54,7 +53,9 @@ final class Libc {
       return calloc(bytes);
     }
     long slack = bytes >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : 0;
-    long start = call(() -> (long) MMAP.invokeExact(0L, bytes + slack, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L));
+    long start =
+        call(() ->
+            (long) MMAP.invokeExact(0L, bytes + slack, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L));
     if (start == MAP_FAILED) {
       return 0;
     } else if (slack == 0) {

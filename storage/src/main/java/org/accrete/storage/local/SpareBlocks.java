@@ -34,7 +34,9 @@ final class SpareBlocks {
     return addresses.pop();
   }
 
-  /** Gives blocks back to the system, largest first, until no more than {@code limit} bytes remain. */
+  /**
+   * Gives blocks back to the system, largest first, until no more than {@code limit} bytes remain.
+   */
   void shrinkTo(long limit) {
     while (bytes > Math.max(0, limit)) {
       long size = largestSize();

@@ -32,6 +32,7 @@ final class Spills {
     return bytes.get();
   }
 
+  @SuppressWarnings("MustBeClosedChecker") // The arena lives until the segment is freed.
   MemorySegment allocate(long size) throws IOException {
     String name = FOLDER + "/" + serial.incrementAndGet();
     disk.requireRoom(size);
@@ -39,7 +40,8 @@ final class Spills {
       disk.delete(name);
       // Writing reserves the space. A sparse file would meet a full disk as a signal, mid-store.
       for (long done = 0; done < size; ) {
-        done += file.write(ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), size - done)).asByteBuffer());
+        done +=
+            file.write(ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), size - done)).asByteBuffer());
       }
       Arena arena = Arena.ofShared();
       long address = file.map(FileChannel.MapMode.READ_WRITE, 0, size, arena).address();

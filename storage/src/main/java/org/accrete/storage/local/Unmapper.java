@@ -52,13 +52,12 @@ final class Unmapper {
 
   private void collectAfter(int seconds) {
     CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS)
-        .execute(
-            () -> {
-              if (isWorthCollecting()) {
-                System.gc();
-                collectAfter(Math.min(LONGEST_DELAY_SECONDS, 2 * seconds));
-              }
-            });
+        .execute(() -> {
+          if (isWorthCollecting()) {
+            System.gc();
+            collectAfter(Math.min(LONGEST_DELAY_SECONDS, 2 * seconds));
+          }
+        });
   }
 
   private synchronized boolean isWorthCollecting() {

@@ -1,0 +1,21 @@
+package org.accrete.storage;
+
+import org.accrete.base.table.Part;
+
+/** How parts are cut up for the network. It must be the same on every node. */
+public record Chunking(int chunkBytes) {
+  /** Small enough for the collector to treat a chunk as an ordinary object. */
+  public static final Chunking DEFAULT = new Chunking(256 << 10);
+
+  int count(Part part) {
+    return (int) Math.max(1, Math.ceilDiv(part.bytes(), chunkBytes));
+  }
+
+  long start(int chunk) {
+    return (long) chunk * chunkBytes;
+  }
+
+  int length(Part part, int chunk) {
+    return (int) Math.min(chunkBytes, part.bytes() - start(chunk));
+  }
+}

@@ -1,0 +1,87 @@
+package org.accrete.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import org.accrete.engine.port.Checkpoints;
+import org.accrete.engine.port.Checkpoints.Stream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class DiskCheckpointsTest {
+  private static final Stream STREAM = new Stream(5, 3, 10);
+
+  @TempDir Path folder;
+  private FlakyDisk disk;
+  private Checkpoints checkpoints;
+
+  @BeforeEach
+  void appendThreePieces() throws IOException {
+    disk = new FlakyDisk(folder);
+    checkpoints = new DiskCheckpoints(disk);
+    for (String piece : List.of("first", "", "third")) {
+      checkpoints.append(STREAM, piece.getBytes(UTF_8));
+    }
+  }
+
+  @Test
+  void streamsOutliveARestartButTakeNoMorePieces() throws IOException {
+    Stream earlier = new Stream(5, 3, 9);
+    checkpoints.append(earlier, new byte[1]);
+    checkpoints.append(new Stream(5, 4, 1), new byte[1]);
+    checkpoints = new DiskCheckpoints(disk);
+    assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
+    assertEquals(List.of("first", "", "third"), pieces());
+    assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
+  }
+
+  @Test
+  void anyDamageLeavesAPrefix() throws IOException {
+    Path file = folder.resolve(disk.list("checkpoints").getFirst());
+    byte[] whole = Files.readAllBytes(file);
+    List<String> all = pieces();
+    for (int at = 0; at < whole.length; at++) {
+      byte[] flipped = whole.clone();
+      flipped[at] ^= 0x40;
+      byte[] torn = Arrays.copyOf(whole, at);
+      for (byte[] damaged : List.of(flipped, torn, Arrays.copyOf(torn, whole.length))) {
+        Files.write(file, damaged);
+        assertTrue(pieces().size() < all.size());
+        assertEquals(all.subList(0, pieces().size()), pieces());
+      }
+    }
+  }
+
+  @Test
+  void aRefusedPieceLeavesNoGap() {
+    disk.full = true;
+    assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
+    disk.full = false;
+    assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
+    assertEquals(3, pieces().size());
+  }
+
+  @Test
+  void otherStagesAreDeleted() throws IOException {
+    checkpoints.append(new Stream(6, 3, 1), new byte[1]);
+    checkpoints.retain(Set.of(6L));
+    assertEquals(List.of(), checkpoints.streams(5, 3));
+    assertEquals(1, disk.list("checkpoints").size());
+  }
+
+  private List<String> pieces() {
+    List<String> pieces = new ArrayList<>();
+    checkpoints.read(STREAM).forEachRemaining(piece -> pieces.add(new String(piece, UTF_8)));
+    return pieces;
+  }
+}

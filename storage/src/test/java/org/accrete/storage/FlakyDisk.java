@@ -1,0 +1,82 @@
+package org.accrete.storage;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.Disk;
+import org.accrete.storage.local.FileDisk;
+
+/** A real folder that can be full, and that knows which of its files a power cut could take. */
+final class FlakyDisk implements Disk {
+  final Set<String> unsynced = new TreeSet<>();
+  final Path root;
+  boolean full;
+  private final FileDisk real;
+
+  FlakyDisk(Path root) throws IOException {
+    this.root = root;
+    this.real = new FileDisk(root);
+  }
+
+  @Override
+  public void write(String name, long position, MemorySegment bytes) throws IOException {
+    if (full) {
+      throw new IOException("the disk is full");
+    }
+    unsynced.add(name);
+    real.write(name, position, bytes);
+  }
+
+  @Override
+  public void sync(String name) {
+    unsynced.remove(name);
+  }
+
+  @Override
+  public void read(String name, long position, MemorySegment into) throws IOException {
+    real.read(name, position, into);
+  }
+
+  @Override
+  public MemorySegment map(String name) throws IOException {
+    return real.map(name);
+  }
+
+  @Override
+  public long size(String name) throws IOException {
+    return real.size(name);
+  }
+
+  @Override
+  public void delete(String name) throws IOException {
+    real.delete(name);
+  }
+
+  @Override
+  public List<String> list(String folder) throws IOException {
+    return real.list(folder);
+  }
+
+  boolean holdsDurably(Part part, byte[] contents) {
+    String name = PartFiles.name(part);
+    try {
+      return !unsynced.contains(name)
+          && Arrays.equals(contents, Files.readAllBytes(root.resolve(name)));
+    } catch (IOException missing) {
+      return false;
+    }
+  }
+
+  void corrupt(Part part) throws IOException {
+    Path file = root.resolve(PartFiles.name(part));
+    byte[] bytes = Files.readAllBytes(file);
+    bytes[bytes.length / 2] ^= 1;
+    Files.write(file, bytes);
+  }
+}

@@ -1,0 +1,85 @@
+package org.accrete.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import org.accrete.base.table.Part;
+import org.accrete.engine.port.Decisions.Durable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class PublishTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 100, 101, 20_000})
+  void aPartIsOnBothReplicasWhenItsFutureCompletes(int bytes) throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, bytes, "a", "b", "c");
+    cluster.loss = 0.2;
+    for (int publisher = 0; publisher < 3; publisher++) {
+      Part part = cluster.invent(bytes);
+      Durable durable = cluster.await(cluster.publish(publisher, part));
+      assertEquals(List.of(0, 1), cluster.holders(part));
+      assertEquals(List.of(cluster.node(0).id, cluster.node(1).id), durable.holders());
+    }
+  }
+
+  @Test
+  void twoNodesOfOneHostAreNotEnough() throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, 1, "a", "a", "b");
+    Part part = cluster.invent(500);
+    CompletableFuture<Durable> published = cluster.publish(0, part);
+    cluster.runFor(10);
+    assertFalse(published.isDone());
+    cluster.place(0, 1, 2);
+    cluster.await(published);
+    assertTrue(cluster.holders(part).contains(2));
+  }
+
+  @Test
+  void itFollowsAChangeOfFollower() throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, 1, "a", "b", "c");
+    Part part = cluster.invent(50_000);
+    CompletableFuture<Durable> published = cluster.publish(0, part);
+    cluster.runUntil(() -> !cluster.node(1).disk.unsynced.isEmpty());
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.await(published);
+    assertEquals(List.of(0, 2), cluster.holders(part));
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void aFullDiskFailsThatPartAndNoOther(int fullNode) throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, 1, "a", "b");
+    cluster.node(fullNode).disk.full = true;
+    CompletableFuture<Durable> refused = cluster.publish(0, cluster.invent(500));
+    Exception failure = assertThrows(CompletionException.class, () -> cluster.await(refused));
+    assertTrue(
+        failure.toString().contains("node" + fullNode + " cannot store a table: the disk is full"));
+    cluster.node(fullNode).disk.full = false;
+    assertEquals(List.of(0, 1), cluster.holders(cluster.commit(500)));
+  }
+
+  @Test
+  void anAbandonedTableFailsItsPartsAndLeavesNoFiles() throws IOException {
+    StorageCluster cluster = new StorageCluster(folder, 1, "a", "b");
+    CompletableFuture<Durable> published = cluster.publish(0, cluster.invent(50_000));
+    cluster.runUntil(() -> !cluster.node(1).disk.unsynced.isEmpty());
+    cluster.open.clear();
+    cluster.announce();
+    assertThrows(CompletionException.class, () -> cluster.await(published));
+    cluster.runFor(5);
+    assertEquals(List.of(), cluster.node(0).disk.list("parts"));
+    assertEquals(List.of(), cluster.node(1).disk.list("parts"));
+  }
+}

@@ -1,0 +1,153 @@
+package org.accrete.storage;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletionException;
+import java.util.stream.IntStream;
+import org.accrete.base.table.Part;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class RepairTest {
+  @TempDir Path folder;
+  private StorageCluster cluster;
+  private Part part;
+
+  @BeforeEach
+  void commitOnePart() throws IOException {
+    cluster = new StorageCluster(folder, 7, "a", "b", "c", "d");
+    part = cluster.commit(3_000);
+  }
+
+  @Test
+  void aNewFollowerIsWholeOnlyOnceItHasEverything() {
+    cluster.loss = 0.2;
+    List<Part> parts =
+        IntStream.range(0, 20).mapToObj(index -> cluster.commit(index * 70)).toList();
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runUntil(() -> cluster.node(2).storage.holdings().whole().contains(0));
+    parts.forEach(each -> assertTrue(cluster.holders(each).contains(2)));
+  }
+
+  @Test
+  void aCorruptFileIsNeverOpened() throws IOException {
+    cluster.node(0).disk.corrupt(part);
+    cluster.node(0).restart();
+    cluster.announce();
+    assertOpens(0);
+    assertEquals(List.of(0, 1), cluster.holders(part));
+  }
+
+  @Test
+  void aCorruptSourceIsFoundOutByWhoeverCopiesFromIt() throws IOException {
+    cluster.node(1).disk.corrupt(part);
+    cluster.node(0).kill();
+    cluster.place(2, 1);
+    cluster.runUntil(() -> cluster.node(2).storage.holdings().unavailable().contains(part));
+    assertEquals(Optional.empty(), cluster.node(2).storage.open(part));
+    assertEquals(Set.of(), cluster.node(1).storage.holdings().whole());
+
+    cluster.node(0).restart();
+    cluster.announce();
+    assertOpens(2);
+    assertEquals(Set.of(), cluster.node(2).storage.holdings().unavailable());
+  }
+
+  @Test
+  void filesThatRotOrVanishUnderARunningNodeAreReplaced() throws IOException {
+    cluster.node(1).disk.corrupt(part);
+    cluster.runFor(700);
+    assertEquals(List.of(0, 1), cluster.holders(part));
+    cluster.node(1).disk.delete(PartFiles.name(part));
+    cluster.runFor(15);
+    assertEquals(List.of(0, 1), cluster.holders(part));
+  }
+
+  @Test
+  void aSilentHolderDoesNotMakeAPartUnavailable() {
+    cluster.place(2, 3);
+    cluster.node(0).kill();
+    cluster.node(1).kill();
+    cluster.runFor(30);
+    assertEquals(Set.of(), cluster.node(2).storage.holdings().unavailable());
+  }
+
+  @Test
+  void oldCopiesGoOnlyAfterTheNewOnesAreDurable() {
+    cluster.node(3).disk.full = true;
+    cluster.place(2, 3);
+    cluster.runFor(30);
+    assertEquals(List.of(0, 1, 2), cluster.holders(part));
+    assertEquals(Optional.of("the disk is full"), cluster.node(3).storage.holdings().diskFault());
+    cluster.node(3).disk.full = false;
+    cluster.runFor(30);
+    assertEquals(List.of(2, 3), cluster.holders(part));
+  }
+
+  @Test
+  void anEmptyOrStaleManifestDeletesNothing() {
+    Manifest beforeTheMove = cluster.announce();
+    Part later = cluster.commit(10);
+    cluster.place(2, 3);
+    cluster.runFor(30);
+    cluster.node(2).restart();
+    cluster.node(3).restart();
+    cluster.node(3).storage.update(beforeTheMove);
+    cluster.runFor(60);
+    assertEquals(List.of(2, 3), cluster.holders(part));
+    assertEquals(List.of(2, 3), cluster.holders(later));
+  }
+
+  @Test
+  void aRestlessPlacementNeverLeavesFewerThanTwoCopies() {
+    cluster.loss = 0.1;
+    for (int move = 0; move < 60; move++) {
+      int owner = cluster.random.nextInt(4);
+      cluster.place(owner, (owner + 1 + cluster.random.nextInt(3)) % 4);
+      for (int second = cluster.random.nextInt(12); second > 0; second--) {
+        cluster.runFor(1);
+        assertTrue(cluster.holders(part).size() >= 2);
+      }
+    }
+  }
+
+  @Test
+  void aDroppedTableIsDeleted() {
+    cluster.committed.clear();
+    cluster.announce();
+    cluster.runFor(5);
+    assertEquals(List.of(), cluster.holders(part));
+  }
+
+  @Test
+  void anyNodeCanReadAPartWithoutUsingItsDisk() {
+    for (StorageCluster.Member member : cluster.members) {
+      member.disk.full = true;
+      try (Borrowed borrowed = cluster.await(member.storage.read(part))) {
+        assertEquals(-1, borrowed.bytes().mismatch(cluster.bytes(part)));
+      }
+    }
+    cluster.node(0).kill();
+    cluster.node(1).kill();
+    cluster.announce();
+    assertThrows(
+        CompletionException.class, () -> cluster.await(cluster.node(2).storage.read(part)));
+  }
+
+  private void assertOpens(int node) {
+    Storage storage = cluster.node(node).storage;
+    while (storage.open(part).isEmpty()) {
+      cluster.runFor(1);
+    }
+    assertEquals(-1, storage.open(part).orElseThrow().mismatch(cluster.bytes(part)));
+  }
+}

@@ -1,0 +1,240 @@
+package org.accrete.storage;
+
+import static java.util.Objects.requireNonNull;
+import static org.accrete.storage.Surroundings.SECOND;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.accrete.base.memory.NativeMemory;
+import org.accrete.base.table.Checksums;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.Agent;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.accrete.base.world.Scheduler;
+import org.accrete.engine.port.Decisions.Durable;
+import org.accrete.engine.port.Orders.Replicas;
+
+/** Storage agents on one thread and a virtual clock, over a network that loses and reorders. */
+final class StorageCluster {
+  private static final int CHUNK_BYTES = 100;
+  private static final int LONGEST_DELAY_NANOS = 3_000_000;
+
+  private record Event(long nanos, long serial, Runnable action) {}
+
+  final Random random;
+  final List<Member> members = new ArrayList<>();
+  final Map<Long, List<Part>> committed = new LinkedHashMap<>();
+  final Set<Long> open = new TreeSet<>();
+  double loss;
+
+  private final Map<Part, byte[]> contents = new HashMap<>();
+  private final Queue<Event> events =
+      new PriorityQueue<>(Comparator.comparingLong(Event::nanos).thenComparingLong(Event::serial));
+  private Replicas replicas;
+  private long now;
+  private long serial;
+  private long version;
+  private long nextTable;
+
+  /** Nodes on the given hosts, and one partition, which is placed on the first two. */
+  StorageCluster(Path folder, long seed, String... hosts) throws IOException {
+    random = new Random(seed);
+    for (String host : hosts) {
+      String name = "node" + members.size();
+      members.add(new Member(new NodeId(name), host, new FlakyDisk(folder.resolve(name))));
+    }
+    replicas = new Replicas(node(0).id, List.of(node(1).id));
+    announce();
+  }
+
+  Member node(int index) {
+    return members.get(index);
+  }
+
+  void place(int owner, int... followers) {
+    replicas =
+        new Replicas(
+            node(owner).id, Arrays.stream(followers).mapToObj(each -> node(each).id).toList());
+    announce();
+  }
+
+  Manifest announce() {
+    Map<NodeId, String> hosts = new LinkedHashMap<>();
+    members.stream()
+        .filter(member -> member.up)
+        .forEach(member -> hosts.put(member.id, member.host));
+    Manifest manifest =
+        new Manifest(
+            ++version,
+            List.of(replicas),
+            hosts,
+            2,
+            new LinkedHashMap<>(committed),
+            Set.copyOf(open),
+            nextTable);
+    members.forEach(member -> member.storage.update(manifest));
+    return manifest;
+  }
+
+  /** Opens a new table and makes up its only part. */
+  Part invent(int bytes) {
+    byte[] content = new byte[bytes];
+    random.nextBytes(content);
+    Part part = new Part(nextTable++, 0, 0, 1, bytes, Checksums.of(MemorySegment.ofArray(content)));
+    contents.put(part, content);
+    open.add(part.table());
+    announce();
+    return part;
+  }
+
+  MemorySegment bytes(Part part) {
+    return MemorySegment.ofArray(requireNonNull(contents.get(part)));
+  }
+
+  CompletableFuture<Durable> publish(int from, Part part) {
+    return node(from).storage.publish(part, bytes(part));
+  }
+
+  Part commit(int bytes) {
+    Part part = invent(bytes);
+    await(publish(0, part));
+    committed.put(part.table(), List.of(part));
+    open.remove(part.table());
+    announce();
+    return part;
+  }
+
+  /** The nodes whose disks would still have the part after a power cut. */
+  List<Integer> holders(Part part) {
+    return IntStream.range(0, members.size())
+        .filter(index -> node(index).disk.holdsDurably(part, requireNonNull(contents.get(part))))
+        .boxed()
+        .toList();
+  }
+
+  <T> T await(CompletableFuture<T> future) {
+    runUntil(future::isDone);
+    return future.join();
+  }
+
+  void runUntil(BooleanSupplier condition) {
+    long deadline = now + 900 * SECOND;
+    while (!condition.getAsBoolean()) {
+      assertTrue(now < deadline, "the cluster never got there");
+      Event event = events.remove();
+      now = event.nanos();
+      event.action().run();
+    }
+  }
+
+  void runFor(int seconds) {
+    long end = now + seconds * SECOND;
+    runUntil(() -> now >= end);
+  }
+
+  private void after(long nanos, Runnable action) {
+    events.add(new Event(now + nanos, serial++, action));
+  }
+
+  /** One node, through all its restarts. */
+  final class Member implements Scheduler, Network {
+    final NodeId id;
+    final String host;
+    final FlakyDisk disk;
+    Storage storage;
+    private boolean up = true;
+    private int life;
+
+    Member(NodeId id, String host, FlakyDisk disk) {
+      this.id = id;
+      this.host = host;
+      this.disk = disk;
+      storage = boot();
+    }
+
+    void kill() {
+      up = false;
+      life++;
+    }
+
+    /** Comes back knowing no manifest. */
+    void restart() {
+      up = true;
+      life++;
+      storage = boot();
+    }
+
+    @Override
+    public Runnable start(String name, Agent agent) {
+      tick(agent);
+      return () -> inThisLife(0, agent::step);
+    }
+
+    @Override
+    public void compute(Runnable task) {
+      blocking(task);
+    }
+
+    @Override
+    public void blocking(Runnable task) {
+      inThisLife(random.nextInt(LONGEST_DELAY_NANOS), task);
+    }
+
+    @Override
+    public long nanos() {
+      return now;
+    }
+
+    @Override
+    public void send(NodeId to, Traffic traffic, byte[] frame) {
+      Member peer =
+          members.stream().filter(member -> member.id.equals(to)).findFirst().orElseThrow();
+      if (random.nextDouble() >= loss) {
+        peer.inThisLife(random.nextInt(LONGEST_DELAY_NANOS), () -> peer.storage.receive(id, frame));
+      }
+    }
+
+    private Storage boot() {
+      return new Storage(id, this, this, disk, new NativeMemory(), new Chunking(CHUNK_BYTES));
+    }
+
+    private void tick(Agent agent) {
+      inThisLife(
+          agent.patienceNanos(),
+          () -> {
+            agent.step();
+            tick(agent);
+          });
+    }
+
+    private void inThisLife(long nanos, Runnable action) {
+      int born = life;
+      after(
+          nanos,
+          () -> {
+            if (up && life == born) {
+              action.run();
+            }
+          });
+    }
+  }
+}

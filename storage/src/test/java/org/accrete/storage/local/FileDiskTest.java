@@ -1,0 +1,42 @@
+package org.accrete.storage.local;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  @TempDir Path folder;
+
+  @Test
+  void aMappingIsNativeAndOutlivesItsFile() throws IOException {
+    FileDisk disk = new FileDisk(folder);
+    byte[] bytes = new byte[700_000];
+    new Random(1).nextBytes(bytes);
+    disk.write("some/file", 0, MemorySegment.ofArray(bytes));
+    disk.sync("some/file");
+    assertEquals(List.of("some/file"), disk.list("some"));
+    MemorySegment mapping = disk.map("some/file");
+    disk.delete("some/file");
+    assertTrue(mapping.isNative());
+    assertArrayEquals(bytes, mapping.toArray(JAVA_BYTE));
+    assertEquals(List.of(), disk.list("some"));
+  }
+
+  @Test
+  void readingPastTheEndThrows() throws IOException {
+    FileDisk disk = new FileDisk(folder);
+    disk.write("some/file", 0, MemorySegment.ofArray(new byte[4]));
+    assertThrows(
+        IOException.class, () -> disk.read("some/file", 1, MemorySegment.ofArray(new byte[4])));
+  }
+}
