@@ -1,0 +1,80 @@
+package org.accrete.cluster.consensus;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.world.NodeId;
+import org.accrete.cluster.calls.Calls;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/**
+ * Collects a candidate's votes by the rules of {@link Quorums}.
+ *
+ * <p>Ratis counts to a majority. A vote is shown to it only if voter and candidate are both proven,
+ * or the larger quorum has voted the same way, so any majority that Ratis sees is a safe one.
+ */
+final class Electorate {
+  private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+  private record Vote(RequestVoteReplyProto reply, boolean proven) {
+    boolean granted() {
+      return reply.getServerReply().getSuccess();
+    }
+  }
+
+  private final Fellows fellows;
+  private final Probation probation;
+
+  Electorate(Fellows fellows, Probation probation) {
+    this.fellows = fellows;
+    this.probation = probation;
+  }
+
+  RequestVoteReplyProto requestVote(NodeId voter, RequestVoteRequestProto request)
+      throws IOException {
+    boolean proven = probation.proven();
+    Vote vote = Calls.await(ask(voter, request));
+    if (!vote.granted() || (proven && vote.proven()) || hasLargerQuorum(voter, request)) {
+      return vote.reply();
+    }
+    throw new IOException("too few coordinators have caught up for " + voter + "'s vote to count");
+  }
+
+  /** A voter that is asked twice in a term answers the same, so asking again is harmless. */
+  private boolean hasLargerQuorum(NodeId voter, RequestVoteRequestProto request)
+      throws IOException {
+    List<CompletableFuture<Boolean>> rest =
+        fellows.others().stream()
+            .filter(other -> !other.equals(voter))
+            .map(other -> ask(other, request).handle((vote, _) -> vote != null && vote.granted()))
+            .toList();
+    int votes = 2;
+    for (CompletableFuture<Boolean> granted : rest) {
+      votes += Calls.await(granted) ? 1 : 0;
+    }
+    return votes >= fellows.quorums().unprovenVotes();
+  }
+
+  private CompletableFuture<Vote> ask(NodeId voter, RequestVoteRequestProto request) {
+    RequestVoteRequestProto.Builder addressed = request.toBuilder();
+    addressed.getServerRequestBuilder().setReplyId(Peers.id(voter).toByteString());
+    return fellows
+        .ask(voter, new Request.Vote(addressed.build().toByteArray()), PATIENCE)
+        .thenApply(Electorate::read);
+  }
+
+  private static Vote read(byte[] answer) {
+    Request.Ballot ballot = Codec.decode(Request.Ballot.class, answer);
+    try {
+      return new Vote(RequestVoteReplyProto.parseFrom(ballot.message()), ballot.proven());
+    } catch (InvalidProtocolBufferException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

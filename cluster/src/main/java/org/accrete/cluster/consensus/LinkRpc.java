@@ -1,0 +1,125 @@
+package org.accrete.cluster.consensus;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.base.world.NodeId;
+import org.accrete.cluster.calls.Calls;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionReplyProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.RaftPeer;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.protocol.RaftServerAsynchronousProtocol;
+import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
+
+/** What Ratis sends, carried over the node's links. {@link Replica} takes what arrives. */
+final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
+  /** A follower's fsync may queue behind a load's, and a resend would only queue behind both. */
+  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(3);
+
+  private static final Duration HEARTBEAT_PATIENCE = Duration.ofSeconds(1);
+
+  private final Fellows fellows;
+  private final Electorate electorate;
+
+  LinkRpc(Fellows fellows, Probation probation) {
+    this.fellows = fellows;
+    electorate = new Electorate(fellows, probation);
+  }
+
+  @Override
+  public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
+    return electorate.requestVote(addressee(request.getServerRequest()), request);
+  }
+
+  @Override
+  public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
+      throws IOException {
+    NodeId to = addressee(request.getServerRequest());
+    Duration patience = request.getEntriesCount() == 0 ? HEARTBEAT_PATIENCE : WRITE_PATIENCE;
+    return AppendEntriesReplyProto.parseFrom(
+        Calls.await(fellows.ask(to, new Request.Append(request.toByteArray()), patience)));
+  }
+
+  @Override
+  public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
+      throws IOException {
+    NodeId to = addressee(request.getServerRequest());
+    return InstallSnapshotReplyProto.parseFrom(
+        Calls.await(fellows.ask(to, new Request.Install(request.toByteArray()), WRITE_PATIENCE)));
+  }
+
+  @Override
+  public CompletableFuture<ReadIndexReplyProto> readIndexAsync(ReadIndexRequestProto request) {
+    NodeId to = addressee(request.getServerRequest());
+    return fellows
+        .ask(to, new Request.ReadIndex(request.toByteArray()), WRITE_PATIENCE)
+        .thenApply(
+            answer -> {
+              try {
+                return ReadIndexReplyProto.parseFrom(answer);
+              } catch (InvalidProtocolBufferException e) {
+                throw new UncheckedIOException(e);
+              }
+            });
+  }
+
+  @Override
+  public CompletableFuture<AppendEntriesReplyProto> appendEntriesAsync(
+      AppendEntriesRequestProto request) throws IOException {
+    throw new IOException("entries are sent one request at a time");
+  }
+
+  @Override
+  public StartLeaderElectionReplyProto startLeaderElection(StartLeaderElectionRequestProto request)
+      throws IOException {
+    throw new IOException("leadership is never handed over");
+  }
+
+  @Override
+  public RaftServerAsynchronousProtocol async() {
+    return this;
+  }
+
+  @Override
+  public RpcType getRpcType() {
+    return new LinkRpcType();
+  }
+
+  @Override
+  public InetSocketAddress getInetSocketAddress() {
+    return new InetSocketAddress(0);
+  }
+
+  // The links belong to the node, which opens, mends and closes them.
+
+  @Override
+  public void start() {}
+
+  @Override
+  public void addRaftPeers(Collection<RaftPeer> peers) {}
+
+  @Override
+  public void handleException(RaftPeerId peer, Exception failure, boolean reconnect) {}
+
+  @Override
+  public void close() {}
+
+  private static NodeId addressee(RaftRpcRequestProto request) {
+    return Peers.node(request.getReplyId());
+  }
+}

@@ -1,0 +1,185 @@
+package org.accrete.cluster.consensus;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.world.NodeId;
+import org.accrete.cluster.calls.Calls;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.DivisionInfo;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/** One life of a coordinator's Ratis server: from opening its log until it stops or fails. */
+final class Replica implements AutoCloseable {
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong callNumbers = new AtomicLong();
+  private final Probation probation;
+  private final LogReader reader;
+  private final boolean hadLog;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  /** Fails if the log is damaged or the disk is full. */
+  Replica(LogFolder folder, Fellows fellows, Applied applied) throws IOException {
+    probation = new Probation(fellows.quorums());
+    reader = new LogReader(applied, probation);
+    hadLog = folder.hadLog();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(Peers.id(fellows.self()))
+            .setGroup(Peers.group(fellows))
+            .setStateMachine(reader)
+            .setProperties(RatisSettings.of(folder.log()))
+            .setParameters(LinkRpcType.parameters(new LinkRpc(fellows, probation)))
+            .setOption(StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(Peers.GROUP);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw new IOException(e);
+    }
+  }
+
+  Probation probation() {
+    return probation;
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  boolean leads() {
+    return division.getInfo().isLeaderReady();
+  }
+
+  Optional<NodeId> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .map(id -> Peers.node(id.toByteString()));
+  }
+
+  /** Why this life is over, if it is. */
+  Optional<String> failure() {
+    return reader
+        .failure()
+        .map(Throwable::toString)
+        .or(() -> Optional.of("its server stopped").filter(_ -> !division.getInfo().isAlive()));
+  }
+
+  Standing standing(boolean leaderless) {
+    TermIndex last = lastEntry();
+    return new Standing(
+        probation.life(), probation.proven(), term(), last.getTerm(), last.getIndex(), leaderless);
+  }
+
+  CompletableFuture<Void> append(Message entry) {
+    return submit(RaftClientRequest.writeRequestType(), entry);
+  }
+
+  CompletableFuture<Void> read() {
+    return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
+  }
+
+  /** Stands for election now, as Ratis does when a leader hands over. */
+  void standForElection(NodeId lostLeader) throws IOException {
+    RaftRpcRequestProto.Builder header =
+        RaftRpcRequestProto.newBuilder()
+            .setRequestorId(Peers.id(lostLeader).toByteString())
+            .setReplyId(server.getId().toByteString())
+            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Peers.GROUP.toByteString()));
+    server.startLeaderElection(
+        StartLeaderElectionRequestProto.newBuilder()
+            .setServerRequest(header)
+            .setLeaderLastEntry(lastEntry().toProto())
+            .build());
+  }
+
+  byte[] vote(byte[] message) throws IOException {
+    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
+    heed(request.getCandidateTerm() + (request.getPreVote() ? 1 : 0));
+    if (hadLog && request.getCandidateLastEntry().getTerm() <= 0) {
+      throw new IOException("this cluster had a log, and must not start again without one");
+    }
+    boolean proven = probation.proven();
+    Request.Ballot ballot = new Request.Ballot(server.requestVote(request).toByteArray(), proven);
+    return Codec.encode(Request.Ballot.class, ballot);
+  }
+
+  byte[] appendEntries(byte[] message) throws IOException {
+    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
+    heed(request.getLeaderTerm());
+    return server.appendEntries(request).toByteArray();
+  }
+
+  byte[] installSnapshot(byte[] message) throws IOException {
+    InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
+    heed(request.getLeaderTerm());
+    return server.installSnapshot(request).toByteArray();
+  }
+
+  byte[] readIndex(byte[] message) throws IOException {
+    return Calls.await(server.readIndexAsync(ReadIndexRequestProto.parseFrom(message)))
+        .toByteArray();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  /** Once proven, Ratis's own term is high enough, and it tells stale leaders to step down. */
+  private void heed(long term) throws IOException {
+    if (!probation.proven() && !probation.mayHeed(term)) {
+      throw new IOException("not yet sure that term " + term + " is the latest");
+    }
+  }
+
+  private TermIndex lastEntry() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = reader.getLatestSnapshot();
+    return last != null
+        ? last
+        : snapshot != null ? snapshot.getTermIndex() : TermIndex.INITIAL_VALUE;
+  }
+
+  private CompletableFuture<Void> submit(RaftClientRequest.Type type, Message message) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(Peers.GROUP)
+            .setCallId(callNumbers.incrementAndGet())
+            .setType(type)
+            .setMessage(message)
+            .build();
+    try {
+      return server
+          .submitClientRequestAsync(request)
+          .thenAccept(
+              reply -> {
+                if (!reply.isSuccess()) {
+                  throw new CompletionException(reply.getException());
+                }
+              });
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+}

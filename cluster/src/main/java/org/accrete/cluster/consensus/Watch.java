@@ -1,0 +1,145 @@
+package org.accrete.cluster.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import java.util.logging.Logger;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.world.NodeId;
+
+/**
+ * Asks the other coordinators how they stand, ten times a second, and acts on the answers: as
+ * leader it admits the unproven, and as follower it replaces a lost leader without waiting for
+ * Ratis's timeout.
+ *
+ * <p>Only speed depends on the suspicions here. An election is called only if a majority has lost
+ * the leader, so one bad link deposes nobody, and only by the best placed, so votes do not split.
+ */
+final class Watch {
+  private static final Logger LOG = Logger.getLogger(Watch.class.getName());
+  private static final Duration SILENCE = Duration.ofMillis(1200);
+  private static final long ROUND_NANOS = 100_000_000;
+  private static final long HURRIED_ROUND_NANOS = 10_000_000;
+  private static final long FRESH_NANOS = 3 * ROUND_NANOS;
+
+  private record Heard(Standing standing, long atNanos) {}
+
+  private final Fellows fellows;
+  private final Replica replica;
+  private final Map<NodeId, Heard> heard = new ConcurrentHashMap<>();
+  private final Set<NodeId> broken = ConcurrentHashMap.newKeySet();
+  private final Map<NodeId, CompletableFuture<?>> asking = new HashMap<>();
+  private final Map<NodeId, CompletableFuture<?>> admitting = new HashMap<>();
+  private volatile long awakeSinceNanos = System.nanoTime();
+  private volatile long lastRoundNanos = System.nanoTime();
+  private Optional<NodeId> reported = Optional.empty();
+
+  Watch(Fellows fellows, Replica replica) {
+    this.fellows = fellows;
+    this.replica = replica;
+  }
+
+  Replica replica() {
+    return replica;
+  }
+
+  Standing standing() {
+    return replica.standing(replica.leader().filter(this::isLost).isPresent());
+  }
+
+  /** The other coordinators that do not answer. */
+  List<NodeId> missing() {
+    return fellows.others().stream().filter(this::isLost).toList();
+  }
+
+  /** Notes a broken link, and says whether that is news of a coordinator. */
+  boolean unreachable(NodeId node) {
+    return fellows.others().contains(node) && broken.add(node);
+  }
+
+  /** Does one round, and says how soon the next is due. */
+  long round() throws IOException {
+    long now = System.nanoTime();
+    if (now - lastRoundNanos > SILENCE.toNanos() / 2) {
+      awakeSinceNanos = now; // The silence was our own.
+    }
+    lastRoundNanos = now;
+    fellows.others().forEach(other -> once(asking, other, () -> ask(other)));
+    Standing own = standing();
+    Optional<NodeId> leader = replica.leader();
+    if (leader.isPresent() && !leader.equals(reported)) {
+      reported = leader;
+      LOG.info(leader.get() + " leads the coordinators in term " + own.term());
+    }
+    if (replica.leads()) {
+      admit(fellows.self(), own);
+      fresh().forEach(this::admit);
+    } else if (leader.isPresent() && shouldStand(own)) {
+      LOG.info("the leader " + leader.get() + " is lost; calling an election");
+      replica.standForElection(leader.get());
+    }
+    boolean settling = own.leaderless() || (!own.proven() && missing().isEmpty());
+    return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
+  }
+
+  private CompletableFuture<?> ask(NodeId other) {
+    return fellows
+        .ask(other, new Request.Ask(), SILENCE.dividedBy(3))
+        .thenAccept(
+            answer -> {
+              Standing standing = Codec.decode(Standing.class, answer);
+              heard.put(other, new Heard(standing, System.nanoTime()));
+              broken.remove(other);
+              replica.probation().witness(other, standing.term());
+            });
+  }
+
+  private void admit(NodeId node, Standing standing) {
+    if (!standing.proven() && standing.term() == replica.term()) {
+      once(admitting, node, () -> replica.append(LogReader.admission(standing.life())));
+    }
+  }
+
+  private boolean shouldStand(Standing own) {
+    Map<NodeId, Standing> willing = new TreeMap<>(fresh());
+    willing.put(fellows.self(), own);
+    willing.values().removeIf(each -> !each.proven() || !each.leaderless());
+    return willing.size() >= fellows.quorums().majority()
+        && Collections.max(willing.entrySet(), Map.Entry.comparingByValue(Standing.BY_LOG))
+            .getKey()
+            .equals(fellows.self());
+  }
+
+  private Map<NodeId, Standing> fresh() {
+    Map<NodeId, Standing> fresh = new TreeMap<>();
+    heard.forEach(
+        (node, last) -> {
+          if (System.nanoTime() - last.atNanos() < FRESH_NANOS && !broken.contains(node)) {
+            fresh.put(node, last.standing());
+          }
+        });
+    return fresh;
+  }
+
+  private boolean isLost(NodeId node) {
+    Heard last = heard.get(node);
+    long since = last == null ? awakeSinceNanos : Math.max(awakeSinceNanos, last.atNanos());
+    return !node.equals(fellows.self())
+        && (broken.contains(node) || lastRoundNanos - since > SILENCE.toNanos());
+  }
+
+  /** Starts something for a node unless the last one is still under way. */
+  private static void once(
+      Map<NodeId, CompletableFuture<?>> running, NodeId node, Supplier<CompletableFuture<?>> start) {
+    running.compute(node, (_, last) -> last == null || last.isDone() ? start.get() : last);
+  }
+}

@@ -1,0 +1,25 @@
+package org.accrete.cluster.process;
+
+import java.util.logging.Level;
+import java.util.logging.Logger;
+
+/**
+ * Ends the process at once. A cluster recovers from a dead node, but not from one that answers
+ * heartbeats with a broken agent inside.
+ */
+public final class Halt {
+  private static final Logger LOG = Logger.getLogger(Halt.class.getName());
+
+  /** {@code EX_SOFTWARE}, which a service manager answers with a restart. */
+  private static final int EXIT_CODE = 70;
+
+  private Halt() {}
+
+  public static void because(String where, Throwable failure) {
+    try {
+      LOG.log(Level.SEVERE, "stopping: a defect in " + where + "; please report this", failure);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
+    }
+  }
+}
