@@ -23,7 +23,7 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties of(Path folder) {
+  static RaftProperties of(Path folder, Quorums quorums) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
@@ -31,6 +31,11 @@ final class RatisSettings {
     // One thread hands proposals over, so that they reach the log in the order they were made.
     ThreadPool.setClientCached(properties, false);
     ThreadPool.setClientSize(properties, 1);
+    if (quorums.coordinators() > 1) {
+      // A power cut can tear the last entry on every disk at once. Keeping the good prefix is
+      // safe: it is a rolled-back log, which is what probation is for.
+      Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
+    }
     timing(properties);
     sizes(properties);
     return properties;

@@ -45,7 +45,7 @@ final class Replica implements AutoCloseable {
             .setServerId(Peers.id(fellows.self()))
             .setGroup(Peers.group(fellows))
             .setStateMachine(reader)
-            .setProperties(RatisSettings.of(folder.log()))
+            .setProperties(RatisSettings.of(folder.log(), fellows.quorums()))
             .setParameters(LinkRpcType.parameters(new LinkRpc(fellows, probation)))
             .setOption(StartupOption.RECOVER)
             .build();
@@ -113,7 +113,8 @@ final class Replica implements AutoCloseable {
 
   byte[] vote(byte[] message) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
-    heed(request.getCandidateTerm() + (request.getPreVote() ? 1 : 0));
+    // A pre-vote binds nobody, and its answer is how a candidate learns the latest term.
+    heed(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm());
     if (hadLog && request.getCandidateLastEntry().getTerm() <= 0) {
       throw new IOException("this cluster had a log, and must not start again without one");
     }
