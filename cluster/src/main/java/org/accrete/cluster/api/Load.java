@@ -6,9 +6,9 @@ import org.accrete.control.api.Schema;
 /**
  * A load that has begun. Nothing of it can be seen until it is committed.
  *
- * <p>A client begins it, has rows stored (blocks that it sends, or tasks that nodes run) in parallel
- * at any nodes, and commits. Blocks have numbers and count once each, so whatever got no answer is
- * simply sent again, to any node.
+ * <p>A client begins it, has rows stored (blocks that it sends, or tasks that nodes run) in
+ * parallel at any nodes, and commits. Blocks have numbers and count once each, so whatever got no
+ * answer is simply sent again, to any node.
  */
 public record Load(String id) {
 

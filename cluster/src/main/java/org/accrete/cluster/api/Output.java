@@ -2,14 +2,18 @@ package org.accrete.cluster.api;
 
 import java.util.List;
 import org.accrete.control.api.Schema;
+import org.accrete.language.program.Directive;
 
 /**
  * One output relation. Its rows are read in pages, in any order and from any nodes: {@code GET
  * /api/v1/queries/ID/outputs/RELATION?from=ROW&limit=ROWS&format=block|text|json&snapshot=N}.
  *
  * @param digest independent of the rows' order
+ * @param columns left out of listings
+ * @param directives how the program wants it written; left out of listings
  */
-public record Output(long rows, String digest, List<Schema.Column> columns) {
+public record Output(
+    long rows, String digest, List<Schema.Column> columns, List<Directive> directives) {
   /** The most rows in a page. A page is shorter than its limit only at the relation's end. */
   public static final int PAGE_ROWS = 1 << 16;
 

@@ -68,14 +68,13 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     NodeId to = addressee(request.getServerRequest());
     return fellows
         .ask(to, new Request.ReadIndex(request.toByteArray()), WRITE_PATIENCE)
-        .thenApply(
-            answer -> {
-              try {
-                return ReadIndexReplyProto.parseFrom(answer);
-              } catch (InvalidProtocolBufferException e) {
-                throw new UncheckedIOException(e);
-              }
-            });
+        .thenApply(answer -> {
+          try {
+            return ReadIndexReplyProto.parseFrom(answer);
+          } catch (InvalidProtocolBufferException e) {
+            throw new UncheckedIOException(e);
+          }
+        });
   }
 
   @Override

@@ -33,7 +33,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private final ExecutorService serving =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("consensus-", 0).daemon().factory());
-  private final Thread watcher = Thread.ofPlatform().name("coordinator").daemon().unstarted(this::run);
+  private final Thread watcher =
+      Thread.ofPlatform().name("coordinator").daemon().unstarted(this::run);
   private final CompletableFuture<Applied> applied = new CompletableFuture<>();
   private final LogFolder folder;
   private final Fellows fellows;
@@ -45,7 +46,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   public RaftConsensus(Path folder, NodeId self, List<NodeId> coordinators, Network network) {
     this.folder = new LogFolder(folder);
     List<NodeId> others = coordinators.stream().filter(node -> !node.equals(self)).toList();
-    fellows = new Fellows(self, others, new Calls(network, Traffic.CONSENSUS, serving, this::serve));
+    fellows =
+        new Fellows(self, others, new Calls(network, Traffic.CONSENSUS, serving, this::serve));
   }
 
   /** Opens the log in the background. */
@@ -192,7 +194,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   /** Whether the system, and not the log's contents, is at fault. */
   private static boolean isPassing(String cause) {
-    return Stream.of("No space left", "quota exceeded", "Too many open", "Permission denied", "Read-only")
+    return Stream.of(
+            "No space left", "quota exceeded", "Too many open", "Permission denied", "Read-only")
         .anyMatch(cause::contains);
   }
 

@@ -94,13 +94,12 @@ final class Watch {
   private CompletableFuture<?> ask(NodeId other) {
     return fellows
         .ask(other, new Request.Ask(), SILENCE.dividedBy(3))
-        .thenAccept(
-            answer -> {
-              Standing standing = Codec.decode(Standing.class, answer);
-              heard.put(other, new Heard(standing, System.nanoTime()));
-              broken.remove(other);
-              replica.probation().witness(other, standing.term());
-            });
+        .thenAccept(answer -> {
+          Standing standing = Codec.decode(Standing.class, answer);
+          heard.put(other, new Heard(standing, System.nanoTime()));
+          broken.remove(other);
+          replica.probation().witness(other, standing.term());
+        });
   }
 
   private void admit(NodeId node, Standing standing) {
@@ -121,12 +120,11 @@ final class Watch {
 
   private Map<NodeId, Standing> fresh() {
     Map<NodeId, Standing> fresh = new TreeMap<>();
-    heard.forEach(
-        (node, last) -> {
-          if (System.nanoTime() - last.atNanos() < FRESH_NANOS && !broken.contains(node)) {
-            fresh.put(node, last.standing());
-          }
-        });
+    heard.forEach((node, last) -> {
+      if (System.nanoTime() - last.atNanos() < FRESH_NANOS && !broken.contains(node)) {
+        fresh.put(node, last.standing());
+      }
+    });
     return fresh;
   }
 
@@ -139,7 +137,9 @@ final class Watch {
 
   /** Starts something for a node unless the last one is still under way. */
   private static void once(
-      Map<NodeId, CompletableFuture<?>> running, NodeId node, Supplier<CompletableFuture<?>> start) {
+      Map<NodeId, CompletableFuture<?>> running,
+      NodeId node,
+      Supplier<CompletableFuture<?>> start) {
     running.compute(node, (_, last) -> last == null || last.isDone() ? start.get() : last);
   }
 }

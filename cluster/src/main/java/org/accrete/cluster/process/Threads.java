@@ -91,7 +91,8 @@ public final class Threads implements Scheduler, AutoCloseable {
         Thread.ofPlatform()
             .name(name, 0)
             .daemon()
-            .uncaughtExceptionHandler((thread, failure) -> onDefect.accept(thread.getName(), failure))
+            .uncaughtExceptionHandler(
+                (thread, failure) -> onDefect.accept(thread.getName(), failure))
             .factory(),
         new ThreadPoolExecutor.DiscardPolicy());
   }

@@ -56,7 +56,8 @@ public final class Tls {
   /** The JDK makes certificates only through its keytool. */
   static void generate(Credentials credentials) throws IOException {
     Files.deleteIfExists(credentials.keyStore());
-    Files.setPosixFilePermissions(credentials.folder(), PosixFilePermissions.fromString("rwx------"));
+    Files.setPosixFilePermissions(
+        credentials.folder(), PosixFilePermissions.fromString("rwx------"));
     keytool(
         credentials,
         "-genkeypair -keyalg EC -groupname secp256r1 -dname CN=accrete -validity 3650"
