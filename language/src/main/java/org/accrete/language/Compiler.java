@@ -1,8 +1,11 @@
 package org.accrete.language;
 
+import org.accrete.language.check.Checker;
 import org.accrete.language.program.Fact;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.ProgramError;
+import org.accrete.language.syntax.Parser;
+import org.accrete.language.syntax.Source;
 
 /** Turns text into a checked {@link Program}. The same text always gives the same program. */
 public final class Compiler {
@@ -15,7 +18,7 @@ public final class Compiler {
    * @throws ProgramError if the text is not a valid program
    */
   public static Program compile(String fileName, String text) {
-    throw new UnsupportedOperationException("the parser is not written yet");
+    return Checker.check(Parser.program(new Source(fileName, text)));
   }
 
   /**
@@ -24,6 +27,6 @@ public final class Compiler {
    * @throws ProgramError if the text is not such a fact
    */
   public static Fact fact(Program program, String text) {
-    throw new UnsupportedOperationException("the parser is not written yet");
+    return Checker.fact(program, Parser.atom(new Source("fact", text)));
   }
 }

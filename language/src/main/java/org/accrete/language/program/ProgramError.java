@@ -10,8 +10,12 @@ public final class ProgramError extends RuntimeException {
   private final List<Diagnostic> diagnostics;
 
   public ProgramError(List<Diagnostic> diagnostics) {
-    super(diagnostics.stream().map(Diagnostic::render).collect(joining("\n")));
     this.diagnostics = List.copyOf(diagnostics);
+  }
+
+  @Override
+  public String getMessage() {
+    return diagnostics.stream().map(Diagnostic::render).collect(joining("\n"));
   }
 
   /** At least one, in the order of the text. */

@@ -1,0 +1,159 @@
+package org.accrete.language.check;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.Type;
+import org.accrete.language.program.Literal;
+import org.accrete.language.program.Literal.Aggregate.Function;
+import org.accrete.language.program.Operator;
+import org.accrete.language.program.Patterns;
+import org.accrete.language.program.Relation;
+import org.accrete.language.program.Term;
+import org.accrete.language.syntax.Argument;
+import org.accrete.language.syntax.Formula;
+
+/** Turns one rule's goals into typed literals, deferred as in {@link TermTyping}. */
+final class Typing {
+  private final Declarations declarations;
+  private final Places places;
+  private final TermTyping terms;
+
+  Typing(Declarations declarations, Places places) {
+    this.declarations = declarations;
+    this.places = places;
+    this.terms = new TermTyping(declarations, places);
+  }
+
+  Supplier<Literal.Atom> head(Formula.Atom head) {
+    Relation relation = declarations.relation(head);
+    List<Supplier<Term>> arguments = arguments(head, relation, relation.types());
+    return () -> new Literal.Atom(relation.name(), TermTyping.all(arguments));
+  }
+
+  Supplier<List<Literal>> body(List<Goal> goals) {
+    // Atoms go first, so that a mismatch is blamed on a calculation rather than on a declaration.
+    Map<Integer, Supplier<Literal>> literals = new TreeMap<>();
+    IntStream.range(0, goals.size())
+        .boxed()
+        .sorted(Comparator.comparing(index -> !(goals.get(index) instanceof Condition.Atom)))
+        .forEachOrdered(index -> literals.put(index, literal(goals.get(index))));
+    return () -> TermTyping.all(List.copyOf(literals.values()));
+  }
+
+  private Supplier<Literal> literal(Goal goal) {
+    Supplier<Literal> literal =
+        switch (goal) {
+          case Condition.Atom atom -> atom(atom.atom(), atom.negated());
+          case Condition.Comparison comparison -> comparison(comparison);
+          case Goal.Range range -> range(range);
+          case Goal.Aggregate aggregate -> aggregate(aggregate);
+        };
+    return () -> places.note(literal.get(), goal.span());
+  }
+
+  private Supplier<Literal> atom(Formula.Atom atom, boolean negated) {
+    Relation relation = declarations.relation(atom);
+    List<Supplier<Term>> arguments = arguments(atom, relation, relation.readTypes());
+    return () ->
+        negated
+            ? new Literal.Negation(relation.name(), givenColumns(atom), TermTyping.all(arguments))
+            : new Literal.Atom(relation.name(), TermTyping.all(arguments));
+  }
+
+  private List<Supplier<Term>> arguments(Formula.Atom atom, Relation relation, List<Type> types) {
+    List<Supplier<Term>> arguments = new ArrayList<>();
+    for (int column : givenColumns(atom)) {
+      String user =
+          "column `%s` of `%s`".formatted(relation.columns().get(column).name(), relation.name());
+      arguments.add(
+          terms.require(atom.arguments().get(column), new Unknown(types.get(column)), user));
+    }
+    return arguments;
+  }
+
+  private static List<Integer> givenColumns(Formula.Atom atom) {
+    return IntStream.range(0, atom.arguments().size())
+        .filter(column -> !(atom.arguments().get(column) instanceof Argument.Wildcard))
+        .boxed()
+        .toList();
+  }
+
+  private Supplier<Literal> comparison(Condition.Comparison comparison) {
+    Operator operator = comparison.operator();
+    Supplier<Term> test =
+        terms.apply(
+            operator, Signature.of(operator), comparison.arguments(), comparison.span().quoted());
+    if (operator == Operator.MATCH && comparison.left() instanceof Argument.Constant pattern) {
+      checkPattern(pattern);
+    }
+    return () -> {
+      Term.Apply holds = (Term.Apply) places.note(test.get(), comparison.span());
+      if (operator == Operator.EQUAL) {
+        return new Literal.Equality(holds.operands().get(0), holds.operands().get(1));
+      }
+      return new Literal.Test(
+          comparison.negated()
+              ? new Term.Apply(Operator.LOGICAL_NOT, List.of(holds), Type.NUMBER)
+              : holds);
+    };
+  }
+
+  private static void checkPattern(Argument.Constant pattern) {
+    try {
+      Patterns.compile(pattern.text());
+    } catch (IllegalArgumentException e) {
+      throw pattern
+          .span()
+          .error(
+              "this pattern is not supported: " + e.getMessage(),
+              "write a regular expression without back-references or look-around");
+    }
+  }
+
+  private Supplier<Literal> range(Goal.Range range) {
+    Unknown type = new Unknown(Unknown.NUMERIC);
+    List<Supplier<Term>> bounds =
+        range.bounds().stream().map(bound -> terms.require(bound, type, "`range`")).toList();
+    terms.require(range.result(), type, "`range`");
+    return () ->
+        new Literal.Range(
+            terms.decided(range.result()),
+            bounds.get(0).get(),
+            bounds.get(1).get(),
+            bounds.stream().skip(2).findFirst().map(Supplier::get));
+  }
+
+  private Supplier<Literal> aggregate(Goal.Aggregate aggregate) {
+    Function function = aggregate.function();
+    String user = "`" + function.name().toLowerCase(Locale.ROOT) + "`";
+    Scope.Flat inside = aggregate.inside();
+    Supplier<List<Literal>> body = body(inside.goals());
+    Unknown valueType =
+        new Unknown(
+            function == Function.MIN || function == Function.MAX ? Unknown.ANY : Unknown.NUMERIC);
+    Optional<Supplier<Term>> value =
+        inside.results().stream().findFirst().map(each -> terms.require(each, valueType, user));
+    Unknown resultType =
+        switch (function) {
+          case COUNT -> new Unknown(Type.NUMBER);
+          case MEAN -> new Unknown(Type.FLOAT);
+          case SUM, MIN, MAX -> valueType;
+        };
+    terms.require(aggregate.result(), resultType, user);
+    return () ->
+        new Literal.Aggregate(
+            function,
+            terms.decided(aggregate.result()),
+            value.map(Supplier::get),
+            body.get(),
+            aggregate.outer().stream().map(terms::decided).toList(),
+            inside.locals().stream().map(terms::decided).toList());
+  }
+}

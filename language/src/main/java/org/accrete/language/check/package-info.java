@@ -1,0 +1,5 @@
+/**
+ * Statements to a checked program. Each clause is split into alternatives, flattened, grounded and
+ * typed; then the rules are stratified, and each recursion is shown to be monotone.
+ */
+package org.accrete.language.check;

@@ -1,0 +1,5 @@
+/**
+ * Text to statements, by recursive descent. Nesting is bounded here, so that no later pass can be
+ * made to overflow its stack.
+ */
+package org.accrete.language.syntax;
