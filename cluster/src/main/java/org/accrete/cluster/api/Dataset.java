@@ -1,7 +1,6 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
-import org.accrete.control.api.Schema;
 
 /** {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name. */
 public record Dataset(String name, String owner, List<Stored> relations) {

@@ -1,7 +1,6 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
-import org.accrete.control.api.Schema;
 
 /**
  * A load that has begun. Nothing of it can be seen until it is committed.

@@ -1,7 +1,6 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
-import org.accrete.control.api.Schema;
 import org.accrete.language.program.Directive;
 
 /**
