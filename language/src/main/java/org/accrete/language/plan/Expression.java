@@ -31,7 +31,7 @@ public sealed interface Expression {
     }
   }
 
-  /** The number 1 wherever the operand faults, and 0 elsewhere. Never faults itself. */
+  /** The code of the fault that the operand meets, or 0 if none. Never faults itself. */
   record Faults(Expression operand) implements Expression {
     @Override
     public Type type() {

@@ -21,10 +21,12 @@ public record Situation(
     Map<String, List<Table>> stored,
     Map<String, List<RowBlock>> supplied,
     Map<String, Table> sealed,
-    Set<Fault> faults) {
+    Set<Fault> faults,
+    Thresholds thresholds) {
 
   /** A cluster with no data, for explaining a program by itself. */
   public static Situation withoutData(int partitions, int nodes) {
-    return new Situation(partitions, nodes, Map.of(), Map.of(), Map.of(), Set.of());
+    return new Situation(
+        partitions, nodes, Map.of(), Map.of(), Map.of(), Set.of(), Thresholds.DEFAULT);
   }
 }
