@@ -1,16 +1,71 @@
 package org.accrete.language.planner;
 
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Table;
 import org.accrete.language.program.Program;
+import org.accrete.language.program.Relation;
+import org.accrete.language.program.Rule;
 
-/** Decides a query's next stage. */
+/**
+ * Decides a query's next stage from its program and the tables that exist. The same question always
+ * gets the same answer, so a new leader carries on where the old one stopped.
+ *
+ * <p>{@link Strata} lowers the rules to {@link Clause}s, the {@link Agenda} finds those whose
+ * inputs are finished, and {@link GroupPlan} turns them into stores and pipelines. A relation that
+ * no answer depends on is never derived, so its rules cannot fail the query.
+ */
 public final class Planner {
   private Planner() {}
 
   public static Next next(Program program, Situation situation) {
-    return new Next.Fail("this version cannot plan queries");
+    Agenda agenda = agenda(program, situation);
+    boolean audited = true;
+    for (int number : suspects(situation)) {
+      Rule rule = program.rules().get(number);
+      Optional<Extent> audit = agenda.need(Audit.define(rule, agenda));
+      Optional<String> verdict = audit.flatMap(extent -> Audit.verdict(rule, extent));
+      if (verdict.isPresent()) {
+        return new Next.Fail(verdict.get());
+      }
+      audited &= audit.isPresent();
+    }
+    if (!audited) {
+      return new Next.Run(agenda.stage().plan(), List.of());
+    }
+    if (!agenda.needAll(answers(program))) {
+      return new Next.Run(agenda.stage().plan(), agenda.spent());
+    }
+    Map<String, Table> tables = new LinkedHashMap<>();
+    answers(program).forEach(name -> tables.put(name, situation.table(name)));
+    return new Next.Done(tables);
   }
 
+  /** The stages that are left, as they would be if the estimates came true. */
   public static String explain(Program program, Situation situation) {
-    return "this version cannot plan queries";
+    return Explanation.of(program, situation);
+  }
+
+  /** The next stage of a query that has met no fault, unless it is complete. */
+  static Optional<Stage> stage(Program program, Situation situation) {
+    Agenda agenda = agenda(program, situation);
+    return agenda.needAll(answers(program)) ? Optional.empty() : Optional.of(agenda.stage());
+  }
+
+  private static Agenda agenda(Program program, Situation situation) {
+    Agenda agenda = new Agenda(situation);
+    Strata.enter(program, agenda);
+    return agenda;
+  }
+
+  private static List<Integer> suspects(Situation situation) {
+    return situation.faults().stream().map(Fault::rule).distinct().sorted().toList();
+  }
+
+  private static List<String> answers(Program program) {
+    return program.relations().stream().filter(Strata::isAnswer).map(Relation::name).toList();
   }
 }

@@ -2,6 +2,7 @@ package org.accrete.language.planner;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.language.plan.Fault;
@@ -28,5 +29,9 @@ public record Situation(
   public static Situation withoutData(int partitions, int nodes) {
     return new Situation(
         partitions, nodes, Map.of(), Map.of(), Map.of(), Set.of(), Thresholds.DEFAULT);
+  }
+
+  Table table(String name) {
+    return Objects.requireNonNull(sealed.get(name), name);
   }
 }

@@ -1,0 +1,173 @@
+package org.accrete.language.planner;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.language.plan.Reduction;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.plan.Table;
+
+/**
+ * Works out what can be derived next, as {@code make} does: a relation that is needed and has no
+ * table needs those that its clauses read, and once they all have one it goes into the stage.
+ * Nothing is remembered between stages, so a table that was lost is simply derived again.
+ */
+final class Agenda {
+  private final Situation situation;
+  private final Map<String, Runnable> definers = new HashMap<>();
+  private final Map<String, List<Definition>> groups = new HashMap<>();
+  private final Map<String, Optional<Extent>> needed = new HashMap<>();
+  private final Map<String, Job> jobs = new LinkedHashMap<>();
+
+  /** A group whose inputs are all there, and those of its relations that are needed. */
+  private record Job(List<Definition> group, Map<String, Extent> inputs, Set<String> wanted) {}
+
+  Agenda(Situation situation) {
+    this.situation = situation;
+  }
+
+  Situation situation() {
+    return situation;
+  }
+
+  /** When the relation is needed, the definer defines it, or needs whatever that must wait for. */
+  void defineLater(String name, Runnable definer) {
+    definers.put(name, definer);
+  }
+
+  /** The relations of a group may read each other. */
+  void define(List<Definition> group) {
+    group.forEach(definition -> groups.put(definition.name(), group));
+  }
+
+  void give(Extent extent) {
+    needed.put(extent.name(), Optional.of(extent));
+  }
+
+  /** The relation's rows if it is finished; otherwise sees to it that the stage brings it nearer. */
+  Optional<Extent> need(String name) {
+    if (!needed.containsKey(name)) {
+      needed.put(name, find(name));
+    }
+    return known(name);
+  }
+
+  /** Needs every one of them, so that what is missing for any is derived side by side. */
+  boolean needAll(Collection<String> names) {
+    return names.stream().map(this::need).filter(Optional::isEmpty).toList().isEmpty();
+  }
+
+  /** The rows of a relation that has been needed, and was finished. */
+  Optional<Extent> known(String name) {
+    return needed.getOrDefault(name, Optional.empty());
+  }
+
+  /** The tables of the query that nothing which was needed depends on. */
+  List<String> spent() {
+    return situation.sealed().keySet().stream()
+        .filter(name -> !name.startsWith(Extent.KEPT) && !needed.containsKey(Index.owner(name)))
+        .sorted()
+        .toList();
+  }
+
+  Stage stage() {
+    Stage stage = new Stage();
+    Indexes indexes = new Indexes(situation);
+    for (Job job : jobs.values()) {
+      Moves moves = new Moves(job.inputs(), indexes, situation.partitions());
+      GroupPlan.plan(job.group(), job.wanted(), moves, indexes, stage);
+    }
+    indexes.requested().forEach(stage::build);
+    return stage;
+  }
+
+  private Optional<Extent> find(String name) {
+    Table table = situation.sealed().get(name);
+    if (table != null) {
+      return Optional.of(extentOf(name, table));
+    }
+    if (!groups.containsKey(name)) {
+      Objects.requireNonNull(definers.get(name), name).run();
+    }
+    List<Definition> group = groups.get(name);
+    if (group == null) {
+      return Optional.empty();
+    }
+    List<String> members = group.stream().map(Definition::name).toList();
+    List<String> read =
+        group.stream()
+            .flatMap(definition -> definition.clauses().stream())
+            .flatMap(clause -> clause.relationsRead().stream())
+            .filter(relation -> !members.contains(relation))
+            .distinct()
+            .toList();
+    if (!needAll(read)) {
+      return Optional.empty();
+    }
+    Job job = jobs.get(members.getFirst());
+    job = job != null ? job : job(group, read);
+    Optional<Extent> view = view(job.group().get(members.indexOf(name)), job.inputs());
+    if (view.isEmpty()) {
+      jobs.put(members.getFirst(), job);
+      job.wanted().add(name);
+    }
+    return view;
+  }
+
+  private Job job(List<Definition> group, List<String> read) {
+    Map<String, Extent> inputs = new LinkedHashMap<>();
+    read.forEach(name -> inputs.put(name, known(name).orElseThrow()));
+    List<Definition> simplified = new ArrayList<>();
+    for (Definition definition : group) {
+      simplified.add(
+          definition.with(
+              definition.clauses().stream()
+                  .flatMap(clause -> Simplifier.simplify(clause, inputs).stream())
+                  .toList()));
+    }
+    return new Job(simplified, inputs, new HashSet<>());
+  }
+
+  /** The relation as columns of finished ones, if its clauses do no more than select those. */
+  private Optional<Extent> view(Definition definition, Map<String, Extent> inputs) {
+    boolean plain = definition.merge() == Merge.SET && definition.form() instanceof Definition.Free;
+    if (definition.form() instanceof Definition.Stored
+        || !(plain || definition.clauses().isEmpty())) {
+      return Optional.empty();
+    }
+    List<Feed> feeds = new ArrayList<>();
+    for (Clause clause : definition.clauses()) {
+      Atom atom = clause.projected().orElse(null);
+      Extent input = atom == null ? null : inputs.get(atom.relation());
+      if (atom == null || input == null) {
+        return Optional.empty();
+      }
+      List<Integer> columns = atom.columnsOf(clause.head().variables());
+      input.feeds().forEach(feed -> feeds.add(feed.select(columns)));
+    }
+    return Optional.of(new Extent(definition.name(), definition.sealedTypes(), feeds, situation));
+  }
+
+  private Extent extentOf(String name, Table table) {
+    // A partial reduction's table has the route of the rows that went in, not of those it holds.
+    boolean partial =
+        groups.getOrDefault(name, List.of()).stream()
+            .anyMatch(
+                each ->
+                    each.form() instanceof Definition.Reduced reduced
+                        && reduced.reduction().phase() == Reduction.Phase.PARTIAL);
+    Table placed =
+        partial
+            ? new Table(table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics())
+            : table;
+    return new Extent(name, table.types(), List.of(Feed.OfTable.whole(placed, false)), situation);
+  }
+}

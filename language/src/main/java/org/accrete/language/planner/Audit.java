@@ -1,0 +1,59 @@
+package org.accrete.language.planner;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.program.Rule;
+
+/**
+ * Decides whether a fault that a stage met counts. It may have been met on a value that later
+ * improved, or before a test that would have dropped the row. So the rule is evaluated once more
+ * over finished relations, looking only for a binding that passes every test and still faults.
+ */
+final class Audit {
+  private Audit() {}
+
+  /** Defines the relation that holds the code of the rule's fault, if it has one, and names it. */
+  static String define(Rule rule, Agenda agenda) {
+    String name = "rule" + rule.number() + ".audit";
+    agenda.defineLater(
+        name,
+        () -> {
+          Translation.Translated translated = Translation.of(rule, relation -> relation);
+          if (agenda.needAll(translated.body().relations().toList())) {
+            Lowering lowering = new Lowering(translated, new Scope(agenda, name, List.of(), 0), true);
+            List<Clause> clauses =
+                lowering.faults(name, List.of(), lowering.branches(translated.body()));
+            agenda.define(
+                List.of(
+                    new Definition(
+                            name, List.of(Type.NUMBER), Merge.MAX, new Definition.Free(), clauses)
+                        .stored()));
+          }
+        });
+    return name;
+  }
+
+  /** Why the query fails, if the finished audit says that it does. */
+  static Optional<String> verdict(Rule rule, Extent audit) {
+    return audit.feeds().stream()
+        .flatMap(feed -> feed.sample(1).stream())
+        .findFirst()
+        .map(
+            row ->
+                "%s: %s in the rule %s"
+                    .formatted(rule.position(), describe(Fault.Kind.ofCode(row[0])), rule.text()))
+        .map(reason -> reason + " Add a test that leaves such values out.");
+  }
+
+  private static String describe(Fault.Kind kind) {
+    return switch (kind) {
+      case OVERFLOW -> "integer overflow";
+      case DIVISION_BY_ZERO -> "division by zero";
+      case NOT_A_NUMBER -> "a result that is not a number (NaN)";
+      case BAD_ARGUMENT -> "an argument that the function cannot take";
+    };
+  }
+}

@@ -1,0 +1,51 @@
+package org.accrete.language.planner;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.program.Literal;
+
+/** A conjunction in the planner's terms, with its aggregates still to be turned into relations. */
+record Body(List<Goal> goals, List<Aggregate> aggregates) {
+  /** As {@link Literal.Aggregate}. The value, if there is one, is defined by the body. */
+  record Aggregate(
+      Literal.Aggregate.Function function,
+      Register result,
+      Optional<Register> value,
+      Body body,
+      List<Register> group,
+      List<Register> locals) {
+
+    /** Whether it holds, as zero, for a group with no rows. */
+    boolean hasDefault() {
+      return function == Literal.Aggregate.Function.COUNT
+          || function == Literal.Aggregate.Function.SUM;
+    }
+  }
+
+  Body after(List<Goal> first) {
+    return new Body(Lists.concat(first, goals), aggregates);
+  }
+
+  Body without(Goal goal) {
+    return new Body(Lists.minus(goals, goal), aggregates);
+  }
+
+  Body without(Aggregate aggregate) {
+    return new Body(goals, Lists.minus(aggregates, aggregate));
+  }
+
+  boolean mentions(Register variable) {
+    return goals.stream().anyMatch(goal -> goal.variables().contains(variable))
+        || aggregates.stream()
+            .anyMatch(each -> each.result().equals(variable) || each.group().contains(variable));
+  }
+
+  /** Every relation that it reads, within aggregates too. */
+  Stream<String> relations() {
+    return Stream.concat(
+        goals.stream().flatMap(goal -> goal.relation().stream()),
+        aggregates.stream().flatMap(aggregate -> aggregate.body().relations()));
+  }
+}

@@ -1,0 +1,59 @@
+package org.accrete.language.planner;
+
+import java.util.List;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Reduction;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Store.Merge;
+
+/**
+ * A relation and the clauses that derive it: one of the program's, or one that the planner made up.
+ *
+ * @param types as heads write them
+ * @param merge never {@code COLLECT}, which is chosen later
+ */
+record Definition(String name, List<Type> types, Merge merge, Form form, List<Clause> clauses) {
+  /** What must be true of the relation's table. */
+  sealed interface Form {}
+
+  /** There need be no table at all, if the rows can be read from others. */
+  record Free() implements Form {}
+
+  /** There must be a table, with each row once. */
+  record Stored(Seal.Role role) implements Form {}
+
+  /** The table holds a reduction of the rows that share their leading columns. */
+  record Reduced(Reduction reduction, int groupColumns, Route route) implements Form {}
+
+  /** A free relation of at least one clause. */
+  static Definition of(Merge merge, List<Clause> clauses) {
+    Atom head = clauses.getFirst().head();
+    return new Definition(head.relation(), head.types(), merge, new Free(), clauses);
+  }
+
+  Definition as(Form newForm) {
+    return new Definition(name, types, merge, newForm, clauses);
+  }
+
+  Definition stored() {
+    return as(new Stored(new Seal.Working()));
+  }
+
+  Definition with(List<Clause> newClauses) {
+    return new Definition(name, types, merge, form, newClauses);
+  }
+
+  /** The columns that tell rows apart, by any of which the relation may be routed. */
+  List<Integer> keyColumns() {
+    return Lists.upTo(merge == Merge.SET ? types.size() : types.size() - 1);
+  }
+
+  /** The types that its table holds. */
+  List<Type> sealedTypes() {
+    if (form instanceof Reduced reduced) {
+      return reduced.reduction().reducedTypes(types.subList(0, reduced.groupColumns()));
+    }
+    return merge == Merge.COUNT ? Lists.plus(Lists.pick(types, keyColumns()), Type.NUMBER) : types;
+  }
+}

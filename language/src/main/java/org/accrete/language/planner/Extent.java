@@ -1,0 +1,123 @@
+package org.accrete.language.planner;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import org.accrete.base.columns.Type;
+import org.accrete.base.table.Statistics;
+import org.accrete.language.plan.Table;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a finished relation, and what is known about them. They are those of its feeds, where
+ * they may repeat; so a relation that only selects and unites columns of others costs no stage.
+ */
+final class Extent {
+  static final String KEPT = "kept:";
+  private static final int LONGEST_NAME = 80;
+
+  /** Hashing balances partitions only if each gets about this many keys. */
+  private static final int KEYS_PER_PARTITION = 16;
+
+  private final String name;
+  private final List<Type> types;
+  private final List<Feed> feeds;
+  private final Situation situation;
+  private final Statistics sketches;
+  private final Map<Integer, Long> distinct = new HashMap<>();
+  private @Nullable Skew skew;
+
+  Extent(String name, List<Type> types, List<? extends Feed> feeds, Situation situation) {
+    this.name = name;
+    this.types = types;
+    this.feeds = feeds.stream().filter(feed -> feed.rows() > 0).map(Feed.class::cast).toList();
+    this.situation = situation;
+    this.sketches = this.feeds.stream().map(Feed::sketches).reduce(Statistics.EMPTY, Statistics::plus);
+  }
+
+  String name() {
+    return name;
+  }
+
+  List<Type> types() {
+    return types;
+  }
+
+  List<Feed> feeds() {
+    return feeds;
+  }
+
+  /** With repeats; 0 only if the relation is empty. */
+  long rows() {
+    return sketches.rows();
+  }
+
+  /** About how many different values the columns have together. */
+  double distinct(List<Integer> columns) {
+    double combinations = 1;
+    for (int column : columns) {
+      combinations *= distinct.computeIfAbsent(column, sketches::distinct);
+    }
+    return Math.max(1, Math.min(rows(), combinations));
+  }
+
+  /** The hashes of the keys that are too large to leave to one partition. */
+  List<Long> hubs(List<Integer> key) {
+    return skew().hubs(key);
+  }
+
+  /** The columns, among the others, by which the rows of the key's hubs are best spread. */
+  List<Integer> spread(List<Integer> key, List<Integer> others) {
+    return skew().spread(key, others);
+  }
+
+  boolean spreadsEvenly(List<Integer> columns) {
+    return distinct(columns) >= (double) KEYS_PER_PARTITION * situation.partitions()
+        && hubs(columns).isEmpty();
+  }
+
+  /** Whether its indexes are the same for every query, and so are worth keeping. */
+  boolean isShared() {
+    return feeds.stream().allMatch(feed -> feed instanceof Feed.OfTable table && table.shared());
+  }
+
+  List<Table> tables() {
+    return Lists.ofKind(Feed.OfTable.class, feeds).stream().map(Feed.OfTable::table).toList();
+  }
+
+  /** The ids of the data set's tables that a shared relation is made of. */
+  List<Long> sources() {
+    return tables().stream().map(Table::id).distinct().sorted().toList();
+  }
+
+  /** What its indexes are named after: for a shared relation, nothing that a program chose. */
+  String identity() {
+    if (!isShared()) {
+      return name;
+    }
+    String structure =
+        Lists.ofKind(Feed.OfTable.class, feeds).stream()
+            .map(feed -> feed.table().id() + "(" + Lists.commas(feed.columns()) + ")")
+            .sorted()
+            .collect(joining("+"));
+    return keptName(structure);
+  }
+
+  static String keptName(String structure) {
+    return KEPT
+        + (structure.length() <= LONGEST_NAME
+            ? structure
+            : UUID.nameUUIDFromBytes(structure.getBytes(UTF_8)));
+  }
+
+  private Skew skew() {
+    if (skew == null) {
+      skew = new Skew(this, situation);
+    }
+    return skew;
+  }
+}

@@ -1,0 +1,50 @@
+package org.accrete.language.planner;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.language.plan.Expression.Register;
+
+/**
+ * Finds a cheap order for a clause's goals: dynamic programming over which goals are done and where
+ * the rows are, keeping only the most promising drafts at each length so that long rules stay quick.
+ */
+final class JoinOrder {
+  private static final int DRAFTS_KEPT = 24;
+
+  private JoinOrder() {}
+
+  private record Progress(List<Goal> pending, Optional<List<Register>> location) {}
+
+  static Draft cheapest(List<Draft> starts, Moves moves) {
+    Comparator<Draft> cheaper = Comparator.comparingDouble(draft -> draft.flow().outlook());
+    TreeMap<Long, Map<Progress, Draft>> byMovesLeft = new TreeMap<>();
+    List<Draft> made = starts;
+    while (true) {
+      for (Draft draft : made) {
+        byMovesLeft
+            .computeIfAbsent(movesLeft(draft), _ -> new LinkedHashMap<>())
+            .merge(
+                new Progress(draft.pending(), draft.location()),
+                draft,
+                (old, rival) -> cheaper.compare(rival, old) < 0 ? rival : old);
+      }
+      Map.Entry<Long, Map<Progress, Draft>> furthestBehind = byMovesLeft.pollLastEntry();
+      List<Draft> best =
+          furthestBehind.getValue().values().stream().sorted(cheaper).limit(DRAFTS_KEPT).toList();
+      if (furthestBehind.getKey() == 0) {
+        return best.getFirst();
+      }
+      made = best.stream().flatMap(draft -> moves.after(draft).stream()).toList();
+    }
+  }
+
+  private static long movesLeft(Draft draft) {
+    return draft.pending().stream()
+        .filter(goal -> goal.relation().isPresent() || goal instanceof Goal.Range)
+        .count();
+  }
+}

@@ -1,0 +1,75 @@
+package org.accrete.language.planner;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.base.columns.Hashing;
+import org.accrete.base.columns.Type;
+
+/** Finds a relation's hubs in a sample of its rows. */
+final class Skew {
+  private static final int SAMPLE_ROWS = 4096;
+
+  /** A key is a hub from this part of one partition's fair share of the rows. */
+  private static final double HUB_SHARE = 0.25;
+
+  /** Fewer sampled rows than this could be chance. */
+  private static final int CERTAIN_HITS = 6;
+
+  private final List<Type> types;
+  private final List<long[]> sample = new ArrayList<>();
+  private final double hubHits;
+  private final Map<List<Integer>, List<Long>> hubs = new HashMap<>();
+
+  Skew(Extent extent, Situation situation) {
+    types = extent.types();
+    double rows = (double) extent.rows();
+    for (Feed feed : extent.feeds()) {
+      sample.addAll(feed.sample((int) Math.round(SAMPLE_ROWS * (feed.rows() / rows))));
+    }
+    double hubRows =
+        Math.max(HUB_SHARE * rows / situation.partitions(), situation.thresholds().hubRows());
+    hubHits = Math.max(hubRows * sample.size() / rows, sample.size() < rows ? CERTAIN_HITS : 1);
+  }
+
+  List<Long> hubs(List<Integer> key) {
+    return hubs.computeIfAbsent(key, this::find);
+  }
+
+  /** One column if it tells most of the hubs' rows apart: likely the target, where they go next. */
+  List<Integer> spread(List<Integer> key, List<Integer> others) {
+    Set<Long> hubHashes = new HashSet<>(hubs(key));
+    List<long[]> rows =
+        sample.stream().filter(row -> hubHashes.contains(Hashing.key(row, types, key))).toList();
+    List<Integer> best = others;
+    long most = rows.size() / 2;
+    for (int column : others) {
+      long values = rows.stream().mapToLong(row -> row[column]).distinct().count();
+      if (values > most) {
+        most = values;
+        best = List.of(column);
+      }
+    }
+    return best;
+  }
+
+  private List<Long> find(List<Integer> key) {
+    long[] hashes = sample.stream().mapToLong(row -> Hashing.key(row, types, key)).toArray();
+    Arrays.sort(hashes);
+    List<Long> found = new ArrayList<>();
+    int start = 0;
+    for (int end = 1; end <= hashes.length; end++) {
+      if (end == hashes.length || hashes[end] != hashes[start]) {
+        if (end - start >= hubHits) {
+          found.add(hashes[start]);
+        }
+        start = end;
+      }
+    }
+    return List.copyOf(found);
+  }
+}

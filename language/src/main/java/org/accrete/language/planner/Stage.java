@@ -1,0 +1,112 @@
+package org.accrete.language.planner;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Step;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.plan.Table;
+
+/** A {@link StagePlan} being put together, with what is needed besides to explain it. */
+final class Stage {
+  private final Map<Long, Table> inputs = new TreeMap<>();
+  private final Map<Long, String> inputNames = new HashMap<>();
+  private final List<Store> stores = new ArrayList<>();
+  private final List<Double> expectedRows = new ArrayList<>();
+  private final List<Pipeline> pipelines = new ArrayList<>();
+  private final List<List<String>> registerNames = new ArrayList<>();
+
+  int nextStore() {
+    return stores.size();
+  }
+
+  int add(Store store, double rows) {
+    stores.add(store);
+    expectedRows.add(rows);
+    return stores.size() - 1;
+  }
+
+  void add(Pipeline pipeline, List<String> names) {
+    pipelines.add(pipeline);
+    registerNames.add(names);
+  }
+
+  void read(Table table, String name) {
+    inputs.put(table.id(), table);
+    inputNames.putIfAbsent(table.id(), name);
+  }
+
+  List<Source> scan(Extent extent, List<Binding> bindings) {
+    extent.tables().forEach(table -> read(table, extent.name()));
+    return extent.feeds().stream().map(feed -> feed.source(bindings)).toList();
+  }
+
+  /** Adds pipelines that emit some columns of their sources as they are. */
+  void copy(
+      List<Type> types,
+      List<Integer> columns,
+      Function<List<Binding>, List<Source>> sources,
+      int store) {
+    List<Integer> registers = Lists.upTo(columns.size());
+    List<Binding> bindings =
+        registers.stream().map(register -> new Binding(columns.get(register), register)).toList();
+    for (Source source : sources.apply(bindings)) {
+      add(
+          new Pipeline(Clause.NO_RULE, types, source, List.of(new Step.Emit(store, registers))),
+          columns.stream().map(column -> "_" + column).toList());
+    }
+  }
+
+  void build(Index index) {
+    Extent extent = index.extent();
+    Table table = index.table();
+    Seal.Role role =
+        extent.isShared() ? new Seal.Kept(extent.sources()) : new Seal.Working();
+    Store store =
+        new Store(
+            "index of " + extent.name(),
+            table.types(),
+            index.rows() * Moves.MANY_REPEATS < extent.rows() ? Merge.SET : Merge.COLLECT,
+            table.route(),
+            List.of(),
+            Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
+    copy(table.types(), index.columns(), bindings -> scan(extent, bindings), add(store, index.rows()));
+  }
+
+  StagePlan plan() {
+    String title =
+        stores.stream()
+            .filter(store -> store.seal().isPresent())
+            .map(Store::name)
+            .distinct()
+            .collect(joining(", "));
+    return new StagePlan(
+        title, List.copyOf(inputs.values()), List.copyOf(stores), List.copyOf(pipelines));
+  }
+
+  String inputName(long table) {
+    return Objects.requireNonNull(inputNames.get(table));
+  }
+
+  long expectedRows(int store) {
+    return Math.max(2, Math.round(expectedRows.get(store)));
+  }
+
+  List<String> registerNames(int pipeline) {
+    return registerNames.get(pipeline);
+  }
+}

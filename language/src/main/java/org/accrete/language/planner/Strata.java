@@ -1,0 +1,158 @@
+package org.accrete.language.planner;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.plan.Table;
+import org.accrete.language.program.Fact;
+import org.accrete.language.program.Program;
+import org.accrete.language.program.Relation;
+import org.accrete.language.program.Rule;
+import org.accrete.language.program.Stratum;
+
+/**
+ * Tells the agenda how the program's relations are derived. A stratum's rules are lowered only when
+ * it is needed and all that it reads is finished, so that every choice is made on real statistics.
+ */
+final class Strata {
+  private final Agenda agenda;
+  private final Map<String, Relation> relations = new HashMap<>();
+  private final Map<String, List<Fact>> facts = new HashMap<>();
+
+  private Strata(Program program, Agenda agenda) {
+    this.agenda = agenda;
+    program.relations().forEach(relation -> relations.put(relation.name(), relation));
+    for (Fact fact : program.facts()) {
+      facts.computeIfAbsent(fact.relation(), _ -> new ArrayList<>()).add(fact);
+    }
+  }
+
+  static void enter(Program program, Agenda agenda) {
+    Strata strata = new Strata(program, agenda);
+    for (Stratum stratum : program.strata()) {
+      stratum.relations().forEach(name -> agenda.defineLater(name, () -> strata.define(stratum)));
+    }
+  }
+
+  static boolean isAnswer(Relation relation) {
+    return relation.isOutput() || relation.printSize();
+  }
+
+  private void define(Stratum stratum) {
+    List<String> read =
+        stratum.rules().stream()
+            .flatMap(rule -> Translation.of(rule, name -> name).body().relations())
+            .filter(name -> !stratum.relations().contains(name))
+            .distinct()
+            .toList();
+    if (!agenda.needAll(read)) {
+      return;
+    }
+    stratum.relations().forEach(name -> agenda.give(given(relation(name))));
+    Scope scope = new Scope(agenda, stratum.relations().getFirst(), stratum.relations(), 0);
+    List<Definition> group = lower(stratum, scope, name -> name);
+    if (scope.demands().isEmpty()) {
+      agenda.define(group);
+    } else {
+      defineByRounds(stratum, scope.demands(), group);
+    }
+  }
+
+  /** Evaluates the stratum again until it asks its aggregates for no group that they lacked. */
+  private void defineByRounds(Stratum stratum, List<String> demands, List<Definition> group) {
+    for (int round = 0; ; round++) {
+      int next = round + 1;
+      UnaryOperator<String> names =
+          name -> stratum.relations().contains(name) ? Scope.inRound(name, next) : name;
+      List<String> recursive = stratum.relations().stream().map(names).toList();
+      Scope scope = new Scope(agenda, stratum.relations().getFirst(), recursive, round);
+      agenda.define(
+          lower(stratum, scope, names).stream().map(each -> each.as(new Definition.Free())).toList());
+      if (!agenda.needAll(demands.stream().map(name -> Scope.inRound(name, next)).toList())) {
+        return;
+      }
+      if (groupsAskedFor(demands, next) == groupsAskedFor(demands, round)) {
+        for (Definition relation : group) {
+          Clause copy =
+              Clause.copying(relation.name(), names.apply(relation.name()), relation.sealedTypes());
+          agenda.define(List.of(Definition.of(Merge.SET, List.of(copy)).as(relation.form())));
+        }
+        return;
+      }
+    }
+  }
+
+  private long groupsAskedFor(List<String> demands, int round) {
+    return demands.stream()
+        .flatMap(name -> agenda.known(Scope.inRound(name, round)).stream())
+        .mapToLong(Extent::rows)
+        .sum();
+  }
+
+  private List<Definition> lower(Stratum stratum, Scope scope, UnaryOperator<String> names) {
+    List<Definition> group = new ArrayList<>();
+    for (String name : stratum.relations()) {
+      Relation relation = relation(name);
+      List<Clause> clauses = new ArrayList<>();
+      clauses.add(Clause.copying(names.apply(name), givenName(relation), relation.types()));
+      for (Rule rule : stratum.rules()) {
+        if (rule.head().relation().equals(name)) {
+          clauses.addAll(new Lowering(Translation.of(rule, names), scope, false).clauses());
+        }
+      }
+      group.add(
+          new Definition(
+              names.apply(name), relation.types(), merge(relation), form(relation), clauses));
+    }
+    return group;
+  }
+
+  /** The rows that the relation has before any rule is applied. */
+  private Extent given(Relation relation) {
+    Situation situation = agenda.situation();
+    List<Feed> feeds = new ArrayList<>();
+    if (relation.isInput()) {
+      for (Table table : situation.stored().getOrDefault(relation.name(), List.of())) {
+        feeds.add(Feed.OfTable.whole(table, true));
+      }
+    }
+    for (RowBlock block : situation.supplied().getOrDefault(relation.name(), List.of())) {
+      feeds.add(Feed.OfBlock.whole(block));
+    }
+    List<Fact> written = facts.getOrDefault(relation.name(), List.of());
+    feeds.add(Feed.OfBlock.whole(Fact.block(relation, written, new Symbols())));
+    return new Extent(givenName(relation), relation.types(), feeds, situation);
+  }
+
+  private static String givenName(Relation relation) {
+    return relation.name() + ".given";
+  }
+
+  private static Merge merge(Relation relation) {
+    return switch (relation.mark()) {
+      case NONE, UNION -> Merge.SET;
+      case MIN -> Merge.MIN;
+      case MAX -> Merge.MAX;
+      case COUNT -> Merge.COUNT;
+    };
+  }
+
+  private static Definition.Form form(Relation relation) {
+    if (!isAnswer(relation)) {
+      return new Definition.Free();
+    }
+    return new Definition.Stored(
+        relation.isOutput() ? new Seal.Output(relation.name()) : new Seal.Working());
+  }
+
+  private Relation relation(String name) {
+    return Objects.requireNonNull(relations.get(name));
+  }
+}
