@@ -52,7 +52,9 @@ final class Agenda {
     needed.put(extent.name(), Optional.of(extent));
   }
 
-  /** The relation's rows if it is finished; otherwise sees to it that the stage brings it nearer. */
+  /**
+   * The relation's rows if it is finished; otherwise sees to it that the stage brings it nearer.
+   */
   Optional<Extent> need(String name) {
     if (!needed.containsKey(name)) {
       needed.put(name, find(name));
@@ -160,13 +162,13 @@ final class Agenda {
     // A partial reduction's table has the route of the rows that went in, not of those it holds.
     boolean partial =
         groups.getOrDefault(name, List.of()).stream()
-            .anyMatch(
-                each ->
-                    each.form() instanceof Definition.Reduced reduced
-                        && reduced.reduction().phase() == Reduction.Phase.PARTIAL);
+            .anyMatch(each ->
+                each.form() instanceof Definition.Reduced reduced
+                    && reduced.reduction().phase() == Reduction.Phase.PARTIAL);
     Table placed =
         partial
-            ? new Table(table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics())
+            ? new Table(
+                table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics())
             : table;
     return new Extent(name, table.types(), List.of(Feed.OfTable.whole(placed, false)), situation);
   }

@@ -109,7 +109,8 @@ final class Aggregation {
   private Results filled(Body.Aggregate aggregate, Atom groups, Results results) {
     Register value = lowering.variables().fresh(aggregate.result().type());
     Register code = lowering.variables().fresh(Type.NUMBER);
-    Atom head = Atom.of(scope.name("filled"), Lists.concat(groups.variables(), List.of(value, code)));
+    Atom head =
+        Atom.of(scope.name("filled"), Lists.concat(groups.variables(), List.of(value, code)));
     List<Goal> missing =
         List.of(
             new Goal.Match(groups),

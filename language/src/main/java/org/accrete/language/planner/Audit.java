@@ -23,7 +23,8 @@ final class Audit {
         () -> {
           Translation.Translated translated = Translation.of(rule, relation -> relation);
           if (agenda.needAll(translated.body().relations().toList())) {
-            Lowering lowering = new Lowering(translated, new Scope(agenda, name, List.of(), 0), true);
+            Lowering lowering =
+                new Lowering(translated, new Scope(agenda, name, List.of(), 0), true);
             List<Clause> clauses =
                 lowering.faults(name, List.of(), lowering.branches(translated.body()));
             agenda.define(
@@ -41,10 +42,9 @@ final class Audit {
     return audit.feeds().stream()
         .flatMap(feed -> feed.sample(1).stream())
         .findFirst()
-        .map(
-            row ->
-                "%s: %s in the rule %s"
-                    .formatted(rule.position(), describe(Fault.Kind.ofCode(row[0])), rule.text()))
+        .map(row ->
+            "%s: %s in the rule %s"
+                .formatted(rule.position(), describe(Fault.Kind.ofCode(row[0])), rule.text()))
         .map(reason -> reason + " Add a test that leaves such values out.");
   }
 

@@ -138,8 +138,7 @@ final class Draft {
     read(
         match,
         index.key(),
-        bindings ->
-            steps.add(new Step.Probe(index.table().id(), key, index.translate(bindings))));
+        bindings -> steps.add(new Step.Probe(index.table().id(), key, index.translate(bindings))));
   }
 
   /** Keeps the rows for which the index has the atom's key, or for a negation those without. */

@@ -85,7 +85,8 @@ final class Explanation {
             seal.reduction()
                 .map(reduction -> reduction.reducedTypes(Lists.pick(store.types(), seal.key())))
                 .orElse(store.readTypes());
-        sealed.put(seal.name(), imagine(types, store.route(), seal.key(), stage.expectedRows(index)));
+        sealed.put(
+            seal.name(), imagine(types, store.route(), seal.key(), stage.expectedRows(index)));
       }
     }
   }

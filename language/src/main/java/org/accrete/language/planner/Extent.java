@@ -36,7 +36,8 @@ final class Extent {
     this.types = types;
     this.feeds = feeds.stream().filter(feed -> feed.rows() > 0).map(Feed.class::cast).toList();
     this.situation = situation;
-    this.sketches = this.feeds.stream().map(Feed::sketches).reduce(Statistics.EMPTY, Statistics::plus);
+    this.sketches =
+        this.feeds.stream().map(Feed::sketches).reduce(Statistics.EMPTY, Statistics::plus);
   }
 
   String name() {

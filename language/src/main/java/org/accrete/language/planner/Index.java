@@ -32,7 +32,9 @@ record Index(Extent extent, List<Integer> columns, Table table) {
         extent, columns, new Table(UNBUILT, types, route.apply(inTable), inTable.apply(key), size));
   }
 
-  /** The columns of the index that has this name, if it is one of the relation with the identity. */
+  /**
+   * The columns of the index that has this name, if it is one of the relation with the identity.
+   */
   static Optional<List<Integer>> columnsIn(String name, String identity) {
     if (!name.startsWith(identity + "/")) {
       return Optional.empty();

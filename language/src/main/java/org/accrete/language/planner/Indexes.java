@@ -95,17 +95,15 @@ final class Indexes {
     situation.sealed().keySet().stream()
         .filter(name -> name.startsWith(identity))
         .sorted()
-        .forEach(
-            name ->
-                Index.columnsIn(name, identity)
-                    .map(columns -> new Index(extent, columns, situation.table(name)))
-                    .ifPresent(found::add));
-    requested.forEach(
-        (name, index) -> {
-          if (Index.owner(name).equals(identity)) {
-            found.add(new Index(extent, index.columns(), index.table()));
-          }
-        });
+        .forEach(name ->
+            Index.columnsIn(name, identity)
+                .map(columns -> new Index(extent, columns, situation.table(name)))
+                .ifPresent(found::add));
+    requested.forEach((name, index) -> {
+      if (Index.owner(name).equals(identity)) {
+        found.add(new Index(extent, index.columns(), index.table()));
+      }
+    });
     return found;
   }
 }

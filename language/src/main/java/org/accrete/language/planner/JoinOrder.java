@@ -10,7 +10,8 @@ import org.accrete.language.plan.Expression.Register;
 
 /**
  * Finds a cheap order for a clause's goals: dynamic programming over which goals are done and where
- * the rows are, keeping only the most promising drafts at each length so that long rules stay quick.
+ * the rows are, keeping only the most promising drafts at each length so that long rules stay
+ * quick.
  */
 final class JoinOrder {
   private static final int DRAFTS_KEPT = 24;

@@ -12,7 +12,9 @@ import org.accrete.language.plan.Table;
 
 /** The ways to start a draft and to take it one goal further, each with its estimated cost. */
 final class Moves {
-  /** Building, for each row. A kept index serves later queries too, so it counts as below a scan. */
+  /**
+   * Building, for each row. A kept index serves later queries too, so it counts as below a scan.
+   */
   private static final double BUILD = 8;
 
   private static final double BUILD_KEPT = 0.5;
@@ -137,7 +139,11 @@ final class Moves {
       }
     }
     List<Integer> located =
-        draft.location().filter(atom.variables()::containsAll).map(atom::columnsOf).orElse(List.of());
+        draft
+            .location()
+            .filter(atom.variables()::containsAll)
+            .map(atom::columnsOf)
+            .orElse(List.of());
     for (Index index : indexes.conceivable(extent, atom.columns(), bound, located)) {
       drafts.add(probe(draft, goal, atom, index, buildCost(index)));
     }

@@ -86,7 +86,8 @@ final class Placement {
         Atom atom = match.atom();
         for (Goal other : Lists.minus(clause.body(), match)) {
           candidates.add(
-              atom.columnsOf(other.variables().stream().filter(atom.variables()::contains).toList()));
+              atom.columnsOf(
+                  other.variables().stream().filter(atom.variables()::contains).toList()));
         }
         atom.columns().forEach(column -> candidates.add(List.of(column)));
       }

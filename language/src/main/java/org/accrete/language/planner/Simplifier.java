@@ -44,7 +44,8 @@ final class Simplifier {
   private static Optional<List<Goal>> constants(Atom atom, Feed feed) {
     List<Goal> goals = new ArrayList<>();
     for (int column : atom.columns()) {
-      feed.firstValue(column).ifPresent(value -> goals.add(new Goal.Define(atom.at(column), value)));
+      feed.firstValue(column)
+          .ifPresent(value -> goals.add(new Goal.Define(atom.at(column), value)));
     }
     return goals.size() == atom.columns().size() ? Optional.of(goals) : Optional.empty();
   }
@@ -75,7 +76,8 @@ final class Simplifier {
     Predicate<Register> used = variable -> uses.getOrDefault(variable, 0) > 1;
     List<Goal> body =
         clause.body().stream()
-            .map(goal -> goal instanceof Goal.Match(Atom atom) ? new Goal.Match(atom.only(used)) : goal)
+            .map(goal ->
+                goal instanceof Goal.Match(Atom atom) ? new Goal.Match(atom.only(used)) : goal)
             .toList();
     return clause.with(clause.head(), body);
   }

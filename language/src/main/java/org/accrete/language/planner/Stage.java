@@ -74,8 +74,7 @@ final class Stage {
   void build(Index index) {
     Extent extent = index.extent();
     Table table = index.table();
-    Seal.Role role =
-        extent.isShared() ? new Seal.Kept(extent.sources()) : new Seal.Working();
+    Seal.Role role = extent.isShared() ? new Seal.Kept(extent.sources()) : new Seal.Working();
     Store store =
         new Store(
             "index of " + extent.name(),
@@ -84,7 +83,11 @@ final class Stage {
             table.route(),
             List.of(),
             Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
-    copy(table.types(), index.columns(), bindings -> scan(extent, bindings), add(store, index.rows()));
+    copy(
+        table.types(),
+        index.columns(),
+        bindings -> scan(extent, bindings),
+        add(store, index.rows()));
   }
 
   StagePlan plan() {

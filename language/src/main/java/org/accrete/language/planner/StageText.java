@@ -111,7 +111,10 @@ final class StageText {
           "%s = range(%s)"
               .formatted(
                   names.get(register),
-                  named(stride == Step.Range.TOWARDS ? List.of(from, to) : List.of(from, to, stride)));
+                  named(
+                      stride == Step.Range.TOWARDS
+                          ? List.of(from, to)
+                          : List.of(from, to, stride)));
       case Step.Exchange(Route route) -> "exchange " + describe(route, names::get);
       case Step.Emit(int store, var registers) ->
           "emit " + storeName(store) + "(" + named(registers) + ")";

@@ -74,7 +74,9 @@ final class Strata {
       List<String> recursive = stratum.relations().stream().map(names).toList();
       Scope scope = new Scope(agenda, stratum.relations().getFirst(), recursive, round);
       agenda.define(
-          lower(stratum, scope, names).stream().map(each -> each.as(new Definition.Free())).toList());
+          lower(stratum, scope, names).stream()
+              .map(each -> each.as(new Definition.Free()))
+              .toList());
       if (!agenda.needAll(demands.stream().map(name -> Scope.inRound(name, next)).toList())) {
         return;
       }
