@@ -10,9 +10,14 @@ import org.accrete.base.table.Part;
  * @param version the manifest's
  * @param whole the partitions placed on this node, as owner or follower, of which it holds every
  *     committed part, verified and fsynced
+ * @param lacking the committed tables that keep the other partitions from being whole
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
  *     it keeps asking, so they leave this set when a holder returns
  * @param diskFault why the disk refuses parts that this node needs, while it does
  */
 public record Holdings(
-    long version, Set<Integer> whole, Set<Part> unavailable, Optional<String> diskFault) {}
+    long version,
+    Set<Integer> whole,
+    Set<Long> lacking,
+    Set<Part> unavailable,
+    Optional<String> diskFault) {}

@@ -4,6 +4,7 @@ import static org.accrete.storage.Surroundings.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -51,8 +52,8 @@ final class PartStore {
   private final Map<Part, Copy> copies = new LinkedHashMap<>();
   private final Map<Part, MemorySegment> mappings = new ConcurrentHashMap<>();
   private final Set<Part> mappingOrder = new LinkedHashSet<>();
+  private final List<Part> changes = new ArrayList<>();
   private int checks;
-  private long losses;
 
   PartStore(Surroundings world, PartFiles files) {
     this.world = world;
@@ -94,9 +95,11 @@ final class PartStore {
         .toList();
   }
 
-  /** Rises whenever a part stops being sound. */
-  long losses() {
-    return losses;
+  /** The parts that may have become or stopped being sound since the last call. */
+  List<Part> takeChanges() {
+    List<Part> taken = List.copyOf(changes);
+    changes.clear();
+    return taken;
   }
 
   /** Reserves a vacant part's file for one writer, who must then install or abandon it. */
@@ -106,6 +109,7 @@ final class PartStore {
 
   void install(Part part) {
     copies.put(part, new Copy(State.SOUND, world.nanos()));
+    changes.add(part);
   }
 
   /** Deletes a file that the caller claimed. If that fails, the next listing finds it again. */
@@ -160,6 +164,7 @@ final class PartStore {
           checks--;
           copy.checking = false;
           copy.state = State.SOUND;
+          changes.add(part);
           mapping.ifPresent(bytes -> keepMapping(part, bytes));
         },
         failure -> {
@@ -187,7 +192,7 @@ final class PartStore {
   }
 
   private void forget(Part part) {
-    losses += has(part) ? 1 : 0;
+    changes.add(part);
     copies.remove(part);
     unmap(part);
   }

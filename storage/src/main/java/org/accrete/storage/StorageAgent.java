@@ -29,7 +29,7 @@ final class StorageAgent implements Agent {
   private final Disposal disposal;
   private final Patrol patrol;
   private volatile Holdings holdings =
-      new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Optional.empty());
+      new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
   StorageAgent(Surroundings world, PartFiles files, PartStore store, Memory memory) {
     this.world = world;
@@ -60,6 +60,7 @@ final class StorageAgent implements Agent {
           new Holdings(
               ledger.manifest().version(),
               repair.whole(),
+              repair.lacking(),
               intake.unavailable(),
               intake.diskFault());
     }
@@ -82,7 +83,7 @@ final class StorageAgent implements Agent {
       return;
     }
     ledger.update(next);
-    repair.manifestChanged();
+    repair.takeStock();
     if (!next.placement().equals(previous.placement())) {
       disposal.placementChanged();
     }

@@ -55,6 +55,7 @@ class RepairTest {
     cluster.runUntil(() -> cluster.node(2).storage.holdings().unavailable().contains(part));
     assertEquals(Optional.empty(), cluster.node(2).storage.open(part));
     assertEquals(Set.of(), cluster.node(1).storage.holdings().whole());
+    assertEquals(Set.of(part.table()), cluster.node(1).storage.holdings().lacking());
 
     cluster.node(0).restart();
     cluster.announce();
