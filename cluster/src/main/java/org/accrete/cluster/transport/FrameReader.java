@@ -1,0 +1,78 @@
+package org.accrete.cluster.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.accrete.base.wire.MalformedMessage;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+
+/** Copies a peer's bytes, once, from the socket's buffers into frames, and hands each one on. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
+final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
+  private static final System.Logger LOG = System.getLogger(FrameReader.class.getName());
+  private static final List<Traffic> TRAFFICS = List.of(Traffic.values());
+
+  private final NodeId peer;
+  private final Network.Receiver receiver;
+  private final byte[] header = new byte[Hello.FRAME_HEADER_BYTES];
+  private byte[] filling = header;
+  private boolean inBody;
+  private int filled;
+
+  FrameReader(NodeId peer, Network.Receiver receiver) {
+    this.peer = peer;
+    this.receiver = receiver;
+  }
+
+  /** Closes one connection. Its sender sees that, and reports the frames as lost. */
+  static void hangUp(ChannelHandlerContext context, Throwable cause) {
+    if (context.channel().isOpen() && !(cause instanceof IOException)) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "closing the connection from {0}: {1}",
+          context.channel().remoteAddress(),
+          cause);
+    }
+    context.close();
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf in) {
+    while (context.channel().isOpen() && (in.isReadable() || filled == filling.length)) {
+      int count = Math.min(in.readableBytes(), filling.length - filled);
+      in.readBytes(filling, filled, count);
+      filled += count;
+      if (filled == filling.length) {
+        byte[] full = filling;
+        filling = inBody ? header : emptyFrame();
+        inBody = !inBody;
+        filled = 0;
+        if (!inBody) {
+          receiver.receive(peer, TRAFFICS.get(header[Integer.BYTES]), full);
+        }
+      }
+    }
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    hangUp(context, cause);
+  }
+
+  private byte[] emptyFrame() {
+    int length = ByteBuffer.wrap(header).getInt();
+    int traffic = header[Integer.BYTES];
+    if (length < 0
+        || length > Network.MAX_FRAME_BYTES
+        || traffic < 0
+        || traffic >= TRAFFICS.size()) {
+      throw new MalformedMessage("there is no frame of " + length + " bytes and kind " + traffic);
+    }
+    return new byte[length];
+  }
+}

@@ -1,0 +1,38 @@
+package org.accrete.cluster.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import java.security.MessageDigest;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.world.NodeId;
+
+/**
+ * How a link begins: {@link #MAGIC}, a length (two bytes) and this record. Each frame after it is a
+ * length (four bytes), its traffic's ordinal (one byte) and its bytes.
+ *
+ * @param secret shows that the sender belongs to this cluster
+ */
+record Hello(NodeId sender, String secret) {
+  /** Cannot begin an HTTP request. The last byte is the protocol's version. */
+  static final int MAGIC = 0xACC2E701;
+
+  static final int PREFIX_BYTES = Integer.BYTES + Short.BYTES;
+  static final int MAX_BYTES = 1024;
+  static final int FRAME_HEADER_BYTES = Integer.BYTES + 1;
+
+  ByteBuf encode() {
+    byte[] body = Codec.encode(Hello.class, this);
+    return Unpooled.buffer().writeInt(MAGIC).writeShort(body.length).writeBytes(body);
+  }
+
+  boolean sharesSecretWith(Hello other) {
+    return MessageDigest.isEqual(other.secret.getBytes(UTF_8), secret.getBytes(UTF_8));
+  }
+
+  @Override
+  public String toString() {
+    return "hello from " + sender;
+  }
+}

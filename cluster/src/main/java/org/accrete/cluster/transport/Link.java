@@ -1,0 +1,184 @@
+package org.accrete.cluster.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import io.netty.channel.EventLoop;
+import io.netty.util.ReferenceCountUtil;
+import java.net.InetSocketAddress;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One direction of one lane to one peer, through any number of connections.
+ *
+ * <p>Invariant: every frame is either delivered once or followed by {@link LinkWatcher#linkBroken}.
+ * Frames are lost only when the backlog refuses them or a connection ends, and both report
+ * afterwards. Apart from {@link #send}, everything runs on the link's event loop.
+ */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
+final class Link {
+  private static final long REDIAL_MILLIS = 25;
+
+  /** A dying process may close its connections before its port, so one try is not enough. */
+  private static final int PROBES = 2;
+
+  /** So that one busy link does not keep its loop from the others. */
+  private static final int WRITES_PER_TURN = 8;
+
+  /** What the links of a node share. */
+  record Shared(
+      Sockets sockets,
+      Hello hello,
+      LinkWatcher watcher,
+      AtomicLong backlogBytes,
+      LongAdder bytesSent) {}
+
+  private final Shared shared;
+  private final NodeId peer;
+  private final boolean urgent;
+  private final EventLoop loop;
+  private final Backlog backlog;
+  private final AtomicBoolean turnQueued = new AtomicBoolean();
+  private final AtomicBoolean overflowed = new AtomicBoolean();
+  private @Nullable Channel channel;
+  private boolean dialling;
+  private boolean carriedFrames;
+  private int probesLeft;
+
+  Link(Shared shared, NodeId peer, boolean urgent) {
+    this.shared = shared;
+    this.peer = peer;
+    this.urgent = urgent;
+    this.loop = shared.sockets().nextLoop();
+    this.backlog = new Backlog(shared.backlogBytes());
+  }
+
+  void send(Traffic traffic, byte[] frame) {
+    if (!backlog.offer(traffic, frame)) {
+      overflowed.set(true);
+    }
+    queueTurn();
+  }
+
+  private void queueTurn() {
+    if (!turnQueued.getAndSet(true)) {
+      onLoop(this::turn);
+    }
+  }
+
+  private void turn() {
+    turnQueued.set(false);
+    if (overflowed.getAndSet(false)) {
+      shared.watcher().linkBroken(peer);
+    }
+    if (channel != null) {
+      write(channel);
+    } else if (!dialling && (!backlog.isEmpty() || probesLeft > 0)) {
+      dialling = true;
+      probesLeft = Math.max(0, probesLeft - 1);
+      Thread.startVirtualThread(this::resolveAndDial);
+    }
+  }
+
+  private void write(Channel open) {
+    for (int i = 0; i < WRITES_PER_TURN && open.isWritable() && !backlog.isEmpty(); i++) {
+      ByteBuf bytes = backlog.take(open.alloc());
+      carriedFrames = true;
+      shared.bytesSent().add(bytes.readableBytes());
+      open.writeAndFlush(bytes, open.voidPromise());
+    }
+    if (open.isWritable() && !backlog.isEmpty()) {
+      queueTurn();
+    }
+  }
+
+  private void resolveAndDial() {
+    try {
+      InetSocketAddress address = Sockets.resolve(peer);
+      onLoop(() -> dial(address));
+    } catch (IllegalArgumentException notAnAddress) {
+      onLoop(this::ended);
+    }
+  }
+
+  private void dial(InetSocketAddress address) {
+    ChannelFuture attempt = shared.sockets().dial(loop, address, urgent, new Events());
+    attempt.addListener(_ -> {
+      if (attempt.isSuccess()) {
+        connected(attempt.channel());
+      } else {
+        probesLeft = 0;
+        if (Sockets.isRefusal(attempt.cause())) {
+          shared.watcher().peerRefused(peer);
+        }
+        ended();
+      }
+    });
+  }
+
+  private void connected(Channel open) {
+    channel = open;
+    dialling = false;
+    open.closeFuture().addListener(_ -> onLoop(this::ended));
+    open.writeAndFlush(shared.hello().encode(), open.voidPromise());
+    queueTurn();
+  }
+
+  /** After a connection that was in use, dials again unasked to learn whether the peer has died. */
+  private void ended() {
+    if (loop.isShuttingDown()) {
+      return;
+    }
+    probesLeft = carriedFrames ? PROBES : probesLeft;
+    boolean lostFrames = backlog.clear() || carriedFrames;
+    channel = null;
+    carriedFrames = false;
+    dialling = true;
+
+    if (lostFrames) {
+      shared.watcher().linkBroken(peer);
+    }
+    loop.schedule(this::mayDial, REDIAL_MILLIS, TimeUnit.MILLISECONDS);
+  }
+
+  private void mayDial() {
+    dialling = false;
+    queueTurn();
+  }
+
+  private void onLoop(Runnable task) {
+    try {
+      loop.execute(task);
+    } catch (RejectedExecutionException closed) {
+      // The node is stopping, and its frames no longer matter.
+    }
+  }
+
+  private final class Events extends ChannelInboundHandlerAdapter {
+    @Override
+    public void channelWritabilityChanged(ChannelHandlerContext context) {
+      queueTurn();
+    }
+
+    /** A peer never answers on a link, so this is something else on its port. */
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object answer) {
+      ReferenceCountUtil.release(answer);
+      context.close();
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+      context.close();
+    }
+  }
+}

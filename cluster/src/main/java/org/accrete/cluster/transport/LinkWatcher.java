@@ -1,0 +1,12 @@
+package org.accrete.cluster.transport;
+
+import org.accrete.base.world.NodeId;
+
+/** Hears about trouble with peers, on any thread. It must not block. */
+public interface LinkWatcher {
+  /** Frames sent to this peer before now may have been lost. Every loss is followed by a call. */
+  void linkBroken(NodeId peer);
+
+  /** The peer's machine answered that nothing listens on its port, so its process is gone. */
+  void peerRefused(NodeId peer);
+}

@@ -1,0 +1,143 @@
+package org.accrete.cluster.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
+import org.accrete.base.world.NodeId;
+
+/** The event loops, and every socket option. Linux's epoll is used where it is available. */
+final class Sockets implements AutoCloseable {
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final int BACKLOG = 4096;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  // TCP doubles its wait after each loss, so a connection that sat out a long partition would stay
+  // silent for as long again after it healed. We give it up early and dial afresh instead.
+  private static final int URGENT_SILENCE_MILLIS = 4000;
+  private static final int BULK_SILENCE_MILLIS = 8000;
+
+  private static final int KEEPALIVE_SECONDS = 30;
+  private static final WriteBufferWaterMark WRITE_BUFFER =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
+  private static final AdaptiveRecvByteBufAllocator READ_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, 256 << 10);
+
+  private final EventLoopGroup loops;
+  private final Optional<SSLContext> tls;
+
+  Sockets(Optional<SSLContext> tls) {
+    this.tls = tls;
+    this.loops =
+        new MultiThreadIoEventLoopGroup(
+            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
+            new DefaultThreadFactory("network", true),
+            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  EventLoop nextLoop() {
+    return loops.next();
+  }
+
+  /** The address of a {@code HOST:PORT}. It may wait for a name server. */
+  static InetSocketAddress resolve(NodeId node) {
+    int colon = node.address().lastIndexOf(':');
+    return new InetSocketAddress(
+        node.address().substring(0, Math.max(0, colon)),
+        Integer.parseInt(node.address().substring(colon + 1)));
+  }
+
+  ChannelFuture dial(
+      EventLoop loop, InetSocketAddress address, boolean urgent, ChannelHandler handler) {
+    Bootstrap dialler =
+        new Bootstrap()
+            .group(loop)
+            .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
+            .handler(secured(true, () -> handler));
+    if (EPOLL) {
+      dialler.option(
+          EpollChannelOption.TCP_USER_TIMEOUT,
+          urgent ? URGENT_SILENCE_MILLIS : BULK_SILENCE_MILLIS);
+    }
+    return dialler.connect(address);
+  }
+
+  void listen(InetSocketAddress address, Supplier<ChannelHandler> handlers) throws IOException {
+    ServerBootstrap server =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
+            .childHandler(secured(false, handlers));
+    if (EPOLL) {
+      server.childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+      server.childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
+    }
+    ChannelFuture bound = server.bind(address).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      IOException failure = new BindException(bound.cause().getMessage());
+      failure.initCause(bound.cause());
+      throw failure;
+    }
+  }
+
+  /** Tells a refusal from a timeout or a missing route, which say nothing about the process. */
+  static boolean isRefusal(Throwable cause) {
+    return cause instanceof ConnectException
+        && String.valueOf(cause.getMessage()).contains("refused");
+  }
+
+  @Override
+  public void close() {
+    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+  }
+
+  private ChannelHandler secured(boolean dialling, Supplier<ChannelHandler> handlers) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        if (tls.isPresent()) {
+          SSLEngine engine = tls.get().createSSLEngine();
+          engine.setUseClientMode(dialling);
+          channel.pipeline().addLast(new SslHandler(engine));
+        }
+        channel.pipeline().addLast(handlers.get());
+      }
+    };
+  }
+}

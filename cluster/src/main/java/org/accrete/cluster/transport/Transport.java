@@ -1,0 +1,93 @@
+package org.accrete.cluster.transport;
+
+import io.netty.channel.ChannelPipeline;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import javax.net.ssl.SSLContext;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real {@link Network}, on the one port that a node shares between its peers and its clients.
+ */
+public final class Transport implements Network, AutoCloseable {
+  private record Lanes(Link urgent, Link bulk) {}
+
+  private record Listening(Receiver receiver, Link.Shared shared) {}
+
+  private final Hello hello;
+  private final Sockets sockets;
+  private final Map<NodeId, Lanes> lanes = new ConcurrentHashMap<>();
+  private final LongAdder bytesSent = new LongAdder();
+  private volatile @Nullable Listening listening;
+
+  /**
+   * Opens nothing until {@link #listen}.
+   *
+   * @param peerSecret what a peer must show before any of its frames is read
+   * @param tls if present, every connection in either direction uses it
+   */
+  public Transport(NodeId self, String peerSecret, Optional<SSLContext> tls) {
+    this.hello = new Hello(self, peerSecret);
+    this.sockets = new Sockets(tls);
+  }
+
+  /**
+   * Takes the port. Frames sent before this call are dropped unreported, which is harmless: no peer
+   * can have reached this node to give it work.
+   *
+   * @param receiver whatever it throws closes the connection that the frame came by
+   * @param guests adds handlers for a connection that is not a peer's, after TLS
+   * @throws java.net.BindException if the address is taken or is not this machine's
+   */
+  public void listen(
+      InetSocketAddress address,
+      Receiver receiver,
+      LinkWatcher watcher,
+      Consumer<ChannelPipeline> guests)
+      throws IOException {
+    listening =
+        new Listening(
+            receiver, new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent));
+    sockets.listen(address, () -> new Reception(hello, receiver, guests));
+  }
+
+  @Override
+  public void send(NodeId to, Traffic traffic, byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "a frame of " + traffic + " cannot be " + frame.length + " bytes long");
+    }
+    Listening now = listening;
+    if (now == null) {
+      return;
+    }
+    if (to.equals(hello.sender())) {
+      now.receiver().receive(to, traffic, frame);
+      return;
+    }
+    Lanes both =
+        lanes.computeIfAbsent(
+            to,
+            _ -> new Lanes(new Link(now.shared(), to, true), new Link(now.shared(), to, false)));
+    (traffic.urgent() ? both.urgent() : both.bulk()).send(traffic, frame);
+  }
+
+  /** Everything written to peers so far, before TLS. */
+  public long bytesSent() {
+    return bytesSent.sum();
+  }
+
+  @Override
+  public void close() {
+    sockets.close();
+  }
+}

@@ -1,0 +1,71 @@
+package org.accrete.cluster.transport;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.util.Optional;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import javax.net.ssl.SSLContext;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+
+/** A transport on loopback that records what it hears, and echoes to guests. */
+final class Endpoint implements LinkWatcher, AutoCloseable {
+  @SuppressWarnings("ArrayRecordComponent")
+  record Received(NodeId from, Traffic traffic, byte[] frame) {}
+
+  final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
+  final BlockingQueue<NodeId> broken = new LinkedBlockingQueue<>();
+  final BlockingQueue<NodeId> refused = new LinkedBlockingQueue<>();
+  final int port;
+  final NodeId id;
+  final Transport transport;
+
+  Endpoint(int port, String secret, Optional<SSLContext> tls) throws IOException {
+    this.port = port;
+    id = new NodeId("127.0.0.1:" + port);
+    transport = new Transport(id, secret, tls);
+    try {
+      transport.listen(
+          Sockets.resolve(id),
+          (from, traffic, frame) -> received.add(new Received(from, traffic, frame)),
+          this,
+          pipeline -> pipeline.addLast(new Echo()));
+    } catch (IOException taken) {
+      transport.close();
+      throw taken;
+    }
+  }
+
+  static int freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  @Override
+  public void linkBroken(NodeId peer) {
+    broken.add(peer);
+  }
+
+  @Override
+  public void peerRefused(NodeId peer) {
+    refused.add(peer);
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private static final class Echo extends ChannelInboundHandlerAdapter {
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      context.writeAndFlush(bytes, context.voidPromise());
+    }
+  }
+}
