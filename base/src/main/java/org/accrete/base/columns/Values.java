@@ -68,7 +68,8 @@ public final class Values {
     int radix = text.startsWith("0x", start) ? 16 : text.startsWith("0b", start) ? 2 : 10;
     String digits = text.substring(radix == 10 ? start : start + 2);
     String noun = type == Type.NUMBER ? "a number" : "an unsigned";
-    if (digits.isEmpty() || !digits.chars().allMatch(c -> c < 128 && Character.digit(c, radix) >= 0)) {
+    if (digits.isEmpty()
+        || !digits.chars().allMatch(c -> c < 128 && Character.digit(c, radix) >= 0)) {
       throw new NumberFormatException("'" + text + "' is not " + noun);
     }
     String signed = negative ? "-" + digits : digits;

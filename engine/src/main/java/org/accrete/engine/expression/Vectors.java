@@ -1,0 +1,168 @@
+package org.accrete.engine.expression;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.base.columns.Hashing;
+import org.accrete.base.columns.Symbols;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.program.Operator;
+
+/**
+ * Compiles expressions. Intermediate values live on a stack of buffers, so memory grows with an
+ * expression's depth and not with its size. Registers and constants are read where they are.
+ */
+final class Vectors {
+  /** A subexpression, and the buffer that it may fill. */
+  private static final class Operand {
+    private final Vector vector;
+    private final long[] buffer;
+
+    Operand(Vector vector, long[] buffer) {
+      this.vector = vector;
+      this.buffer = buffer;
+    }
+
+    long[] values(long[][] registers, int rows, RowFaults faults) {
+      return vector.compute(registers, rows, buffer, faults);
+    }
+  }
+
+  private static final long[] NO_BUFFER = {};
+
+  private final Symbols symbols;
+  private final int maxRows;
+  private final Map<Integer, long[]> stack = new HashMap<>();
+  private final Map<Long, long[]> constants = new HashMap<>();
+
+  Vectors(Symbols symbols, int maxRows) {
+    this.symbols = symbols;
+    this.maxRows = maxRows;
+  }
+
+  /** Compiles an expression that may use the stack from {@code free} upwards. */
+  Vector of(Expression expression, int free) {
+    return switch (expression) {
+      case Expression.Register(int index, _) -> (registers, _, _, _) -> registers[index];
+      case Expression.Constant constant -> constant(constant.bits());
+      case Expression.Text text -> constant(symbols.intern(text.text()));
+      case Expression.Apply apply when apply.operator() == Operator.SUBSTR ->
+          substring(apply, free);
+      case Expression.Apply apply -> apply(apply, free);
+      case Expression.OrElse orElse -> orElse(orElse, free);
+      case Expression.Faults faults -> faults(faults, free);
+      case Expression.Raise raise -> raise(raise, free);
+      case Expression.Hash hash -> hash(hash, free);
+    };
+  }
+
+  private Operand operand(Expression expression, int slot) {
+    long[] buffer =
+        switch (expression) {
+          case Expression.Register _, Expression.Constant _, Expression.Text _ -> NO_BUFFER;
+          default -> stack.computeIfAbsent(slot, _ -> new long[maxRows]);
+        };
+    return new Operand(of(expression, slot + 1), buffer);
+  }
+
+  private Vector constant(long bits) {
+    long[] values = constants.computeIfAbsent(bits, _ -> new long[maxRows]);
+    Arrays.fill(values, bits);
+    return (_, _, _, _) -> values;
+  }
+
+  private Vector apply(Expression.Apply apply, int free) {
+    List<Expression> operands = apply.operands();
+    Kernel kernel = Kernel.of(apply.operator(), operands.getFirst().type(), symbols);
+    Operand first = operand(operands.getFirst(), free);
+    Operand second = operands.size() == 1 ? null : operand(operands.get(1), free + 1);
+    return (registers, rows, out, faults) -> {
+      long[] left = first.values(registers, rows, faults);
+      long[] right = second == null ? left : second.values(registers, rows, faults);
+      kernel.apply(left, right, out, rows, faults);
+      return out;
+    };
+  }
+
+  private Vector substring(Expression.Apply apply, int free) {
+    SymbolKernels kernels = new SymbolKernels(symbols);
+    Operand text = operand(apply.operands().get(0), free);
+    Operand start = operand(apply.operands().get(1), free + 1);
+    Operand length = operand(apply.operands().get(2), free + 2);
+    return (registers, rows, out, faults) -> {
+      long[] texts = text.values(registers, rows, faults);
+      long[] starts = start.values(registers, rows, faults);
+      long[] lengths = length.values(registers, rows, faults);
+      for (int row = 0; row < rows; row++) {
+        out[row] = kernels.substring(texts[row], starts[row], lengths[row]);
+      }
+      return out;
+    };
+  }
+
+  private Vector orElse(Expression.OrElse orElse, int free) {
+    Vector preferred = of(orElse.operand(), free);
+    Operand fallback = operand(orElse.fallback(), free);
+    RowFaults caught = new RowFaults(maxRows);
+    RowFaults ofFallback = new RowFaults(maxRows);
+    return (registers, rows, out, faults) -> {
+      caught.clear();
+      preferred.computeInto(registers, rows, out, caught);
+      if (caught.any()) {
+        ofFallback.clear();
+        long[] fallbacks = fallback.values(registers, rows, ofFallback);
+        for (int row = 0; row < rows; row++) {
+          if (caught.has(row)) {
+            out[row] = fallbacks[row];
+            faults.inherit(row, ofFallback);
+          }
+        }
+      }
+      return out;
+    };
+  }
+
+  private Vector faults(Expression.Faults expression, int free) {
+    Vector tried = of(expression.operand(), free);
+    RowFaults caught = new RowFaults(maxRows);
+    return (registers, rows, out, _) -> {
+      caught.clear();
+      tried.compute(registers, rows, out, caught);
+      for (int row = 0; row < rows; row++) {
+        out[row] = caught.has(row) ? 1 : 0;
+      }
+      return out;
+    };
+  }
+
+  private Vector raise(Expression.Raise raise, int free) {
+    Operand code = operand(raise.code(), free);
+    Vector value = of(raise.operand(), free);
+    return (registers, rows, out, faults) -> {
+      long[] codes = code.values(registers, rows, faults);
+      for (int row = 0; row < rows; row++) {
+        if (codes[row] != 0 && !faults.has(row)) {
+          faults.raise(row, Fault.Kind.ofCode(codes[row]));
+        }
+      }
+      return value.compute(registers, rows, out, faults);
+    };
+  }
+
+  private Vector hash(Expression.Hash hash, int free) {
+    Operand[] columns =
+        hash.operands().stream().map(each -> operand(each, free)).toArray(Operand[]::new);
+    long[] portableBits =
+        hash.operands().stream().mapToLong(each -> each.type().portableBits()).toArray();
+    return (registers, rows, out, faults) -> {
+      Arrays.fill(out, 0, rows, Hashing.SEED);
+      for (int column = 0; column < columns.length; column++) {
+        long[] values = columns[column].values(registers, rows, faults);
+        Hashing.extendAll(out, values, portableBits[column], rows);
+      }
+      return out;
+    };
+  }
+}

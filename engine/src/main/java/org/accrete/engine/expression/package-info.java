@@ -1,0 +1,2 @@
+/** Evaluates a plan's expressions a column at a time, as docs/language.md defines them. */
+package org.accrete.engine.expression;
