@@ -16,7 +16,9 @@ public interface Network {
     FACTS(false),
     CHECKPOINTS(false),
     PARTS(false),
-    REQUESTS(false);
+    REQUESTS(false),
+    /** Facts on their way through a relay. Only a router sees these. */
+    RELAYED(false);
 
     private final boolean urgent;
 
@@ -34,6 +36,8 @@ public interface Network {
     void receive(NodeId from, Traffic traffic, byte[] frame);
   }
 
-  /** Safe for any thread. The destination may be this node. The frame must not change afterwards. */
+  /**
+   * Safe for any thread. The destination may be this node. The frame must not change afterwards.
+   */
   void send(NodeId to, Traffic traffic, byte[] frame);
 }

@@ -1,0 +1,55 @@
+package org.accrete.base.routing;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.base.world.NodeId;
+
+/**
+ * The nodes laid out row by row in a square. A frame travels along its sender's row and then down
+ * its destination's column, so a node needs links only to its own row and column.
+ *
+ * <p>Nodes that are down keep their cells. Otherwise one loss would shift every later node, and the
+ * whole cluster would dial new links in the middle of a recovery.
+ */
+final class Grid {
+  private final List<NodeId> roster;
+  private final Set<NodeId> up;
+  private final Map<NodeId, Integer> cells = new HashMap<>();
+  private final int width;
+
+  Grid(List<NodeId> roster, Collection<NodeId> up) {
+    this.roster = List.copyOf(roster);
+    this.up = new HashSet<>(up);
+    this.width = (int) Math.ceil(Math.sqrt(roster.size()));
+    roster.forEach(node -> cells.put(node, cells.size()));
+  }
+
+  int size() {
+    return roster.size();
+  }
+
+  /** The node at a corner between the two, or the destination itself if no corner can serve. */
+  NodeId nextHop(NodeId from, NodeId to) {
+    Integer start = cells.get(from);
+    Integer end = cells.get(to);
+    if (start == null
+        || end == null
+        || start % width == end % width
+        || start / width == end / width) {
+      return to;
+    }
+    return corner(start, end).or(() -> corner(end, start)).orElse(to);
+  }
+
+  private Optional<NodeId> corner(int inRow, int inColumn) {
+    int cell = inRow - (inRow % width) + (inColumn % width);
+    return cell < roster.size()
+        ? Optional.of(roster.get(cell)).filter(up::contains)
+        : Optional.empty();
+  }
+}

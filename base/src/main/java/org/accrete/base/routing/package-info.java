@@ -1,0 +1,2 @@
+/** How facts cross a cluster too large for every node to have a link to every other. */
+package org.accrete.base.routing;
