@@ -1,0 +1,119 @@
+package org.accrete.verification.programs;
+
+import static org.accrete.verification.programs.Shape.Mark.COUNT;
+import static org.accrete.verification.programs.Shape.Mark.MAX;
+import static org.accrete.verification.programs.Shape.Mark.MIN;
+import static org.accrete.verification.programs.Shape.Mark.NONE;
+import static org.accrete.verification.programs.Shape.Mark.UNION;
+
+import java.util.Collections;
+import java.util.List;
+import org.accrete.base.columns.Type;
+
+/**
+ * A well-known recursion over {@link #EDGE} and {@link #SOURCE}. Random rules seldom recur deeply,
+ * and seldom have the shapes that the planner treats specially; these do.
+ *
+ * @param vertices the most that keep the answer small
+ */
+record Classic(int vertices, List<Shape> derived, String rules) {
+  static final Shape EDGE = shape("edge", 3, NONE);
+  static final Shape SOURCE = shape("source", 1, NONE);
+
+  static final List<Classic> ALL =
+      List.of(
+          new Classic(
+              300,
+              List.of(shape("distance", 2, MIN)),
+              """
+              distance(s, 0) :- source(s).
+              distance(y, d + w) :- distance(x, d), edge(x, y, w).\
+              """),
+          new Classic(
+              120,
+              List.of(shape("label", 2, MIN)),
+              """
+              label(x, x), label(y, y) :- edge(x, y, _).
+              label(y, l) :- label(x, l), (edge(x, y, _) ; edge(y, x, _)).\
+              """),
+          new Classic(
+              120,
+              List.of(shape("top", 2, MAX)),
+              """
+              top(x, x) :- edge(x, _, _).
+              top(y, l) :- top(x, l), edge(x, y, _).\
+              """),
+          new Classic(
+              200,
+              List.of(shape("origin", 2, UNION)),
+              """
+              origin(s, s) :- source(s).
+              origin(y, s) :- origin(x, s), edge(x, y, _).\
+              """),
+          new Classic(
+              200,
+              List.of(shape("width", 2, MAX)),
+              """
+              width(s, 50) :- source(s).
+              width(y, min(c, w)) :- width(x, c), edge(x, y, w).\
+              """),
+          new Classic(
+              200,
+              List.of(shape("votes", 2, COUNT), shape("joined", 1, NONE)),
+              """
+              joined(s) :- source(s).
+              joined(y) :- joined(x), edge(x, y, w), w < 6.
+              votes(y, x) :- joined(x), edge(x, y, _).
+              joined(y) :- votes(y, n), n >= 2.\
+              """),
+          new Classic(
+              60,
+              List.of(shape("shared", 3, COUNT), shape("ancestor", 1, NONE)),
+              """
+              ancestor(s) :- source(s).
+              shared(h, a, p) :- ancestor(h), edge(h, p, s), edge(a, p, s - 1).
+              ancestor(a) :- shared(_, a, n), n >= 1.\
+              """),
+          new Classic(
+              300,
+              List.of(shape("even", 1, NONE), shape("odd", 1, NONE)),
+              """
+              even(s) :- source(s).
+              odd(y) :- even(x), edge(x, y, _).
+              even(y) :- odd(x), edge(x, y, _).\
+              """),
+          new Classic(
+              24,
+              List.of(shape("path", 2, NONE)),
+              """
+              path(x, y) :- edge(x, y, _).
+              path(x, z) :- path(x, y), path(y, z).\
+              """),
+          new Classic(
+              18,
+              List.of(shape("apart", 3, MIN)),
+              """
+              apart(x, y, w) :- edge(x, y, w).
+              apart(x, z, a + b) :- apart(x, y, a), apart(y, z, b).\
+              """),
+          new Classic(
+              30,
+              List.of(shape("peer", 2, NONE)),
+              """
+              peer(x, y) :- edge(p, x, _), edge(p, y, _), x != y.
+              peer(x, y) :- edge(a, x, _), peer(a, b), edge(b, y, _).\
+              """),
+          new Classic(
+              20,
+              List.of(shape("points", 2, NONE)),
+              """
+              points(v, o) :- edge(v, o, w), w < 3.
+              points(v, o) :- edge(v, u, w), w >= 3, w < 6, points(u, o).
+              points(v, o) :- edge(v, u, w), w >= 6, w < 8, points(u, p), points(p, o).
+              points(p, o) :- edge(v, u, w), w >= 8, points(v, p), points(u, o).\
+              """));
+
+  private static Shape shape(String name, int arity, Shape.Mark mark) {
+    return new Shape(name, Collections.nCopies(arity, Type.NUMBER), mark);
+  }
+}

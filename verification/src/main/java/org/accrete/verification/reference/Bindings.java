@@ -1,0 +1,52 @@
+package org.accrete.verification.reference;
+
+import java.util.List;
+import java.util.Objects;
+import org.accrete.base.columns.Symbols;
+import org.accrete.language.program.Term;
+import org.jspecify.annotations.Nullable;
+
+/** Values for some variables, as an immutable chain. */
+record Bindings(String name, @Nullable Value value, @Nullable Bindings rest) {
+  static final Bindings NONE = new Bindings("", null, null);
+  private static final Symbols NO_SYMBOLS = new Symbols();
+
+  /** These bindings with the term equal to the value, or null if it is not. */
+  @Nullable Bindings unify(Term term, Value wanted) {
+    if (term instanceof Term.Variable variable && find(variable) == null) {
+      return new Bindings(variable.name(), wanted, this);
+    }
+    return valueOf(term).equals(wanted) ? this : null;
+  }
+
+  boolean knows(Term term) {
+    return switch (term) {
+      case Term.Variable variable -> find(variable) != null;
+      case Term.Value _ -> true;
+      case Term.Apply apply -> knowsAll(apply.operands());
+    };
+  }
+
+  boolean knowsAll(List<? extends Term> terms) {
+    return terms.stream().allMatch(this::knows);
+  }
+
+  /** Throws {@link Incomputable} on a fault. */
+  Value valueOf(Term term) {
+    return switch (term) {
+      case Term.Variable variable -> Objects.requireNonNull(find(variable), variable.name());
+      case Term.Constant constant -> Value.decode(constant.type(), constant.bits(), NO_SYMBOLS);
+      case Term.Text text -> Value.of(text.text());
+      case Term.Apply apply ->
+          Arithmetic.apply(apply.operator(), apply.type(), values(apply.operands()));
+    };
+  }
+
+  List<Value> values(List<? extends Term> terms) {
+    return terms.stream().map(this::valueOf).toList();
+  }
+
+  private @Nullable Value find(Term.Variable variable) {
+    return rest == null || name.equals(variable.name()) ? value : rest.find(variable);
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * What a program means: a naive evaluator that is short enough to be checked by reading. It takes
+ * the compiler's checked program, and shares no evaluation code with the engine.
+ */
+package org.accrete.verification.reference;

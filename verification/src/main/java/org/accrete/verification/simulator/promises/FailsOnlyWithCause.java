@@ -1,0 +1,55 @@
+package org.accrete.verification.simulator.promises;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Outcome;
+import org.accrete.verification.simulator.promises.Observation.Harm;
+
+/**
+ * A survivable fault costs time and nothing else. A request fails only if a rule faults on final
+ * values, a client cancelled it, it met a full disk or memory, or too much was destroyed.
+ */
+final class FailsOnlyWithCause extends QueryPromise {
+  private static final Pattern SHORTAGE = Pattern.compile("No space left|simulated memory is full");
+
+  private final Set<Long> cancelled = new HashSet<>();
+  private final Set<Harm> harms = new HashSet<>();
+
+  @Override
+  void judge(Observation observation) {
+    switch (observation) {
+      case Observation.Cancelling(long query) -> cancelled.add(query);
+      case Observation.Struck(Harm harm) -> harms.add(harm);
+      case Observation.Refused(String request, String reason) ->
+          require(isExcused(reason), () -> request + " was refused: " + reason);
+      case Observation.Reported(QueryStatus status) ->
+          require(
+              isJustified(status),
+              () -> "query %d is %s: %s".formatted(status.id(), status.state(), status.reason()));
+      default -> {}
+    }
+  }
+
+  private boolean isJustified(QueryStatus status) {
+    return switch (status.state()) {
+      case FAILED -> isExcused(status.reason()) || blamesFaultyRule(status);
+      case CANCELLED -> cancelled.contains(status.id());
+      case STALLED -> !status.reason().isBlank();
+      default -> true;
+    };
+  }
+
+  private boolean blamesFaultyRule(QueryStatus status) {
+    return exampleOf(status.id()).expected() instanceof Outcome.Faulted(Set<Integer> lines)
+        && lines.stream()
+            .anyMatch(line -> status.reason().contains(Example.FILE + ":" + line + ":"));
+  }
+
+  private boolean isExcused(String reason) {
+    return (harms.contains(Harm.DISASTER) && !reason.isBlank())
+        || (harms.contains(Harm.SHORTAGE) && SHORTAGE.matcher(reason).find());
+  }
+}

@@ -1,0 +1,61 @@
+package org.accrete.verification.simulator.promises;
+
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.base.columns.Digest;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.language.program.Relation;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Blocks;
+import org.accrete.verification.reference.Outcome;
+import org.accrete.verification.reference.Value;
+
+/** Promises 1 and 2: whatever is called complete is exactly the single-machine fixpoint. */
+final class MatchesFixpoint extends QueryPromise {
+  @Override
+  void judge(Observation observation) {
+    switch (observation) {
+      case Observation.Reported(QueryStatus status)
+          when status.state() == QueryStatus.State.COMPLETE ->
+          checkSummary(status);
+      case Observation.Fetched fetched when fetched.answer().complete() -> checkRows(fetched);
+      default -> {}
+    }
+  }
+
+  private void checkSummary(QueryStatus status) {
+    Example example = exampleOf(status.id());
+    fixpoint(status.id())
+        .forEach((name, rows) -> {
+          long digest =
+              Digest.of(Blocks.of(example.program().relation(name).readTypes(), List.copyOf(rows)));
+          QueryStatus.Output expected = new QueryStatus.Output(name, rows.size(), digest);
+          require(
+              status.outputs().contains(expected),
+              () -> "query %d has %s, not %s".formatted(status.id(), status.outputs(), expected));
+        });
+  }
+
+  private void checkRows(Observation.Fetched fetched) {
+    long query = fetched.answer().query();
+    for (Relation output : exampleOf(query).program().outputs()) {
+      Set<List<Value>> expected = fixpoint(query).getOrDefault(output.name(), Set.of());
+      List<List<Value>> found = fetched.rows().getOrDefault(output.name(), List.of());
+      require(
+          found.size() == expected.size() && expected.equals(new HashSet<>(found)),
+          () ->
+              "query %d, %s: %s"
+                  .formatted(query, output.name(), Differences.between(expected, found)));
+    }
+  }
+
+  private Map<String, Set<List<Value>>> fixpoint(long query) {
+    Outcome expected = exampleOf(query).expected();
+    require(
+        expected instanceof Outcome.Fixpoint,
+        () -> "query %d is complete, but must fail: %s".formatted(query, expected));
+    return ((Outcome.Fixpoint) expected).relations();
+  }
+}

@@ -1,0 +1,14 @@
+package org.accrete.verification.simulator.promises;
+
+import java.util.List;
+
+/** Whatever way queries ended, their memory and their checkpoints are given back. */
+final class NothingLeaks implements Promise {
+  @Override
+  public void check(Observation observation) {
+    if (observation instanceof Observation.Emptied(long memoryBytes, List<String> strayFiles)) {
+      require(memoryBytes == 0, () -> "idle nodes hold " + memoryBytes + " bytes of memory");
+      require(strayFiles.isEmpty(), () -> "idle nodes keep " + strayFiles);
+    }
+  }
+}

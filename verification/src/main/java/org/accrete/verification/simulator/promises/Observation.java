@@ -1,0 +1,72 @@
+package org.accrete.verification.simulator.promises;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.control.api.Answer;
+import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Value;
+
+/** Something that a client, or whoever injects the faults, saw or did. */
+public sealed interface Observation {
+  /** A query was accepted. */
+  record Submitted(long query, Example example) implements Observation {}
+
+  /** A client is about to cancel the query. */
+  record Cancelling(long query) implements Observation {}
+
+  /** A query's status was returned. */
+  record Reported(QueryStatus status) implements Observation {}
+
+  /**
+   * A snapshot or a result was read to its end.
+   *
+   * @param askedAt when it was asked for, and {@code answeredAt} when that request returned
+   */
+  record Fetched(Answer answer, Map<String, List<List<Value>>> rows, long askedAt, long answeredAt)
+      implements Observation {}
+
+  /** A request was refused for good. */
+  record Refused(String request, String reason) implements Observation {}
+
+  /**
+   * After the faults, a data set was read whole.
+   *
+   * @param acknowledged the rows of its acknowledged loads, by relation
+   */
+  record ReadBack(Map<String, Set<List<Value>>> acknowledged, Map<String, Set<List<Value>>> found)
+      implements Observation {}
+
+  /** A fault was injected. */
+  record Struck(Harm harm) implements Observation {}
+
+  /** The list of all queries, after every client has finished. */
+  record Listed(List<QueryStatus> queries) implements Observation {}
+
+  /**
+   * The faults stopped long ago.
+   *
+   * @param waiting the requests that clients are still making
+   */
+  record Overdue(List<String> waiting) implements Observation {}
+
+  /** The cluster has had time to repair itself. */
+  record Settled(ClusterStatus cluster, int liveNodes) implements Observation {}
+
+  /** What live nodes hold long after every query ended and every data set was dropped. */
+  record Emptied(long memoryBytes, List<String> strayFiles) implements Observation {}
+
+  /** What a fault may excuse. */
+  enum Harm {
+    /** One host stopped: it excuses a little time. */
+    CRASH,
+    /** Anything else that excuses only time. */
+    DISTURBANCE,
+    /** A disk or memory was full, which may fail the operation that met it. */
+    SHORTAGE,
+    /** More was destroyed than can be survived, which excuses anything but a wrong answer. */
+    DISASTER
+  }
+}

@@ -1,0 +1,150 @@
+package org.accrete.verification.simulator.world;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import java.nio.file.NoSuchFileException;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.accrete.base.world.Disk;
+import org.accrete.verification.programs.Dice;
+
+/** One node's files, each as it is now and as it was when last synced. Arrays are never changed. */
+public final class SimulatedDisk implements Disk {
+  private final NavigableMap<String, byte[]> files = new TreeMap<>();
+  private final NavigableMap<String, byte[]> synced = new TreeMap<>();
+  private final Arena mappings;
+  private boolean full;
+
+  /**
+   * @param mappings outlives everything that reads this disk
+   */
+  public SimulatedDisk(Arena mappings) {
+    this.mappings = mappings;
+  }
+
+  @Override
+  public void write(String name, long position, MemorySegment bytes) throws IOException {
+    byte[] before = files.getOrDefault(name, new byte[0]);
+    int length = (int) (full ? bytes.byteSize() / 2 : bytes.byteSize());
+    byte[] after = Arrays.copyOf(before, Math.max(before.length, (int) position + length));
+    MemorySegment.copy(bytes, JAVA_BYTE, 0, after, (int) position, length);
+    files.put(name, after);
+    if (full) {
+      throw new IOException("No space left on device");
+    }
+  }
+
+  @Override
+  public void sync(String name) throws IOException {
+    synced.put(name, contents(name));
+  }
+
+  @Override
+  public void read(String name, long position, MemorySegment into) throws IOException {
+    if (position + into.byteSize() > size(name)) {
+      throw new EOFException(name);
+    }
+    MemorySegment.copy(contents(name), (int) position, into, JAVA_BYTE, 0, (int) into.byteSize());
+  }
+
+  @Override
+  public MemorySegment map(String name) throws IOException {
+    MemorySegment mapping = mappings.allocate(size(name), Long.BYTES);
+    read(name, 0, mapping);
+    return mapping.asReadOnly();
+  }
+
+  @Override
+  public long size(String name) throws IOException {
+    return contents(name).length;
+  }
+
+  @Override
+  public void delete(String name) {
+    files.remove(name);
+  }
+
+  @Override
+  public List<String> list(String folder) {
+    return List.copyOf(files.subMap(folder + "/", folder + "0").keySet());
+  }
+
+  /** The names of all files. */
+  public List<String> names() {
+    return List.copyOf(files.keySet());
+  }
+
+  /** While full, the disk takes half of each write and then refuses. */
+  public void setFull(boolean full) {
+    this.full = full;
+  }
+
+  /** Keeps, undoes or tears whatever was not synced, file by file. */
+  public void losePower(Dice dice) {
+    TreeSet<String> names = new TreeSet<>(files.keySet());
+    names.addAll(synced.keySet());
+    for (String name : names) {
+      byte[] safe = synced.get(name);
+      byte[] latest = files.get(name);
+      if (!Arrays.equals(safe, latest) && dice.chance(0.75)) {
+        boolean undone = latest == null || dice.chance(0.5);
+        files.compute(
+            name,
+            (_, now) ->
+                undone || now == null ? safe : torn(now, safe == null ? 0 : safe.length, dice));
+      }
+    }
+    restore(image());
+  }
+
+  /** A copy of the files as they are now. */
+  public NavigableMap<String, byte[]> image() {
+    return new TreeMap<>(files);
+  }
+
+  /** Replaces every file. */
+  public void restore(NavigableMap<String, byte[]> image) {
+    files.clear();
+    files.putAll(image);
+    synced.clear();
+    synced.putAll(image);
+  }
+
+  /** Flips a bit in some of the files, and cuts others short. */
+  public void corrupt(Dice dice) {
+    double share = dice.oneOf(0.1, 0.5, 1.0);
+    NavigableMap<String, byte[]> image = image();
+    image.replaceAll((_, bytes) -> {
+      if (bytes.length == 0 || !dice.chance(share)) {
+        return bytes;
+      }
+      byte[] damaged = bytes.clone();
+      damaged[dice.below(bytes.length)] ^= (byte) (1 << dice.below(8));
+      return dice.chance(0.8) ? damaged : Arrays.copyOf(bytes, dice.below(bytes.length));
+    });
+    restore(image);
+  }
+
+  /** Cut short, or with a hole, somewhere after the synced bytes. */
+  private static byte[] torn(byte[] latest, int safeLength, Dice dice) {
+    int from = dice.between(Math.min(safeLength, latest.length), latest.length);
+    byte[] torn = latest.clone();
+    Arrays.fill(torn, from, dice.between(from, latest.length), (byte) 0);
+    return dice.chance(0.5) ? torn : Arrays.copyOf(latest, from);
+  }
+
+  private byte[] contents(String name) throws IOException {
+    byte[] contents = files.get(name);
+    if (contents == null) {
+      throw new NoSuchFileException(name);
+    }
+    return contents;
+  }
+}

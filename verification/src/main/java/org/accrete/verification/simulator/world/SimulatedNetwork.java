@@ -1,0 +1,157 @@
+package org.accrete.verification.simulator.world;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.accrete.base.columns.Hashing;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.accrete.verification.programs.Dice;
+
+/**
+ * Carries every frame with a delay of its own, so frames overtake each other freely. A frame
+ * reaches whichever process has the address when it arrives, even a later life of the node.
+ */
+public final class SimulatedNetwork {
+  /** What listens at an address. */
+  public interface Endpoint extends Network.Receiver {
+    /** Whether a connection would be refused: the machine is there, and the process is not. */
+    boolean refuses();
+
+    void linkBroken(NodeId peer);
+
+    void peerRefused(NodeId peer);
+  }
+
+  /** A frame on its way. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Frame(NodeId from, NodeId to, Traffic traffic, byte[] bytes) {}
+
+  /** What becomes of the frames that a {@link Cut} stops. */
+  public enum Fate {
+    /** They arrive when the cut heals, as over a connection that outlasts it. */
+    HELD,
+    /** They are lost, and when the cut heals the senders learn that their links broke. */
+    RESET,
+    /** They are lost, and nobody is told. */
+    VANISHED
+  }
+
+  private record Link(NodeId from, NodeId to) {}
+
+  private final Timeline timeline;
+  private final Pace pace;
+  private final Dice dice;
+  private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
+  private final List<Cut> cuts = new ArrayList<>();
+  private Consumer<Frame> watcher = _ -> {};
+  private long fingerprint;
+
+  public SimulatedNetwork(Timeline timeline, Pace pace, Dice dice) {
+    this.timeline = timeline;
+    this.pace = pace;
+    this.dice = dice;
+  }
+
+  public Network attach(NodeId node, Endpoint endpoint) {
+    endpoints.put(node, endpoint);
+    return (to, traffic, bytes) -> send(new Frame(node, to, traffic, bytes));
+  }
+
+  /** Shows every frame to the watcher as it is sent. */
+  public void watch(Consumer<Frame> watcher) {
+    this.watcher = watcher;
+  }
+
+  /** Stops these kinds of traffic on the links that the predicate picks, until it is healed. */
+  public Cut cut(BiPredicate<NodeId, NodeId> links, Set<Traffic> kinds, Fate fate) {
+    Cut cut = new Cut(links, kinds, fate);
+    cuts.add(cut);
+    return cut;
+  }
+
+  /** Whether each can hear the other. */
+  public boolean connects(NodeId one, NodeId other) {
+    return cuts.stream()
+        .noneMatch(cut ->
+            cut.stops(one, other, Traffic.CONTROL) || cut.stops(other, one, Traffic.CONTROL));
+  }
+
+  /** A hash of every frame so far, with its time: equal only if two runs were the same. */
+  public long fingerprint() {
+    return fingerprint;
+  }
+
+  private void send(Frame frame) {
+    if (frame.bytes().length > Network.MAX_FRAME_BYTES) {
+      throw new AssertionError("a frame of " + frame.bytes().length + " bytes is too long");
+    }
+    fingerprint = Hashing.extend(fingerprint + timeline.now(), Arrays.hashCode(frame.bytes()));
+    watcher.accept(frame);
+    carry(frame);
+  }
+
+  private void carry(Frame frame) {
+    long usual = frame.traffic().urgent() ? pace.urgentFrame() : pace.bulkFrame();
+    timeline.after(pace.around(usual, dice), () -> arrive(frame));
+  }
+
+  private void arrive(Frame frame) {
+    for (Cut cut : cuts) {
+      if (cut.stops(frame.from(), frame.to(), frame.traffic())) {
+        cut.stopped.add(frame);
+        return;
+      }
+    }
+    Endpoint destination = endpoint(frame.to());
+    if (destination.refuses()) {
+      endpoint(frame.from()).peerRefused(frame.to());
+    } else {
+      destination.receive(frame.from(), frame.traffic(), frame.bytes());
+    }
+  }
+
+  private Endpoint endpoint(NodeId node) {
+    Endpoint endpoint = endpoints.get(node);
+    if (endpoint == null) {
+      throw new AssertionError("a frame was sent to " + node + ", which never existed");
+    }
+    return endpoint;
+  }
+
+  /** Some links that are down. A node can always reach itself. */
+  public final class Cut {
+    private final BiPredicate<NodeId, NodeId> links;
+    private final Set<Traffic> kinds;
+    private final Fate fate;
+    private final List<Frame> stopped = new ArrayList<>();
+
+    private Cut(BiPredicate<NodeId, NodeId> links, Set<Traffic> kinds, Fate fate) {
+      this.links = links;
+      this.kinds = kinds;
+      this.fate = fate;
+    }
+
+    public void heal() {
+      cuts.remove(this);
+      if (fate == Fate.HELD) {
+        stopped.forEach(SimulatedNetwork.this::carry);
+      } else if (fate == Fate.RESET) {
+        Set<Link> broken = new LinkedHashSet<>();
+        stopped.forEach(frame -> broken.add(new Link(frame.from(), frame.to())));
+        broken.forEach(link -> endpoint(link.from()).linkBroken(link.to()));
+      }
+    }
+
+    private boolean stops(NodeId from, NodeId to, Traffic traffic) {
+      return kinds.contains(traffic) && !from.equals(to) && links.test(from, to);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package org.accrete.verification.simulator.world;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.base.world.Agent;
+import org.accrete.base.world.Scheduler;
+import org.accrete.verification.programs.Dice;
+
+/**
+ * One life of a node. Its agents' steps and its tasks are events at random times, so a seed picks
+ * their interleaving. Nothing of it runs while it is paused, or ever again once it is killed.
+ */
+public final class SimulatedProcess implements Scheduler {
+  private final Timeline timeline;
+  private final Pace pace;
+  private final Dice dice;
+  private final long clockOffset;
+  private final List<Runnable> overdue = new ArrayList<>();
+  private boolean alive = true;
+  private int pauses;
+
+  public SimulatedProcess(Timeline timeline, Pace pace, Dice dice) {
+    this.timeline = timeline;
+    this.pace = pace;
+    this.dice = dice;
+    this.clockOffset = dice.bits() >> 3;
+  }
+
+  @Override
+  public Runnable start(String name, Agent agent) {
+    Runner runner = new Runner(agent);
+    runner.wake();
+    return runner::wake;
+  }
+
+  @Override
+  public void compute(Runnable task) {
+    after(pace.around(pace.task(), dice), task);
+  }
+
+  @Override
+  public void blocking(Runnable task) {
+    compute(task);
+  }
+
+  @Override
+  public long nanos() {
+    return timeline.now() + clockOffset;
+  }
+
+  /** Runs the action inside this process, after a delay and any pause. */
+  public void after(long nanos, Runnable action) {
+    timeline.after(nanos, () -> run(action));
+  }
+
+  /** Runs the action inside this process, now or after the pause. */
+  public void run(Runnable action) {
+    if (isRunning()) {
+      action.run();
+    } else if (alive) {
+      overdue.add(action);
+    }
+  }
+
+  public boolean isAlive() {
+    return alive;
+  }
+
+  public boolean isRunning() {
+    return alive && pauses == 0;
+  }
+
+  public void pause() {
+    pauses++;
+  }
+
+  public void resume() {
+    if (--pauses == 0) {
+      overdue.forEach(action -> after(pace.around(pace.step(), dice), action));
+      overdue.clear();
+    }
+  }
+
+  public void kill() {
+    alive = false;
+    overdue.clear();
+  }
+
+  /** Plays the thread of one agent. */
+  private final class Runner {
+    private final Agent agent;
+    private boolean due;
+    private long naps;
+
+    Runner(Agent agent) {
+      this.agent = agent;
+    }
+
+    void wake() {
+      if (!due) {
+        due = true;
+        naps++;
+        after(pace.around(pace.step(), dice), this::step);
+      }
+    }
+
+    private void step() {
+      due = false;
+      if (agent.step() > 0) {
+        wake();
+      } else if (!due) {
+        long nap = naps;
+        after(
+            Math.clamp(agent.patienceNanos(), Timeline.MICROSECOND, 3600 * Timeline.SECOND),
+            () -> {
+              if (nap == naps) {
+                naps++;
+                step();
+              }
+            });
+      }
+    }
+  }
+}

@@ -1,0 +1,87 @@
+package org.accrete.verification.reference;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.math.BigInteger;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import org.accrete.verification.programs.Dialect;
+import org.accrete.verification.programs.Dice;
+import org.accrete.verification.programs.Example;
+import org.junit.jupiter.api.Test;
+
+/** Checks the reference evaluator against a solver that we did not write. */
+final class ClingoAgreesTest {
+  private static final int SEEDS = 700;
+
+  /** Bounds the values that clingo has to keep, which are many for each row of the answer. */
+  private static final long MOST_VALUES = 10_000;
+
+  @Test
+  void onHundredsOfRandomPrograms() {
+    assumeTrue(
+        Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
+            .anyMatch(folder -> Files.isExecutable(Path.of(folder, "clingo"))),
+        "skipped: clingo is not installed (on Debian it is in the package gringo)");
+    long compared = LongStream.range(0, SEEDS).parallel().filter(ClingoAgreesTest::compare).count();
+    assertTrue(compared >= 500, "only " + compared + " programs could be compared");
+  }
+
+  private static boolean compare(long seed) {
+    Example example = Example.draw(new Dice(seed), Dialect.PORTABLE, seed % 5 == 0);
+    Map<String, Set<List<Value>>> relations = ((Outcome.Fixpoint) example.expected()).relations();
+    long cap = 30 + largestNumber(relations);
+    if (cap * (example.rows() + 10) > MOST_VALUES) {
+      return false;
+    }
+    ClingoProgram program;
+    try {
+      program = new ClingoProgram(example, cap);
+    } catch (UnsupportedOperationException _) {
+      return false;
+    }
+    Set<String> expected = new TreeSet<>();
+    relations.forEach((name, rows) ->
+        rows.forEach(row -> expected.add(ClingoProgram.atom("final_" + name, row))));
+    expected.add("SATISFIABLE");
+    assertEquals(solve(program), expected, () -> "seed " + seed + "\n" + example + program);
+    return true;
+  }
+
+  private static long largestNumber(Map<String, Set<List<Value>>> relations) {
+    return relations.values().stream()
+        .flatMap(Set::stream)
+        .flatMap(List::stream)
+        .mapToLong(
+            value -> value instanceof Value.Whole(BigInteger whole) ? whole.abs().longValue() : 0)
+        .max()
+        .orElse(0);
+  }
+
+  private static Set<String> solve(ClingoProgram program) {
+    try {
+      Process clingo =
+          new ProcessBuilder("clingo", "-V0", "-Wnone").redirectErrorStream(true).start();
+      try (OutputStream input = clingo.getOutputStream()) {
+        input.write(program.toString().getBytes(UTF_8));
+      }
+      String output = new String(clingo.getInputStream().readAllBytes(), UTF_8);
+      return new TreeSet<>(Arrays.asList(output.strip().split("\\s+", -1)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}
