@@ -1,11 +1,11 @@
 package org.accrete.control.api;
 
 import java.util.List;
+import org.accrete.base.rows.Heading;
 import org.accrete.base.table.Part;
 
 /**
- * A query's output relations, final or so far. Each row is in exactly one part. A snapshot's parts
- * can be read for some minutes after a later one is taken.
+ * A query's output relations, final or so far. Each row is in exactly one part.
  *
  * @param complete false while the query is in progress
  * @param sequence an answer with a higher one shows at least as much
@@ -15,5 +15,5 @@ public record Answer(
     long query, boolean complete, long sequence, String program, List<Relation> relations) {
 
   /** One output relation, with no parts if it has no rows yet. */
-  public record Relation(Schema schema, long rows, long digest, List<Part> parts) {}
+  public record Relation(Heading heading, long rows, long digest, List<Part> parts) {}
 }

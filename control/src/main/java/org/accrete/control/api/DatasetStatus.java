@@ -1,6 +1,7 @@
 package org.accrete.control.api;
 
 import java.util.List;
+import org.accrete.base.rows.Heading;
 
 /**
  * A data set.
@@ -11,5 +12,5 @@ public record DatasetStatus(
     String name, String owner, List<Relation> relations, int indexes, long indexBytes) {
 
   /** Rows are counted as loaded, repeats included. Bytes are those of one copy. */
-  public record Relation(Schema schema, long rows, long bytes) {}
+  public record Relation(Heading heading, long rows, long bytes) {}
 }

@@ -1,6 +1,7 @@
 package org.accrete.control.api;
 
 import java.util.List;
+import org.accrete.base.rows.Heading;
 
 /**
  * The start of a load.
@@ -11,4 +12,4 @@ import java.util.List;
  *     none of these relations may
  */
 public record LoadRequest(
-    String requestId, String dataset, List<Schema> relations, boolean append) {}
+    String requestId, String dataset, List<Heading> relations, boolean append) {}

@@ -1,19 +1,19 @@
 package org.accrete.control.api;
 
-import java.lang.foreign.MemorySegment;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
+import org.accrete.storage.Borrowed;
 
 /**
  * What any node offers to clients. Safe for any thread, and never blocks.
  *
  * <p>Every future ends, at worst with a {@link Refusal}, and rides out a short change of leader. It
- * completes on the node's control thread, so whatever depends on it must be brief or move elsewhere.
- * Every call may be repeated, on any node, and takes effect once.
+ * completes on the node's control thread, so whatever depends on it must be brief or move
+ * elsewhere. Every call may be repeated, on any node, and takes effect once.
  */
 public interface Service {
   CompletableFuture<ClusterStatus> cluster();
@@ -57,20 +57,29 @@ public interface Service {
   /** Answers as soon as the query has ended, or else after {@code patience} (a minute at most). */
   CompletableFuture<QueryStatus> await(long query, Duration patience);
 
+  /** A query's text, whatever its state. */
+  CompletableFuture<String> program(long query);
+
   /** Oldest first, without the details of their stages. */
   CompletableFuture<List<QueryStatus>> queries();
 
   /** A query that has already ended stays as it is. */
   CompletableFuture<QueryStatus> cancel(Caller caller, long query);
 
+  /** Deletes a query that has ended, with its result. Deleting one that is gone succeeds. */
+  CompletableFuture<Void> forget(Caller caller, long query);
+
   /** The outputs so far, or the final ones if the query is complete. */
   CompletableFuture<Answer> snapshot(long query);
+
+  /** A snapshot that was taken in the last two minutes, or the final one. */
+  CompletableFuture<Answer> snapshot(long query, long sequence);
 
   /** The final outputs. Refused as {@code FAILED} unless the query is complete. */
   CompletableFuture<Answer> result(long query);
 
-  /** One part of an {@link Answer}, as a table file that stays valid while it is reachable. */
-  CompletableFuture<MemorySegment> read(Part part);
+  /** One part of an {@link Answer}, as a table file. Close it after use. */
+  CompletableFuture<Borrowed> read(Part part);
 
   /** The live nodes at which {@link #read} needs no copying, as far as this node knows. */
   List<NodeId> holders(Part part);

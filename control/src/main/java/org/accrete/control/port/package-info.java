@@ -1,2 +1,2 @@
-/** The seam to the consensus library. */
+/** What the control plane is given by the process around it. */
 package org.accrete.control.port;

@@ -1,0 +1,123 @@
+package org.accrete.control;
+
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.base.routing.Router;
+import org.accrete.control.message.Report;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Identity;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Roster;
+import org.accrete.control.state.Seats;
+import org.accrete.control.tree.Relay;
+import org.accrete.control.tree.Replica;
+import org.accrete.engine.Engine;
+import org.accrete.storage.Holdings;
+import org.accrete.storage.Storage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the shared state to this node's engine and part store, and reports what the store holds.
+ *
+ * <p>They are told nothing until a version names this very process as a member. So they never see a
+ * state from before it started, whatever was on its disk and whoever sends it one.
+ */
+final class Foreman {
+  private final Identity self;
+  private final Relay relay;
+  private final Engine engine;
+  private final Storage storage;
+  private final Router router;
+  private Briefing briefing = new Briefing(new Catalogue().roster());
+  private volatile Roster roster = briefing.roster();
+  private List<Seats> seats = List.of();
+  private boolean admitted;
+  private long briefedVersion;
+  private long auditedFromVersion;
+  private @Nullable Report reported;
+
+  Foreman(Identity self, Relay relay, Engine engine, Storage storage, Router router) {
+    this.self = self;
+    this.relay = relay;
+    this.engine = engine;
+    this.storage = storage;
+    this.router = router;
+  }
+
+  /** Safe for any thread. */
+  Roster roster() {
+    return roster;
+  }
+
+  /** Whether the leader may be waiting for this node's next report. */
+  boolean owesReport() {
+    return admitted
+        && (reported == null
+            || reported.audit() != roster.epoch().audit()
+            || !reported.unavailable().containsAll(reported.lacking()));
+  }
+
+  void step() {
+    Replica replica = relay.replica();
+    if (replica.version() != briefedVersion) {
+      briefedVersion = replica.version();
+      brief(replica.state());
+    }
+    Holdings holdings = storage.holdings();
+    if (admitted && holdings.version() >= auditedFromVersion) {
+      report(holdings);
+    }
+  }
+
+  private void brief(Catalogue state) {
+    Roster next = state.roster();
+    admitted |= next.isLive(self.id(), self.incarnation());
+    if (!admitted) {
+      return;
+    }
+    if (next != roster) {
+      if (next.epoch().audit() != roster.epoch().audit()) {
+        auditedFromVersion = briefedVersion;
+      }
+      roster = next;
+      briefing = new Briefing(next);
+      router.update(state.all(Member.class).stream().map(Member::id).toList(), next.liveIds());
+      seats = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
+    }
+    storage.update(briefing.manifest(state, briefedVersion));
+    if (!next.placement().isEmpty()) {
+      engine.update(briefing.orders(state));
+    }
+  }
+
+  private void report(Holdings holdings) {
+    Set<Integer> partial = new TreeSet<>();
+    Set<Integer> uncheckpointed = new TreeSet<>();
+    for (Seats held : seats) {
+      if (!holdings.whole().contains(held.partition())) {
+        partial.add(held.partition());
+      }
+      if (held.followers().indexOf(self.id()) > 0 && !engine.holdsCheckpoints(held.partition())) {
+        uncheckpointed.add(held.partition());
+      }
+    }
+    Set<Long> unavailable = new TreeSet<>();
+    holdings.unavailable().forEach(part -> unavailable.add(part.table()));
+    long serial = reported == null ? 0 : reported.serial();
+    Report report =
+        new Report(
+            self.id(),
+            roster.epoch().audit(),
+            serial,
+            partial,
+            new TreeSet<>(holdings.lacking()),
+            unavailable,
+            uncheckpointed,
+            holdings.diskFault());
+    if (!report.equals(reported)) {
+      reported = report.numbered(serial + 1);
+      relay.report(reported);
+    }
+  }
+}

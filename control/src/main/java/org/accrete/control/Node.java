@@ -1,0 +1,237 @@
+package org.accrete.control;
+
+import java.time.Duration;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.accrete.base.memory.Memory;
+import org.accrete.base.routing.Router;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.wire.MalformedMessage;
+import org.accrete.base.world.Agent;
+import org.accrete.base.world.Disk;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.NodeId;
+import org.accrete.base.world.Scheduler;
+import org.accrete.control.api.Service;
+import org.accrete.control.gateway.Calls;
+import org.accrete.control.gateway.Gateway;
+import org.accrete.control.gateway.Uploads;
+import org.accrete.control.leader.Leader;
+import org.accrete.control.message.Message;
+import org.accrete.control.message.Post;
+import org.accrete.control.port.Consensus;
+import org.accrete.control.port.Timings;
+import org.accrete.control.reign.Office;
+import org.accrete.control.state.Identity;
+import org.accrete.control.state.Ledger;
+import org.accrete.control.tree.Relay;
+import org.accrete.control.tree.Watch;
+import org.accrete.engine.Engine;
+import org.accrete.storage.DiskCheckpoints;
+import org.accrete.storage.Storage;
+
+/**
+ * One node: an engine, a part store and the control agent, over seams. A real process and the
+ * simulator run this same class. Every public method is safe for any thread.
+ *
+ * <p>All control work but planning is done by one agent, which never waits for a disk or a worker,
+ * so a node that is merely busy still answers heartbeats.
+ */
+public final class Node implements Network.Receiver {
+  private static final int TASKS_PER_STEP = 512;
+  private static final long EAGER_NANOS = 2_000_000;
+  private static final long COORDINATOR_NANOS = 10_000_000;
+
+  private final Identity self;
+  private final Timings timings;
+  private final Post post;
+  private final Mailbox mailbox = new Mailbox();
+  private final Ledger ledger = new Ledger();
+  private final Storage storage;
+  private final Router router;
+  private final Engine engine;
+  private final Watch watch;
+  private final Relay relay;
+  private final Foreman foreman;
+  private final Calls calls;
+  private final Service service;
+  private final Optional<Candidacy> candidacy;
+
+  /** Starts a node. A coordinator's consensus may start later, with {@link #stateMachine}. */
+  public Node(
+      NodeSettings settings,
+      Scheduler scheduler,
+      InstantSource wallClock,
+      Network network,
+      Disk disk,
+      Memory memory,
+      Optional<Consensus> consensus) {
+    self = settings.identity(consensus.isPresent());
+    timings = settings.tuning().timings();
+    post = new Post(network);
+    watch = new Watch(self, timings, scheduler, post);
+    Network watched =
+        (to, traffic, frame) -> {
+          watch.contacted(to);
+          network.send(to, traffic, frame);
+        };
+    storage = new Storage(self.id(), scheduler, watched, disk, memory, settings.tuning().storage());
+    router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
+    engine =
+        new Engine(
+            self.id(),
+            self.workers(),
+            scheduler,
+            router,
+            memory,
+            storage,
+            new DiskCheckpoints(disk),
+            new DeferredDecisions(
+                decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))));
+    relay =
+        new Relay(
+            self,
+            settings.coordinators(),
+            timings,
+            scheduler,
+            post,
+            watch,
+            report -> ifLeading(leader -> leader.report(report)));
+    foreman = new Foreman(self, relay, engine, storage, router);
+    calls = new Calls(self.incarnation(), settings.coordinators(), scheduler, network, mailbox);
+    service =
+        new Gateway(
+            calls, new Uploads(calls, scheduler, memory, storage), storage, foreman::roster);
+    candidacy =
+        consensus.map(log -> new Candidacy(office(settings, scheduler, wallClock, log), relay));
+    mailbox.open(scheduler, "control", new Control());
+  }
+
+  public Service service() {
+    return service;
+  }
+
+  /** What this coordinator's consensus is to apply its log to. */
+  public Consensus.StateMachine stateMachine() {
+    return ledger;
+  }
+
+  @Override
+  public void receive(NodeId from, Network.Traffic traffic, byte[] frame) {
+    router.receive(from, traffic, frame);
+  }
+
+  /** Frames to or from the peer may have been lost. */
+  public void linkBroken(NodeId peer) {
+    mailbox.execute(() -> watch.trouble(peer, Message.Symptom.LINK_BROKEN));
+  }
+
+  /** Nothing listens at the peer's address. */
+  public void peerRefused(NodeId peer) {
+    mailbox.execute(() -> {
+      watch.trouble(peer, Message.Symptom.REFUSED);
+      ifLeading(leader -> leader.membership().refused(peer));
+    });
+  }
+
+  private void dispatch(NodeId from, Network.Traffic traffic, byte[] frame) {
+    switch (traffic) {
+      case CONTROL -> mailbox.execute(() -> handle(from, frame));
+      case PARTS -> storage.receive(from, frame);
+      default -> engine.receive(from, traffic, frame);
+    }
+  }
+
+  private void handle(NodeId from, byte[] frame) {
+    Message message;
+    try {
+      message = Codec.decode(Message.class, frame);
+    } catch (MalformedMessage _) {
+      return; // As good as lost, which every control message may be.
+    }
+    switch (message) {
+      case Message.Ping ping -> relay.ping(from, ping);
+      case Message.Pong pong -> relay.pong(from, pong);
+      case Message.Update update -> relay.update(update);
+      case Message.Probe _ -> post.send(from, new Message.Echo(self.incarnation()));
+      case Message.Echo(long incarnation) -> {
+        if (relay.replica().state().roster().isLive(from, incarnation)) {
+          watch.heard(from);
+        }
+        ifLeading(leader -> leader.membership().echo(from, incarnation));
+      }
+      case Message.Hello(Identity node) -> ifLeading(leader -> leader.membership().hello(node));
+      case Message.Suspicion doubt ->
+          ifLeading(leader -> leader.membership().suspicion(from, doubt));
+      case Message.Ask ask -> ifLeading(leader -> leader.ask(from, ask));
+      case Message.Tell tell -> calls.tell(from, tell);
+    }
+  }
+
+  private void ifLeading(Consumer<Leader> duty) {
+    candidacy.flatMap(Candidacy::leader).ifPresent(duty);
+  }
+
+  private Office office(
+      NodeSettings settings, Scheduler scheduler, InstantSource wallClock, Consensus consensus) {
+    Mailbox planning = new Mailbox();
+    planning.open(
+        scheduler,
+        "planner",
+        new Agent() {
+          @Override
+          public int step() {
+            return planning.run(1);
+          }
+
+          @Override
+          public long patienceNanos() {
+            return Duration.ofMinutes(1).toNanos();
+          }
+        });
+    return new Office(
+        self,
+        settings.coordinators(),
+        settings.partitions(),
+        settings.quotaBytes(),
+        timings,
+        settings.tuning().planner(),
+        scheduler,
+        wallClock,
+        post,
+        consensus,
+        ledger,
+        mailbox,
+        planning,
+        engine::progress);
+  }
+
+  private final class Control implements Agent {
+    private long epoch;
+
+    @Override
+    public int step() {
+      int done = mailbox.run(TASKS_PER_STEP);
+      foreman.step();
+      candidacy.ifPresent(Candidacy::step);
+      relay.step();
+      watch.step();
+      if (foreman.roster().epoch().number() != epoch) {
+        epoch = foreman.roster().epoch().number();
+        calls.follow(foreman.roster().epoch().leader());
+      }
+      calls.step();
+      return done;
+    }
+
+    @Override
+    public long patienceNanos() {
+      long idle = timings.heartbeatNanos() / 2;
+      if (foreman.owesReport() || relay.owesReports()) {
+        return Math.min(idle, EAGER_NANOS);
+      }
+      return candidacy.isPresent() ? Math.min(idle, COORDINATOR_NANOS) : idle;
+    }
+  }
+}

@@ -1,0 +1,54 @@
+package org.accrete.control;
+
+import java.util.List;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.port.Tuning;
+import org.accrete.control.state.Identity;
+
+/**
+ * One node's settings.
+ *
+ * @param incarnation drawn at random each time the node starts
+ * @param partitions how many there are to be; 0 to suit the nodes present at the first table
+ * @param quotaBytes the most that one stage may hold on all nodes together; 0 for no limit
+ */
+public record NodeSettings(
+    NodeId id,
+    String host,
+    int workers,
+    long incarnation,
+    List<NodeId> coordinators,
+    long pid,
+    String dataDirectory,
+    int partitions,
+    long quotaBytes,
+    Tuning tuning) {
+
+  /** With the usual tuning. */
+  public NodeSettings(
+      NodeId id,
+      String host,
+      int workers,
+      long incarnation,
+      List<NodeId> coordinators,
+      long pid,
+      String dataDirectory,
+      int partitions,
+      long quotaBytes) {
+    this(
+        id,
+        host,
+        workers,
+        incarnation,
+        coordinators,
+        pid,
+        dataDirectory,
+        partitions,
+        quotaBytes,
+        Tuning.DEFAULT);
+  }
+
+  Identity identity(boolean coordinator) {
+    return new Identity(id, host, workers, incarnation, coordinator, pid, dataDirectory);
+  }
+}

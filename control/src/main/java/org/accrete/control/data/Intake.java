@@ -1,0 +1,83 @@
+package org.accrete.control.data;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.accrete.base.table.Part;
+import org.accrete.base.table.Statistics;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.message.Reply;
+import org.accrete.control.state.Block;
+import org.accrete.control.state.Roster;
+import org.accrete.control.state.Seats;
+
+/** One table of an open load. A new leader rebuilds it from the committed blocks. */
+final class Intake {
+  private final long table;
+  private final int[] blocksByPartition;
+  private final Map<Integer, Integer> partitionByBlock = new HashMap<>();
+  private final Map<Integer, Part> parts = new TreeMap<>();
+  private Statistics statistics = Statistics.EMPTY;
+  private long highestTicket = Long.MAX_VALUE;
+
+  Intake(long table, int partitions, List<Block> committed) {
+    this.table = table;
+    this.blocksByPartition = new int[partitions];
+    committed.forEach(this::add);
+  }
+
+  boolean has(int block) {
+    return parts.containsKey(block);
+  }
+
+  List<Part> parts() {
+    return List.copyOf(parts.values());
+  }
+
+  Statistics statistics() {
+    return statistics;
+  }
+
+  void add(Block block) {
+    Part part = block.part();
+    parts.put(part.ordinal(), part);
+    assign(part.ordinal(), part.partition());
+    int offered = statistics.sample().size() + block.statistics().sample().size();
+    statistics = statistics.plus(block.statistics());
+    if (statistics.sample().size() < offered) {
+      highestTicket = statistics.sample().getLast().ticket();
+    }
+  }
+
+  Reply.Slot slot(int block, NodeId gateway, Roster roster) {
+    Integer partition = partitionByBlock.get(block);
+    if (partition == null) {
+      partition = choose(gateway, roster.placement());
+      assign(block, partition);
+    }
+    return new Reply.Slot(table, partition, highestTicket);
+  }
+
+  /**
+   * One of the partitions with the fewest blocks, on a node with the fewest. The node that has the
+   * block in hand may be a block ahead, since writing its own copy saves sending one.
+   */
+  private int choose(NodeId gateway, List<Seats> placement) {
+    Map<NodeId, Integer> blocksByNode = new HashMap<>(Map.of(gateway, -2));
+    placement.forEach(seats ->
+        blocksByNode.merge(seats.owner(), blocksByPartition[seats.partition()], Integer::sum));
+    Comparator<Seats> emptiest =
+        Comparator.comparingInt((Seats seats) -> blocksByPartition[seats.partition()])
+            .thenComparingInt(seats -> blocksByNode.getOrDefault(seats.owner(), 0));
+    return Collections.min(placement, emptiest).partition();
+  }
+
+  private void assign(int block, int partition) {
+    if (partitionByBlock.putIfAbsent(block, partition) == null) {
+      blocksByPartition[partition]++;
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** The leader's decisions about data: loads, data sets, and what is deleted when. */
+package org.accrete.control.data;

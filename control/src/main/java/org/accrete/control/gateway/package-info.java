@@ -1,0 +1,2 @@
+/** Where clients' requests enter, on any node. */
+package org.accrete.control.gateway;

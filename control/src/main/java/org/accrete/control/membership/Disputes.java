@@ -1,0 +1,66 @@
+package org.accrete.control.membership;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.port.Timings;
+import org.accrete.control.state.Roster;
+
+/**
+ * Pairs of members that both answer the leader, but not each other. No stage can finish with both
+ * in it, so one has to go: the one in the most disputes.
+ */
+final class Disputes {
+  private record Pair(NodeId accuser, NodeId accused) {}
+
+  private record Span(long silentSince, long firstHeard, long lastHeard) {}
+
+  private final Timings timings;
+  private final Map<Pair, Span> open = new LinkedHashMap<>();
+
+  Disputes(Timings timings) {
+    this.timings = timings;
+  }
+
+  void note(NodeId accuser, NodeId accused, long silentNanos, long now) {
+    open.merge(
+        new Pair(accuser, accused),
+        new Span(now - silentNanos, now, now),
+        (old, _) -> new Span(old.silentSince, old.firstHeard, now));
+  }
+
+  void forget(NodeId node) {
+    open.keySet().removeIf(pair -> pair.accuser.equals(node) || pair.accused.equals(node));
+  }
+
+  /** The member to evict, if some dispute has lasted that long. Never the leader. */
+  Optional<Detector.Loss> settle(Roster roster, long now, long limit, Predicate<NodeId> answers) {
+    open.values().removeIf(span -> now - span.lastHeard > 2 * timings.suspicionNanos());
+    return open.entrySet().stream()
+        .filter(dispute -> dispute.getValue().lastHeard - dispute.getValue().firstHeard >= limit)
+        .filter(dispute -> answers.test(dispute.getKey().accuser))
+        .filter(dispute -> answers.test(dispute.getKey().accused))
+        .findFirst()
+        .map(dispute -> loser(roster, dispute.getKey(), now - dispute.getValue().silentSince));
+  }
+
+  private Detector.Loss loser(Roster roster, Pair pair, long agoNanos) {
+    NodeId leader = roster.epoch().leader();
+    boolean accuserGoes =
+        pair.accused.equals(leader)
+            || (!pair.accuser.equals(leader) && opponents(pair.accuser) > opponents(pair.accused));
+    NodeId loser = accuserGoes ? pair.accuser : pair.accused;
+    NodeId other = accuserGoes ? pair.accused : pair.accuser;
+    return new Detector.Loss(loser, "node " + loser + " was cut off from " + other, agoNanos, true);
+  }
+
+  private long opponents(NodeId node) {
+    return open.keySet().stream()
+        .filter(pair -> pair.accuser.equals(node) || pair.accused.equals(node))
+        .map(pair -> pair.accuser.equals(node) ? pair.accused : pair.accuser)
+        .distinct()
+        .count();
+  }
+}

@@ -1,0 +1,90 @@
+package org.accrete.control.membership;
+
+import java.util.List;
+import java.util.Map;
+import java.util.OptionalLong;
+import java.util.TreeMap;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.message.Message;
+import org.accrete.control.message.Post;
+import org.accrete.control.state.Identity;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Nodes that ask to join. One is ready when it has answered a probe, so that a node cut off one way
+ * stays out, and when it has sat out its back-off, so that one that flaps cannot hold up the rest.
+ */
+final class Door {
+  private static final long FORGIVEN_AFTER_MILLIS = 120_000;
+  private static final long LONGEST_WAIT_MILLIS = 30_000;
+  private static final long ANSWER_LASTS_MILLIS = 1_000;
+
+  /** A dispute will most likely start again, so it counts as this many evictions. */
+  private static final int STRIKES_FOR_DISPUTE = 4;
+
+  private record Applicant(Identity identity, long answeredAtMillis) {}
+
+  private record Eviction(int strikes, long atMillis) {
+    long waitMillis() {
+      return strikes <= 1 ? 0 : Math.min(LONGEST_WAIT_MILLIS, 250L << Math.min(strikes, 10));
+    }
+  }
+
+  private final Post post;
+  private final Map<NodeId, Identity> knocking = new TreeMap<>();
+  private final Map<NodeId, Applicant> answered = new TreeMap<>();
+  private final Map<NodeId, Eviction> evictions = new TreeMap<>();
+
+  Door(Post post) {
+    this.post = post;
+  }
+
+  void knock(Identity identity) {
+    knocking.put(identity.id(), identity);
+    post.send(identity.id(), new Message.Probe());
+  }
+
+  void echo(NodeId node, long incarnation, long nowMillis) {
+    Identity identity = knocking.get(node);
+    if (identity != null && identity.incarnation() == incarnation) {
+      answered.put(node, new Applicant(identity, nowMillis));
+    }
+  }
+
+  void evicted(Detector.Loss loss, long nowMillis) {
+    Eviction last = evictions.get(loss.node());
+    int earlier =
+        last == null || nowMillis - last.atMillis > FORGIVEN_AFTER_MILLIS ? 0 : last.strikes;
+    int strikes = Math.max(earlier + 1, loss.disputed() ? STRIKES_FOR_DISPUTE : 1);
+    evictions.put(loss.node(), new Eviction(strikes, nowMillis));
+  }
+
+  /** How long ago this leader evicted the node, if it did. */
+  OptionalLong millisOut(NodeId node, long nowMillis) {
+    Eviction last = evictions.get(node);
+    return last == null ? OptionalLong.empty() : OptionalLong.of(nowMillis - last.atMillis);
+  }
+
+  boolean isWaiting(NodeId node) {
+    return answered.containsKey(node);
+  }
+
+  /** Lets in those that are ready. */
+  List<Identity> open(long nowMillis) {
+    answered.values().removeIf(node -> nowMillis - node.answeredAtMillis > ANSWER_LASTS_MILLIS);
+    List<Identity> ready =
+        answered.values().stream()
+            .map(Applicant::identity)
+            .filter(node -> hasWaited(evictions.get(node.id()), nowMillis))
+            .toList();
+    for (Identity node : ready) {
+      answered.remove(node.id());
+      knocking.remove(node.id());
+    }
+    return ready;
+  }
+
+  private static boolean hasWaited(@Nullable Eviction last, long nowMillis) {
+    return last == null || nowMillis - last.atMillis >= last.waitMillis();
+  }
+}

@@ -1,0 +1,235 @@
+package org.accrete.control.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.message.Message;
+import org.accrete.control.reign.Census;
+import org.accrete.control.reign.Journal;
+import org.accrete.control.reign.Office;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Epoch;
+import org.accrete.control.state.Identity;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Roster;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts epochs. Any fault is handled one way: the members are changed, the seats of the lost are
+ * filled, and the epoch rises, all in one commit.
+ *
+ * <p>A process is a member only from an epoch that began after it started, since admitting it is
+ * what starts that epoch. So no node ever acts on orders that its earlier incarnation had.
+ */
+public final class Membership {
+  /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
+  private static final int SILENCES_TO_MUSTER = 4;
+
+  /** Joining costs a running stage an epoch, so nodes that start together join together. */
+  private static final long MILLIS_BETWEEN_ADMISSIONS = 50;
+
+  /** A node that is back this soon after its eviction was probably never away. */
+  private static final long MISJUDGED_WITHIN_MILLIS = 1_500;
+
+  /** Is told of each fault that may have cost work. */
+  public interface Faults {
+    void occurred(String cause, long atMillis);
+  }
+
+  private record BrokenLink(NodeId from, NodeId to, long epoch, long atMillis) {}
+
+  private final Office office;
+  private final Journal journal;
+  private final Catalogue state;
+  private final Census census;
+  private final Seating seating;
+  private final Faults faults;
+  private final Detector detector;
+  private final Door door;
+  private final NodeId predecessor;
+  private final long takeoverFaultMillis;
+  private final long musterUntilMillis;
+  private boolean mustering = true;
+  private long admitAtMillis;
+  private @Nullable BrokenLink brokenLink;
+
+  /**
+   * Takes over.
+   *
+   * @param leaderSilentNanos for how long this node has not heard the last leader, if it ever did
+   */
+  public Membership(
+      Office office,
+      Journal journal,
+      Census census,
+      Seating seating,
+      Faults faults,
+      OptionalLong leaderSilentNanos) {
+    this.office = office;
+    this.journal = journal;
+    this.state = journal.state();
+    this.census = census;
+    this.seating = seating;
+    this.faults = faults;
+    this.detector =
+        new Detector(state::roster, office.timings(), office.scheduler(), office.post());
+    this.door = new Door(office.post());
+    Epoch last = state.epoch();
+    predecessor = last.leader();
+    journal.put(new Epoch(last.number(), office.self().id(), last.audit(), last.redundant()));
+    long silentNanos = predecessor.equals(office.self().id()) ? 0 : leaderSilentNanos.orElse(0);
+    boolean restarted = !isMember(office.self());
+    takeoverFaultMillis =
+        leaderSilentNanos.isPresent()
+            ? journal.millis() - silentNanos / 1_000_000
+            : journal.inheritedMillis();
+    musterUntilMillis =
+        journal.millis()
+            + (restarted ? SILENCES_TO_MUSTER * office.timings().silenceNanos() / 1_000_000 : 0);
+    detector.accuse(predecessor, silentNanos);
+    if (restarted) {
+      state.roster().liveIds().forEach(detector::probe);
+    }
+  }
+
+  /** Whether this leader has started its first epoch. Until then it must commit nothing. */
+  public boolean reigns() {
+    return !mustering;
+  }
+
+  public void hello(Identity identity) {
+    if (!isMember(identity) && !identity.id().equals(office.self().id())) {
+      door.knock(identity);
+    }
+  }
+
+  public void echo(NodeId from, long incarnation) {
+    if (state.roster().isLive(from, incarnation)) {
+      detector.heard(from);
+    } else {
+      door.echo(from, incarnation, journal.millis());
+    }
+  }
+
+  public void suspicion(NodeId from, Message.Suspicion suspicion) {
+    long epoch = state.epoch().number();
+    if (suspicion.symptom() == Message.Symptom.SILENT || suspicion.epoch() == epoch) {
+      detector.suspicion(from, suspicion);
+      if (suspicion.symptom() != Message.Symptom.SILENT
+          && (brokenLink == null || brokenLink.epoch != epoch)) {
+        brokenLink = new BrokenLink(from, suspicion.peer(), epoch, journal.millis());
+      }
+    }
+  }
+
+  /** This node's own connection to the peer was refused. */
+  public void refused(NodeId peer) {
+    if (!mustering) {
+      detector.refused(peer);
+    }
+  }
+
+  /** Starts an epoch with the same members. */
+  public void startEpoch(String cause, long faultMillis) {
+    journal.put(state.epoch().next());
+    faults.occurred(cause, faultMillis);
+  }
+
+  public boolean isJoining(NodeId node) {
+    return state.roster().isLive(node) ? !census.knows(node) : door.isWaiting(node);
+  }
+
+  public void step() {
+    List<Detector.Loss> losses = detector.judge();
+    if (mustering) {
+      muster(losses);
+      return;
+    }
+    List<Identity> joiners = List.of();
+    if (journal.millis() >= admitAtMillis || !losses.isEmpty()) {
+      joiners = door.open(journal.millis());
+    }
+    if (!losses.isEmpty() || !joiners.isEmpty()) {
+      change(losses, joiners);
+    } else if (brokenLink != null && isAllThatIsWrong(brokenLink)) {
+      String cause = "the link from " + brokenLink.from + " to " + brokenLink.to + " broke";
+      startEpoch(cause, brokenLink.atMillis);
+    }
+  }
+
+  /**
+   * A leader that has itself just started waits for the others, which are probably starting too.
+   * Evicting them one by one would give their partitions to nodes that hold none of the files.
+   */
+  private void muster(List<Detector.Loss> losses) {
+    if (journal.millis() < musterUntilMillis
+        && state.roster().liveIds().stream()
+            .anyMatch(node -> detector.doubts(node) && !door.isWaiting(node))) {
+      return;
+    }
+    mustering = false;
+    faults.occurred("leader " + predecessor + " was replaced", takeoverFaultMillis);
+    List<Identity> joiners = new ArrayList<>(door.open(journal.millis()));
+    if (!isMember(office.self())) {
+      joiners.add(office.self());
+    }
+    change(losses, joiners);
+  }
+
+  private void change(List<Detector.Loss> losses, List<Identity> joiners) {
+    Roster before = state.roster();
+    Set<NodeId> restarted = new TreeSet<>();
+    for (Identity joiner : joiners) {
+      if (before.isLive(joiner.id())) {
+        restarted.add(joiner.id());
+        long silentMillis = detector.silence(joiner.id()) / 1_000_000;
+        faults.occurred("node " + joiner.id() + " restarted", journal.millis() - silentMillis);
+      }
+      admit(joiner);
+    }
+    losses.stream().filter(loss -> !restarted.contains(loss.node())).forEach(this::evict);
+    Roster after = state.roster();
+    Epoch next = after.epoch().next();
+    boolean redundant = next.redundant() || after.hosts(after.liveIds().stream()) > 1;
+    journal.put(new Epoch(next.number(), next.leader(), next.audit(), redundant));
+    seating.membersChanged(restarted);
+  }
+
+  private void admit(Identity joiner) {
+    Optional<Member> earlier = state.find(Member.class, joiner.id().address());
+    long outMillis = door.millisOut(joiner.id(), journal.millis()).orElse(Long.MAX_VALUE);
+    if (outMillis < MISJUDGED_WITHIN_MILLIS
+        && earlier.map(Member::identity).equals(Optional.of(joiner))) {
+      detector.misjudged(office.timings().silenceNanos() + outMillis * 1_000_000);
+    }
+    journal.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
+    detector.forget(joiner.id());
+    census.forget(joiner.id());
+    admitAtMillis = journal.millis() + MILLIS_BETWEEN_ADMISSIONS;
+  }
+
+  private void evict(Detector.Loss loss) {
+    Member member = state.find(Member.class, loss.node().address()).orElseThrow();
+    journal.put(new Member(member.identity(), false, member.draining()));
+    detector.forget(loss.node());
+    census.forget(loss.node());
+    door.evicted(loss, journal.millis());
+    faults.occurred(loss.cause(), journal.millis() - loss.agoNanos() / 1_000_000);
+  }
+
+  /** If either end has died instead, its eviction will start the epoch. */
+  private boolean isAllThatIsWrong(BrokenLink link) {
+    return link.epoch == state.epoch().number()
+        && Stream.of(link.from, link.to)
+            .allMatch(end -> state.roster().isLive(end) && !detector.doubts(end));
+  }
+
+  private boolean isMember(Identity identity) {
+    return state.roster().isLive(identity.id(), identity.incarnation());
+  }
+}

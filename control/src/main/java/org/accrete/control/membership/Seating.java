@@ -1,0 +1,172 @@
+package org.accrete.control.membership;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.placement.Placement;
+import org.accrete.control.reign.Census;
+import org.accrete.control.reign.Journal;
+import org.accrete.control.reign.Office;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Contents;
+import org.accrete.control.state.Load;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Roster;
+import org.accrete.control.state.Seats;
+import org.accrete.control.state.Stage;
+
+/**
+ * Keeps the placement whole and even.
+ *
+ * <p>Lost seats are filled at once. Evening out is never urgent: the nodes that should hold a
+ * partition first become its followers, and once they all have its parts and checkpoints, every
+ * handover is made in one epoch, when that disturbs running stages least.
+ */
+public final class Seating {
+  /** A stage this old will probably run long enough to gain from more workers. */
+  private static final long LONG_STAGE_MILLIS = 10_000;
+
+  /** On a cluster that is never idle, handovers wait no longer than this. */
+  private static final long LONGEST_DELAY_MILLIS = 60_000;
+
+  private final Office office;
+  private final Journal journal;
+  private final Catalogue state;
+  private final Census census;
+  private List<Seats> target = List.of();
+  private List<Seats> moving = List.of();
+  private boolean gainful;
+  private long aimedAtMillis;
+  private List<Member> placedFor = List.of();
+
+  public Seating(Office office, Journal journal, Census census) {
+    this.office = office;
+    this.journal = journal;
+    this.state = journal.state();
+    this.census = census;
+  }
+
+  /**
+   * Whether tables can be made. While there are none, the partitions are counted and placed afresh
+   * for the members of the moment, so a cluster need not be told how large it will be.
+   */
+  public boolean prepare() {
+    Roster roster = state.roster();
+    if (roster.placement().isEmpty()
+        && 2 * roster.live().stream().filter(node -> node.identity().coordinator()).count()
+            <= office.coordinators().size()) {
+      return false;
+    }
+    if (holdsNothing() && !placedFor.equals(roster.live())) {
+      placedFor = roster.live();
+      int partitions =
+          office.partitions() > 0 ? office.partitions() : Placement.partitionsFor(placedFor);
+      roster.placement().stream().skip(partitions).forEach(journal::remove);
+      moving = List.of();
+      seat(Placement.fresh(partitions, placedFor), true);
+    }
+    return true;
+  }
+
+  /** How many partitions there are, or would be if a table were made now. */
+  public int partitions() {
+    Roster roster = state.roster();
+    return roster.placement().isEmpty()
+        ? Placement.partitionsFor(roster.live())
+        : roster.placement().size();
+  }
+
+  public int moving() {
+    return moving.size();
+  }
+
+  public void drain(Caller caller, NodeId node, boolean draining) {
+    caller.mustOwn(Caller.OPERATOR.analyst(), "node " + node);
+    Member member =
+        state
+            .find(Member.class, node.address())
+            .orElseThrow(
+                () -> Refusal.notFound("there is no node " + node + "; see cluster status"));
+    Roster roster = state.roster();
+    Stream<NodeId> staying =
+        roster.live().stream().filter(m -> !m.draining() && !m.equals(member)).map(Member::id);
+    if (draining && roster.hosts(staying) < roster.copies()) {
+      throw Refusal.failed(
+          "draining " + node + " would leave too few hosts for the data; add a node first");
+    }
+    if (member.draining() != draining) {
+      journal.put(new Member(member.identity(), member.live(), draining));
+      journal.put(state.epoch().nextAudit());
+      membersChanged(Set.of());
+    }
+  }
+
+  public void step() {
+    if (moving.isEmpty()
+        || !isGoodTime()
+        || !moving.stream()
+            .allMatch(seats ->
+                seats.holders().stream()
+                    .allMatch(node -> census.couldTakeOver(node, seats.partition())))) {
+      return;
+    }
+    List<Seats> now = state.roster().placement();
+    boolean ownersChange =
+        moving.stream()
+            .anyMatch(seats -> !seats.owner().equals(now.get(seats.partition()).owner()));
+    moving = List.of();
+    seat(target, ownersChange);
+  }
+
+  void membersChanged(Set<NodeId> restarted) {
+    List<Member> live = state.roster().live();
+    List<Seats> repaired =
+        Placement.repaired(state.roster().placement(), live, restarted, census::wasWhole);
+    target = Placement.balanced(repaired, live);
+    moving =
+        target.stream()
+            .filter(seats -> !seats.holders().equals(repaired.get(seats.partition()).holders()))
+            .toList();
+    gainful =
+        Placement.busiestWorker(target, live) < Placement.busiestWorker(repaired, live)
+            || live.stream().anyMatch(Member::draining);
+    aimedAtMillis = journal.millis();
+    seat(
+        repaired.stream().map(seats -> towards(seats, target.get(seats.partition()))).toList(),
+        false);
+  }
+
+  private static Seats towards(Seats now, Seats aim) {
+    return Seats.of(
+        now.partition(),
+        Stream.concat(now.holders().stream(), aim.holders().stream()).distinct().toList(),
+        now.formers());
+  }
+
+  private boolean isGoodTime() {
+    long now = journal.millis();
+    return state.count(Stage.class) == 0
+        || now - aimedAtMillis >= LONGEST_DELAY_MILLIS
+        || (gainful
+            && state.all(Stage.class).stream()
+                .anyMatch(stage -> now - stage.startedAtMillis() >= LONG_STAGE_MILLIS));
+  }
+
+  private boolean holdsNothing() {
+    return state.count(Contents.class) + state.count(Stage.class) == 0
+        && state.all(Load.class).stream().allMatch(load -> load.phase() == Load.Phase.COMMITTED);
+  }
+
+  private void seat(List<Seats> placement, boolean newEpoch) {
+    for (Seats seats : placement) {
+      if (!state.find(Seats.class, seats.partition()).equals(Optional.of(seats))) {
+        journal.put(seats);
+      }
+    }
+    journal.put(newEpoch ? state.epoch().next() : state.epoch().nextAudit());
+  }
+}

@@ -1,0 +1,2 @@
+/** The leader's decisions about nodes: who is dead, who may join, and who holds what. */
+package org.accrete.control.membership;

@@ -1,0 +1,63 @@
+package org.accrete.control.message;
+
+import java.util.List;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.state.Edits;
+import org.accrete.control.state.Identity;
+
+/** One frame of control traffic. */
+public sealed interface Message {
+  /**
+   * A parent's heartbeat to its child in the tree.
+   *
+   * @param acknowledged the highest {@link Pong#sequence} that it has had from the child in this
+   *     audit
+   */
+  record Ping(long version, long audit, long acknowledged) implements Message {}
+
+  /**
+   * The child's heartbeat.
+   *
+   * @param behind whether the child has not reached the version that it was pinged with
+   * @param reports those from its subtree that the parent has not acknowledged
+   */
+  record Pong(
+      long incarnation,
+      long version,
+      boolean behind,
+      long audit,
+      long sequence,
+      List<Report> reports)
+      implements Message {}
+
+  /** Committed edits that take the shared state from one version to a later one. */
+  record Update(long from, long to, Edits edits) implements Message {
+    /** The {@code from} of an update that replaces everything. */
+    public static final long ANY = -1;
+  }
+
+  /** To the coordinators, from a node that is not a member or has lost touch. */
+  record Hello(Identity identity) implements Message {}
+
+  /** Asks for an {@link Echo}. Only a round trip shows that a link works both ways. */
+  record Probe() implements Message {}
+
+  /** The answer to a {@link Probe}. */
+  record Echo(long incarnation) implements Message {}
+
+  /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */
+  record Suspicion(NodeId peer, Symptom symptom, long epoch, long forNanos) implements Message {}
+
+  /** The trouble that one node has with another. */
+  enum Symptom {
+    SILENT,
+    LINK_BROKEN,
+    REFUSED
+  }
+
+  /** A client's request, on its way to the leader. Repeated until it is answered. */
+  record Ask(long id, Request request) implements Message {}
+
+  /** The leader's answer to an {@link Ask}. */
+  record Tell(long id, Reply reply) implements Message {}
+}

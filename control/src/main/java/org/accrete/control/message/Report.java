@@ -1,0 +1,31 @@
+package org.accrete.control.message;
+
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.base.world.NodeId;
+
+/**
+ * What a node says of its files. All the sets are empty when all is well, so reports are sent only
+ * after a new audit and while copies are being made.
+ *
+ * @param serial orders one node's reports
+ * @param partial partitions placed on it of which it lacks some part
+ * @param lacking the tables that those parts belong to
+ * @param unavailable those of the tables of which no live node has that part
+ * @param uncheckpointed moving partitions whose running stages it could not yet take over
+ * @param diskFault why its disk refuses parts, while it does
+ */
+public record Report(
+    NodeId node,
+    long audit,
+    long serial,
+    Set<Integer> partial,
+    Set<Long> lacking,
+    Set<Long> unavailable,
+    Set<Integer> uncheckpointed,
+    Optional<String> diskFault) {
+
+  public Report numbered(long next) {
+    return new Report(node, audit, next, partial, lacking, unavailable, uncheckpointed, diskFault);
+  }
+}

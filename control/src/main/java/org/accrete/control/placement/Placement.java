@@ -1,0 +1,114 @@
+package org.accrete.control.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Seats;
+
+/**
+ * Places partitions.
+ *
+ * <p>A partition's owner and backup are on different hosts whenever there are two. Nodes own
+ * partitions in proportion to their workers. One owner's backups are scattered evenly over the
+ * other hosts' nodes, so that when it dies its work is too.
+ */
+public final class Placement {
+  private static final int PARTITIONS_PER_WORKER = 3;
+  private static final int FEWEST_PARTITIONS = 24;
+  private static final int MOST_NODES_FOR_EVEN_LOSS = 8;
+
+  private Placement() {}
+
+  /**
+   * How many partitions suit these nodes. In a small cluster, every worker's partitions divide
+   * among the surviving nodes, so all workers still have equal shares after a loss.
+   */
+  public static int partitionsFor(List<Member> live) {
+    List<Member> nodes = Tally.willing(live);
+    int workers = nodes.stream().mapToInt(node -> node.identity().workers()).sum();
+    int step = nodes.size() <= MOST_NODES_FOR_EVEN_LOSS ? Math.max(1, nodes.size() - 1) : 1;
+    int each = Math.max(PARTITIONS_PER_WORKER, Math.ceilDiv(FEWEST_PARTITIONS, workers));
+    return workers * Math.ceilDiv(each, step) * step;
+  }
+
+  /** A placement for a cluster that holds nothing. */
+  public static List<Seats> fresh(int partitions, List<Member> live) {
+    Tally tally = new Tally(live);
+    List<Seats> placement = new ArrayList<>();
+    for (int partition = 0; partition < partitions; partition++) {
+      placement.add(new Seats(partition, tally.takeOwner(), List.of(), List.of()));
+    }
+    return tally.withBackups(placement);
+  }
+
+  /**
+   * Fills the seats of nodes that are no longer live, moving nothing else. A follower takes over
+   * from an owner that was lost or has restarted, since the follower has its checkpoints.
+   *
+   * @param whole whether a node is known to have all of a partition's parts
+   */
+  public static List<Seats> repaired(
+      List<Seats> placement,
+      List<Member> live,
+      Set<NodeId> restarted,
+      BiPredicate<NodeId, Integer> whole) {
+    Tally tally = new Tally(live);
+    List<List<NodeId>> survivors = new ArrayList<>();
+    for (Seats seats : placement) {
+      List<NodeId> holders = seats.holders();
+      holders.removeIf(node -> !tally.isLive(node));
+      if (!tally.isLive(seats.owner()) || restarted.contains(seats.owner())) {
+        holders.sort(
+            Comparator.comparing((NodeId node) -> node.equals(seats.owner()))
+                .thenComparing(node -> !whole.test(node, seats.partition())));
+      }
+      holders.stream().limit(1).forEach(tally::countOwner);
+      survivors.add(holders);
+    }
+    List<Seats> repaired = new ArrayList<>();
+    for (Seats seats : placement) {
+      List<NodeId> holders = survivors.get(seats.partition());
+      repaired.add(
+          Seats.of(
+              seats.partition(),
+              holders.isEmpty() ? List.of(tally.takeOwner()) : holders,
+              Stream.concat(seats.holders().stream(), seats.formers().stream()).toList()));
+    }
+    return tally.withBackups(repaired);
+  }
+
+  /** An even placement, one backup each, that keeps as much of the given one as it can. */
+  public static List<Seats> balanced(List<Seats> placement, List<Member> live) {
+    List<NodeId> owners = new Shares(placement, Tally.willing(live)).owners();
+    Tally tally = new Tally(live);
+    owners.forEach(tally::countOwner);
+    List<Seats> balanced = new ArrayList<>();
+    for (Seats seats : placement) {
+      NodeId owner = owners.get(seats.partition());
+      List<NodeId> holders = new ArrayList<>(List.of(owner));
+      Stream.concat(seats.holders().stream(), seats.formers().stream())
+          .filter(node -> tally.hasRoom(owner, node))
+          .findFirst()
+          .ifPresent(backup -> {
+            tally.countBackup(owner, backup);
+            holders.add(backup);
+          });
+      balanced.add(Seats.of(seats.partition(), holders, seats.formers()));
+    }
+    Tally fresh = new Tally(live);
+    owners.forEach(fresh::countOwner);
+    return fresh.withBackups(balanced);
+  }
+
+  /** The most partitions that any worker has, which is what a stage waits for. */
+  public static int busiestWorker(List<Seats> placement, List<Member> live) {
+    Tally tally = new Tally(live);
+    placement.forEach(seats -> tally.countOwner(seats.owner()));
+    return tally.busiestWorker();
+  }
+}

@@ -1,0 +1,71 @@
+package org.accrete.control.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Seats;
+
+/**
+ * Evens out ownership with as few handovers as it can, and to nodes that have the files if it can.
+ */
+final class Shares {
+  private final List<Seats> placement;
+  private final List<NodeId> owners;
+
+  /** How many partitions each node owns beyond its share; negative if it is short. */
+  private final Map<NodeId, Integer> surplus = new TreeMap<>();
+
+  Shares(List<Seats> placement, List<Member> willing) {
+    this.placement = placement;
+    this.owners = new ArrayList<>(placement.stream().map(Seats::owner).toList());
+    owners.forEach(owner -> surplus.merge(owner, 1, Integer::sum));
+    long workers = willing.stream().mapToLong(node -> node.identity().workers()).sum();
+    int left = placement.size();
+    for (Member node : willing) {
+      int share = (int) (placement.size() * (long) node.identity().workers() / workers);
+      surplus.merge(node.id(), -share, Integer::sum);
+      left -= share;
+    }
+    willing.stream()
+        .map(Member::id)
+        .sorted(Comparator.comparingInt(node -> -surplus(node)))
+        .limit(left)
+        .toList()
+        .forEach(node -> surplus.merge(node, -1, Integer::sum));
+  }
+
+  /** By partition. */
+  List<NodeId> owners() {
+    handOver(seats -> seats.followers().stream());
+    handOver(seats -> seats.formers().stream());
+    handOver(_ -> surplus.keySet().stream());
+    return owners;
+  }
+
+  private void handOver(Function<Seats, Stream<NodeId>> heirs) {
+    for (Seats seats : placement) {
+      NodeId owner = owners.get(seats.partition());
+      if (surplus(owner) > 0) {
+        heirs
+            .apply(seats)
+            .filter(node -> surplus(node) < 0)
+            .min(Comparator.comparingInt(this::surplus))
+            .ifPresent(heir -> {
+              owners.set(seats.partition(), heir);
+              surplus.merge(owner, -1, Integer::sum);
+              surplus.merge(heir, 1, Integer::sum);
+            });
+      }
+    }
+  }
+
+  private int surplus(NodeId node) {
+    return surplus.getOrDefault(node, 0);
+  }
+}

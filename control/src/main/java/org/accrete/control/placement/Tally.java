@@ -1,0 +1,144 @@
+package org.accrete.control.placement;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Seats;
+
+/** Counts the seats that each live node has, and gives new ones to those that have fewest. */
+final class Tally {
+  private static final class Holder {
+    final Member member;
+    final int workers;
+    final Map<NodeId, Integer> backedBy = new HashMap<>();
+    int owned;
+    int backed;
+
+    Holder(Member member) {
+      this.member = member;
+      this.workers = member.identity().workers();
+    }
+
+    int backedBy(Holder backup) {
+      return backedBy.getOrDefault(backup.member.id(), 0);
+    }
+  }
+
+  private final Map<NodeId, Holder> live = new LinkedHashMap<>();
+  private final List<Holder> willing;
+  private final Map<String, Integer> workersByHost = new HashMap<>();
+  private final int workers;
+
+  Tally(List<Member> members) {
+    members.forEach(member -> live.put(member.id(), new Holder(member)));
+    willing = willing(members).stream().map(member -> holder(member.id())).toList();
+    willing.forEach(node -> workersByHost.merge(node.member.host(), node.workers, Integer::sum));
+    workers = willing.stream().mapToInt(node -> node.workers).sum();
+  }
+
+  /** Those that are not draining, unless all are. */
+  static List<Member> willing(List<Member> live) {
+    List<Member> staying = live.stream().filter(member -> !member.draining()).toList();
+    return staying.isEmpty() ? live : staying;
+  }
+
+  boolean isLive(NodeId node) {
+    return live.containsKey(node);
+  }
+
+  void countOwner(NodeId owner) {
+    holder(owner).owned++;
+  }
+
+  void countBackup(NodeId owner, NodeId backup) {
+    holder(owner).backedBy.merge(backup, 1, Integer::sum);
+    holder(backup).backed++;
+  }
+
+  NodeId takeOwner() {
+    Holder least =
+        Collections.min(
+            willing, Comparator.comparingDouble(node -> (node.owned + 0.5) / node.workers));
+    least.owned++;
+    return least.member.id();
+  }
+
+  /**
+   * Whether the node could back one more of the owner's partitions and still have only its share.
+   */
+  boolean hasRoom(NodeId ownerId, NodeId backupId) {
+    Holder owner = holder(ownerId);
+    Holder backup = live.get(backupId);
+    if (backup == null || backup.member.draining() || ownerId.equals(backupId)) {
+      return false;
+    }
+    int here = workersByHost.getOrDefault(owner.member.host(), 0);
+    int others = workers - (here < workers ? here : owner.workers);
+    return (here == workers || apart(owner, backup))
+        && owner.backedBy(backup) < Math.ceilDiv(owner.owned * backup.workers, others);
+  }
+
+  /** Adds a backup to each partition that needs one. The owners must have been counted. */
+  List<Seats> withBackups(List<Seats> placement) {
+    placement.forEach(
+        seats -> seats.followers().stream().limit(1).forEach(b -> countBackup(seats.owner(), b)));
+    return placement.stream().map(this::withBackup).toList();
+  }
+
+  int busiestWorker() {
+    return live.values().stream()
+        .mapToInt(node -> Math.ceilDiv(node.owned, node.workers))
+        .max()
+        .orElse(0);
+  }
+
+  /** Another node on the same host is the last resort: it still outlives a killed process. */
+  private Seats withBackup(Seats seats) {
+    Holder owner = holder(seats.owner());
+    List<NodeId> holders = seats.holders();
+    Optional<NodeId> backup =
+        seats.followers().stream()
+            .filter(follower -> apart(owner, holder(follower)))
+            .findFirst()
+            .or(() -> takeBackup(owner, willing, node -> apart(owner, node)))
+            .or(() -> takeBackup(owner, live.values(), node -> apart(owner, node)))
+            .or(() -> seats.followers().stream().findFirst())
+            .or(() -> takeBackup(owner, willing, node -> node != owner));
+    backup.ifPresent(node -> {
+      holders.remove(node);
+      holders.add(1, node);
+    });
+    return Seats.of(seats.partition(), holders, seats.formers());
+  }
+
+  private Optional<NodeId> takeBackup(
+      Holder owner, Collection<Holder> candidates, Predicate<Holder> allowed) {
+    Optional<NodeId> least =
+        candidates.stream()
+            .filter(allowed)
+            .min(
+                Comparator.comparingDouble(
+                        (Holder node) -> (double) owner.backedBy(node) / node.workers)
+                    .thenComparingDouble(node -> (node.backed + 0.5) / node.workers))
+            .map(node -> node.member.id());
+    least.ifPresent(backup -> countBackup(owner.member.id(), backup));
+    return least;
+  }
+
+  private static boolean apart(Holder one, Holder other) {
+    return !one.member.host().equals(other.member.host());
+  }
+
+  private Holder holder(NodeId node) {
+    return Objects.requireNonNull(live.get(node));
+  }
+}

@@ -1,0 +1,2 @@
+/** Which nodes hold which partitions, as pure functions of the members and the last placement. */
+package org.accrete.control.placement;

@@ -1,0 +1,11 @@
+package org.accrete.control.port;
+
+import org.accrete.base.routing.Routing;
+import org.accrete.language.planner.Thresholds;
+import org.accrete.storage.Chunking;
+
+/** Sizes and times that only a simulator, with its tiny inputs, has reason to change. */
+public record Tuning(Timings timings, Thresholds planner, Chunking storage, Routing routing) {
+  public static final Tuning DEFAULT =
+      new Tuning(Timings.DEFAULT, Thresholds.DEFAULT, Chunking.DEFAULT, Routing.DEFAULT);
+}

@@ -1,0 +1,71 @@
+package org.accrete.control.query;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.StagePlan;
+
+/**
+ * Decides which queries run and which wait.
+ *
+ * <p>A query is heavy if it scans much, or has run for a while. Heavy ones share a few places.
+ * Others have places of their own, which they soon leave by ending or by turning heavy, so a lookup
+ * does not wait behind long work. Among those waiting, the analyst with the fewest running is
+ * first.
+ */
+final class Admission {
+  private static final int MOST_HEAVY = 8;
+  private static final int MOST_LIGHT = 12;
+  private static final int MOST_RUNNING = 32;
+  private static final long HEAVY_ROWS = 4_000_000;
+  private static final long HEAVY_AFTER_MILLIS = 3_000;
+
+  private Admission() {}
+
+  /** The order in which to offer places. */
+  static Comparator<Run> fairOrder(Collection<Run> runs) {
+    Map<String, Integer> running = new HashMap<>();
+    runs.stream()
+        .filter(run -> run.admitted)
+        .forEach(r -> running.merge(r.analyst(), 1, Integer::sum));
+    return Comparator.comparingInt((Run run) -> running.getOrDefault(run.analyst(), 0))
+        .thenComparingLong(Run::id);
+  }
+
+  /** Gives the query a place for this stage, if there is one. */
+  static boolean admit(Run run, StagePlan stage, Collection<Run> runs, long nowMillis) {
+    boolean heavyStage = scannedRows(stage) >= HEAVY_ROWS;
+    if (run.admitted && (!heavyStage || isHeavy(run, nowMillis))) {
+      run.heavy |= heavyStage;
+      return true;
+    }
+    int heavy = 0;
+    int light = 0;
+    for (Run other : runs) {
+      if (other.admitted && other != run) {
+        heavy += isHeavy(other, nowMillis) ? 1 : 0;
+        light += isHeavy(other, nowMillis) ? 0 : 1;
+      }
+    }
+    run.admitted =
+        heavy + light < MOST_RUNNING && (heavyStage ? heavy < MOST_HEAVY : light < MOST_LIGHT);
+    run.heavy = run.admitted && heavyStage;
+    run.admittedAtMillis = nowMillis;
+    return run.admitted;
+  }
+
+  private static boolean isHeavy(Run run, long nowMillis) {
+    return run.heavy || nowMillis - run.admittedAtMillis >= HEAVY_AFTER_MILLIS;
+  }
+
+  private static long scannedRows(StagePlan stage) {
+    return stage.inputs().stream()
+        .filter(table ->
+            stage.pipelines().stream()
+                .anyMatch(p -> p.source() instanceof Source.Scan s && s.table() == table.id()))
+        .mapToLong(table -> table.statistics().rows())
+        .sum();
+  }
+}

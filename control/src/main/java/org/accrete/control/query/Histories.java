@@ -1,0 +1,130 @@
+package org.accrete.control.query;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.control.reign.Journal;
+import org.accrete.control.reign.Office;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.History;
+import org.accrete.control.state.Stage;
+import org.accrete.engine.port.Progress;
+import org.accrete.language.plan.StagePlan;
+
+/** Keeps each query's account of its stages, and of what faults cost it. */
+final class Histories {
+  /** Faults this close together, such as a leader's replacement and its eviction, are one. */
+  private static final long SAME_FAULT_MILLIS = 2_000;
+
+  private static final int LONGEST_CAUSE = 200;
+  private static final int MOST_SETBACKS = 1_000;
+
+  private final Office office;
+  private final Journal journal;
+  private final Catalogue state;
+
+  Histories(Office office, Journal journal) {
+    this.office = office;
+    this.journal = journal;
+    this.state = journal.state();
+  }
+
+  void setBack(Run run, String cause, long faultMillis) {
+    History history = state.get(History.class, run.id());
+    long atMillis = Math.max(faultMillis, run.submission.atMillis());
+    List<History.Setback> setbacks = new ArrayList<>(history.setbacks());
+    History.Setback open = history.openSetback().orElse(null);
+    if (open != null && atMillis - open.atMillis() < SAME_FAULT_MILLIS) {
+      String causes = open.cause() + (open.cause().length() < LONGEST_CAUSE ? "; " + cause : "");
+      setbacks.set(
+          setbacks.size() - 1,
+          new History.Setback(causes, Math.min(atMillis, open.atMillis()), Optional.empty()));
+    } else if (setbacks.size() < MOST_SETBACKS) {
+      setbacks.add(new History.Setback(cause, atMillis, Optional.empty()));
+    }
+    journal.put(history.withSetbacks(setbacks));
+  }
+
+  /** Notes when the running stage has redone, in the current epoch, all that was lost. */
+  void observe(Run run, Stage stage) {
+    if (!run.rebuilding
+        && state.get(History.class, run.id()).openSetback().isPresent()
+        && progress(stage).filter(this::hasRecovered).isPresent()) {
+      recovered(run);
+    }
+  }
+
+  void recovered(Run run) {
+    run.rebuilding = false;
+    History history = state.get(History.class, run.id());
+    if (history.openSetback().isPresent()) {
+      journal.put(
+          history.withSetbacks(
+              history.setbacks().stream()
+                  .map(setback ->
+                      new History.Setback(
+                          setback.cause(),
+                          setback.atMillis(),
+                          setback.redoneAtMillis().or(() -> Optional.of(journal.millis()))))
+                  .toList()));
+    }
+  }
+
+  void stageEnded(Run run, Stage stage, boolean sealed) {
+    if (sealed) {
+      recovered(run);
+    }
+    journal.put(including(run, stage, sealed, false));
+  }
+
+  /** The history as it would be if the running stage ended now. */
+  History including(Run run, Stage stage, boolean sealed, boolean withProgress) {
+    Optional<Progress> progress = progress(stage);
+    StagePlan plan = stage.plan();
+    Map<String, Long> joined = new LinkedHashMap<>();
+    Map<String, Long> rows = new LinkedHashMap<>();
+    List<Long> joinedByPipeline = progress.map(Progress::joinedByPipeline).orElse(List.of());
+    for (int i = 0; i < joinedByPipeline.size(); i++) {
+      String rule = run.rule(plan.pipelines().get(i).rule()).orElse(plan.title());
+      joined.merge(rule, joinedByPipeline.get(i), Long::sum);
+    }
+    List<Long> rowsByStore = progress.map(Progress::rowsByStore).orElse(List.of());
+    for (int i = 0; i < rowsByStore.size(); i++) {
+      rows.merge(plan.stores().get(i).name(), rowsByStore.get(i), Math::max);
+    }
+    QueryStatus.Stage status =
+        new QueryStatus.Stage(
+            plan.title(),
+            (stage.startedAtMillis() - run.submission.atMillis()) / 1e3,
+            (journal.millis() - stage.startedAtMillis()) / 1e3,
+            sealed,
+            counts(joined),
+            counts(rows),
+            progress.filter(_ -> withProgress));
+    return state
+        .get(History.class, run.id())
+        .withStage(
+            status,
+            progress.map(Progress::joined).orElse(0L),
+            progress.map(Progress::bytesSent).orElse(0L));
+  }
+
+  private boolean hasRecovered(Progress progress) {
+    return progress.epoch() == state.epoch().number()
+        && progress.phase() != Progress.Phase.RECOVERING
+        && !progress.redoing();
+  }
+
+  private Optional<Progress> progress(Stage stage) {
+    return office.progress().apply(stage.id());
+  }
+
+  private static List<QueryStatus.Count> counts(Map<String, Long> counts) {
+    return counts.entrySet().stream()
+        .map(count -> new QueryStatus.Count(count.getKey(), count.getValue()))
+        .toList();
+  }
+}

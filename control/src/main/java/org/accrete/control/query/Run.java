@@ -1,0 +1,50 @@
+package org.accrete.control.query;
+
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.control.state.Submission;
+import org.accrete.language.planner.Next;
+import org.accrete.language.planner.Situation;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader remembers of an unfinished query. Its successor works all of it out again. */
+final class Run {
+  /** What the planner was told, and its answer. */
+  record Planning(Situation situation, CompletableFuture<Next> next) {}
+
+  final Submission submission;
+  final CompletableFuture<Compiled> compiled;
+  @Nullable Planning planning;
+
+  /** Why it has no stage, if it is waiting for something. */
+  String waiting = "";
+
+  /** Whether it has been let in, to run stages that are small or of any size. */
+  boolean admitted;
+
+  boolean heavy;
+  long admittedAtMillis;
+
+  /** Whether a sealed table was lost, so that it is behind until it next seals one. */
+  boolean rebuilding;
+
+  Run(Submission submission, CompletableFuture<Compiled> compiled) {
+    this.submission = submission;
+    this.compiled = compiled;
+  }
+
+  long id() {
+    return submission.query();
+  }
+
+  String analyst() {
+    return submission.caller().analyst();
+  }
+
+  /** The text of a rule, by the number that a pipeline gives. */
+  Optional<String> rule(int number) {
+    return number >= 0 && compiled.isDone() && !compiled.isCompletedExceptionally()
+        ? Optional.of(compiled.resultNow().program().rules().get(number).text())
+        : Optional.empty();
+  }
+}

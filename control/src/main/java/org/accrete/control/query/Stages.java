@@ -1,0 +1,158 @@
+package org.accrete.control.query;
+
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import org.accrete.base.columns.Type;
+import org.accrete.base.table.Statistics;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.reign.Journal;
+import org.accrete.control.reign.Office;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Kept;
+import org.accrete.control.state.Roster;
+import org.accrete.control.state.Showing;
+import org.accrete.control.state.Stage;
+import org.accrete.control.state.Work;
+import org.accrete.engine.port.Decisions;
+import org.accrete.engine.port.Rewind;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Table;
+import org.accrete.language.planner.Next;
+
+/** The edits with which a stage starts and ends. */
+final class Stages {
+  private final Office office;
+  private final Journal journal;
+  private final Catalogue state;
+  private final Histories histories;
+
+  Stages(Office office, Journal journal, Histories histories) {
+    this.office = office;
+    this.journal = journal;
+    this.state = journal.state();
+    this.histories = histories;
+  }
+
+  /** The stage, if it is running and the epoch in which something was decided about it still is. */
+  Optional<Stage> current(long id, long epoch) {
+    return state.all(Stage.class).stream()
+        .filter(stage -> stage.id() == id && epoch == state.epoch().number())
+        .findAny();
+  }
+
+  /** A running stage that will keep a table that this plan would keep too. */
+  Optional<Stage> building(StagePlan plan) {
+    List<String> wanted = keptNames(plan);
+    return state.all(Stage.class).stream()
+        .filter(stage -> !Collections.disjoint(keptNames(stage.plan()), wanted))
+        .findFirst();
+  }
+
+  static List<String> keptNames(StagePlan plan) {
+    return plan.stores().stream()
+        .flatMap(store -> store.seal().stream())
+        .filter(seal -> seal.role() instanceof Seal.Kept)
+        .map(Seal::name)
+        .toList();
+  }
+
+  void start(Run run, Next.Run next) {
+    journal.put(state.get(Work.class, run.id()).without((name, _) -> next.spent().contains(name)));
+    long quotaBytes =
+        LongStream.of(run.submission.request().quotaBytes(), office.quotaBytes())
+            .filter(limit -> limit > 0)
+            .min()
+            .orElse(Long.MAX_VALUE);
+    StagePlan plan = next.stage();
+    List<Table> inputs = plan.inputs().stream().map(Stages::withoutSample).toList();
+    journal.put(
+        new Stage(
+            run.id(),
+            journal.issueTables(plan.stores().size()),
+            run.analyst(),
+            new StagePlan(plan.title(), inputs, plan.stores(), plan.pipelines()),
+            quotaBytes,
+            journal.millis(),
+            List.of(Rewind.start(state.epoch().number())),
+            Optional.empty()));
+  }
+
+  void rewind(Stage stage, Rewind rewind) {
+    if (stage.rewinds().getLast().epoch() < rewind.epoch()) {
+      journal.put(stage.withRewind(rewind));
+    }
+  }
+
+  void seal(Run run, Stage stage, Map<Integer, Decisions.Written> written, Set<Fault> faults) {
+    Work work = state.get(Work.class, run.id());
+    Map<String, Long> tables = new TreeMap<>(work.tables());
+    for (int index = 0; index < stage.plan().stores().size(); index++) {
+      Optional<Seal> seal = stage.plan().stores().get(index).seal();
+      if (seal.isEmpty()) {
+        continue;
+      }
+      long table = stage.id() + index;
+      commit(stage, index, table, Objects.requireNonNull(written.get(index)));
+      if (seal.get().role() instanceof Seal.Kept kept) {
+        journal.put(new Kept(seal.get().name(), table, kept.sources()));
+      } else {
+        tables.put(seal.get().name(), table);
+      }
+    }
+    Set<Fault> all = new LinkedHashSet<>(work.faults());
+    all.addAll(faults);
+    journal.put(new Work(run.id(), tables, all));
+    end(run, stage, true);
+  }
+
+  /**
+   * Commits a store's table, as its latest showing if it is an output's. If a part's holders have
+   * changed since it was written, every node is asked again what it has.
+   */
+  void commit(Stage stage, int index, long table, Decisions.Written written) {
+    Store store = stage.plan().stores().get(index);
+    Seal seal = store.seal().orElseThrow();
+    List<Type> types = store.readTypes();
+    if (seal.reduction().isPresent()) {
+      types = seal.reduction().get().reducedTypes(types.subList(0, seal.key().size()));
+    }
+    journal.putTable(
+        new Table(table, types, store.route(), seal.key(), written.statistics()),
+        written.parts().stream().map(Decisions.Durable::part).toList());
+    if (seal.role() instanceof Seal.Output(String relation)) {
+      Showing showing = state.get(Showing.class, stage.query());
+      journal.put(showing.with(relation, new Showing.Latest(table, stage.id())));
+    }
+    if (!written.parts().stream().allMatch(this::isWherePlaced)) {
+      journal.put(state.epoch().nextAudit());
+    }
+  }
+
+  void end(Run run, Stage stage, boolean sealed) {
+    histories.stageEnded(run, stage, sealed);
+    journal.remove(stage);
+  }
+
+  /** The table as those need it who do not plan: they are spared up to a megabyte. */
+  static Table withoutSample(Table table) {
+    Statistics full = table.statistics();
+    Statistics brief = new Statistics(full.rows(), full.digest(), List.of(), List.of());
+    return new Table(table.id(), table.types(), table.route(), table.key(), brief);
+  }
+
+  private boolean isWherePlaced(Decisions.Durable durable) {
+    Roster roster = state.roster();
+    List<NodeId> holders = roster.placement().get(durable.part().partition()).holders();
+    return roster.hosts(durable.holders().stream().filter(holders::contains)) >= roster.copies();
+  }
+}

@@ -1,0 +1,140 @@
+package org.accrete.control.reign;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.message.Report;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Roster;
+import org.accrete.control.state.Seats;
+
+/**
+ * What the leader knows of where parts are. Only reports of the current audit count, so nothing is
+ * called safe on the word of a node that has since been lost, restarted or given other partitions.
+ */
+public final class Census {
+  private final Catalogue state;
+  private final Map<NodeId, Report> reports = new TreeMap<>();
+  private final Map<NodeId, Set<Long>> wanting = new TreeMap<>();
+  private long audit;
+
+  public Census(Catalogue state) {
+    this.state = state;
+  }
+
+  public void record(Report report) {
+    reports.put(report.node(), report);
+    if (!isCurrent(report) || report.unavailable().isEmpty()) {
+      wanting.remove(report.node());
+    } else {
+      wanting.put(report.node(), report.unavailable());
+    }
+  }
+
+  /** Forgets a node whose disk may no longer be what it reported. */
+  public void forget(NodeId node) {
+    reports.remove(node);
+  }
+
+  /** Whether the node has reported at all since it was admitted. */
+  public boolean knows(NodeId node) {
+    return reports.containsKey(node);
+  }
+
+  /** Whether the node had the whole partition when it last reported, however long ago. */
+  public boolean wasWhole(NodeId node, int partition) {
+    Report report = reports.get(node);
+    return report != null && !report.partial().contains(partition);
+  }
+
+  /** Whether the node has all of the partition that can be had, and its checkpoints too. */
+  public boolean couldTakeOver(NodeId node, int partition) {
+    return says(
+        node,
+        report ->
+            !report.uncheckpointed().contains(partition)
+                && (!report.partial().contains(partition)
+                    || report.unavailable().containsAll(report.lacking())));
+  }
+
+  /** Whether every part of the table would survive the loss of a host. */
+  public boolean isSafe(long table) {
+    List<Seats> placement = state.roster().placement();
+    return state.parts(table).stream()
+        .map(Part::partition)
+        .distinct()
+        .allMatch(partition ->
+            enoughSay(
+                placement.get(partition),
+                report ->
+                    !report.lacking().contains(table) || !report.partial().contains(partition)));
+  }
+
+  public int underReplicated() {
+    return (int)
+        state.roster().placement().stream()
+            .filter(seats -> !enoughSay(seats, r -> !r.partial().contains(seats.partition())))
+            .count();
+  }
+
+  /** The tables of which some part is on no live node. */
+  public Set<Long> unavailable() {
+    followAudit();
+    Set<Long> tables = new TreeSet<>();
+    wanting.values().forEach(tables::addAll);
+    return tables;
+  }
+
+  /** Why some node cannot store the copies that it should have, if that is so. */
+  public Optional<String> diskFault() {
+    return reports.values().stream()
+        .filter(this::isCurrent)
+        .flatMap(report ->
+            report
+                .diskFault()
+                .map(fault -> "node " + report.node() + " cannot store its copies: " + fault)
+                .stream())
+        .findFirst();
+  }
+
+  /** What is missing, for a user who is waiting for a table to be safe or available. */
+  public String absentees() {
+    List<String> down =
+        state.all(Member.class).stream()
+            .filter(member -> !member.live())
+            .map(member -> member.id().address())
+            .toList();
+    String named = String.join(", ", down.subList(0, Math.min(down.size(), 8)));
+    return down.isEmpty() ? "no node is down" : "down: " + named + (down.size() > 8 ? ", ..." : "");
+  }
+
+  private boolean enoughSay(Seats seats, Predicate<Report> claim) {
+    Roster roster = state.roster();
+    return roster.hosts(seats.holders().stream().filter(node -> says(node, claim)))
+        >= roster.copies();
+  }
+
+  private boolean says(NodeId node, Predicate<Report> claim) {
+    Report report = reports.get(node);
+    return report != null && isCurrent(report) && claim.test(report);
+  }
+
+  private boolean isCurrent(Report report) {
+    followAudit();
+    return report.audit() == audit;
+  }
+
+  private void followAudit() {
+    if (audit != state.epoch().audit()) {
+      audit = state.epoch().audit();
+      wanting.clear();
+    }
+  }
+}

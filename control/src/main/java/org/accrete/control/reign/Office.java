@@ -1,0 +1,50 @@
+package org.accrete.control.reign;
+
+import java.time.InstantSource;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.LongFunction;
+import java.util.function.Supplier;
+import org.accrete.base.world.NodeId;
+import org.accrete.base.world.Scheduler;
+import org.accrete.control.message.Post;
+import org.accrete.control.port.Consensus;
+import org.accrete.control.port.Timings;
+import org.accrete.control.state.Identity;
+import org.accrete.control.state.Ledger;
+import org.accrete.engine.port.Progress;
+import org.accrete.language.planner.Thresholds;
+
+/**
+ * What a coordinator has at hand whenever it leads.
+ *
+ * @param partitions how many there are to be; 0 to choose
+ * @param quotaBytes the most that a stage may hold; 0 for no limit
+ * @param controlThread runs a task in a later step of the control agent; safe for any thread
+ * @param planningThread for compiling and planning, which must not hold up heartbeats
+ * @param progress by stage, what this node's engine knows
+ */
+public record Office(
+    Identity self,
+    List<NodeId> coordinators,
+    int partitions,
+    long quotaBytes,
+    Timings timings,
+    Thresholds thresholds,
+    Scheduler scheduler,
+    InstantSource wallClock,
+    Post post,
+    Consensus consensus,
+    Ledger ledger,
+    Executor controlThread,
+    Executor planningThread,
+    LongFunction<Optional<Progress>> progress) {
+
+  /** Runs a computation on the planning thread, and wakes the control agent when it is done. */
+  public <T> CompletableFuture<T> plan(Supplier<T> computation) {
+    return CompletableFuture.supplyAsync(computation, planningThread)
+        .whenCompleteAsync((_, _) -> {}, controlThread);
+  }
+}

@@ -1,0 +1,11 @@
+package org.accrete.control.state;
+
+import org.accrete.language.plan.Table;
+
+/** A committed table as the planner sees it. It comes and goes with the {@link Contents}. */
+public record Description(Table table) implements Entry {
+  @Override
+  public Key key() {
+    return Key.of(Kind.DESCRIPTION, table.id());
+  }
+}

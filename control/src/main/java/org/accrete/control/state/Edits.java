@@ -1,0 +1,17 @@
+package org.accrete.control.state;
+
+import java.util.List;
+
+/** Entries to put and keys to remove. No key occurs twice. */
+public record Edits(List<Entry> puts, List<Key> removals) {
+  /** Those that workers are told. */
+  public Edits shared() {
+    return new Edits(
+        puts.stream().filter(entry -> entry.key().kind().shared()).toList(),
+        removals.stream().filter(key -> key.kind().shared()).toList());
+  }
+
+  public boolean isEmpty() {
+    return puts.isEmpty() && removals.isEmpty();
+  }
+}

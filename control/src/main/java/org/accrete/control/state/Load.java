@@ -1,0 +1,32 @@
+package org.accrete.control.state;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.LoadRequest;
+
+/** A load. Its relation i becomes table {@code id + i}. */
+public record Load(long id, Caller caller, LoadRequest request, Phase phase) implements Entry {
+  /** A load only goes forward through these. */
+  public enum Phase {
+    /** Blocks are arriving. */
+    OPEN,
+    /** Its tables are committed, so that lost copies are made again, but no data set names them. */
+    CLOSING,
+    /** It is remembered only so that a repeated commit gets the same answer. */
+    COMMITTED
+  }
+
+  public Load in(Phase next) {
+    return new Load(id, caller, request, next);
+  }
+
+  public List<Long> tables() {
+    return LongStream.range(id, id + request.relations().size()).boxed().toList();
+  }
+
+  @Override
+  public Key key() {
+    return Key.of(Kind.LOAD, id);
+  }
+}

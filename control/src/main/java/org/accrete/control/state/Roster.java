@@ -1,0 +1,67 @@
+package org.accrete.control.state;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.base.world.NodeId;
+
+/** Who is in the cluster and who holds what, at one moment. Immutable. */
+public final class Roster {
+  private final Epoch epoch;
+  private final List<Member> live;
+  private final List<NodeId> ids;
+  private final Map<NodeId, Member> byId = new HashMap<>();
+  private final List<Seats> placement;
+
+  public Roster(Epoch epoch, List<Member> members, List<Seats> placement) {
+    this.epoch = epoch;
+    this.live = members.stream().filter(Member::live).toList();
+    this.ids = live.stream().map(Member::id).toList();
+    this.placement = placement;
+    live.forEach(member -> byId.put(member.id(), member));
+  }
+
+  public Epoch epoch() {
+    return epoch;
+  }
+
+  /** In the order of their ids. */
+  public List<Member> live() {
+    return live;
+  }
+
+  public List<NodeId> liveIds() {
+    return ids;
+  }
+
+  /** By partition; empty until the first table is made. */
+  public List<Seats> placement() {
+    return placement;
+  }
+
+  public Optional<Member> findLive(NodeId node) {
+    return Optional.ofNullable(byId.get(node));
+  }
+
+  public boolean isLive(NodeId node) {
+    return byId.containsKey(node);
+  }
+
+  /** Whether that very process is a live member, and not one before or after it. */
+  public boolean isLive(NodeId node, long incarnation) {
+    Member member = byId.get(node);
+    return member != null && member.identity().incarnation() == incarnation;
+  }
+
+  /** On how many hosts the live ones among these nodes are. */
+  public long hosts(Stream<NodeId> nodes) {
+    return nodes.flatMap(node -> findLive(node).stream()).map(Member::host).distinct().count();
+  }
+
+  /** On how many hosts a part must be. */
+  public int copies() {
+    return epoch.redundant() ? 2 : 1;
+  }
+}

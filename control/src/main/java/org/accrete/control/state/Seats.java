@@ -1,0 +1,38 @@
+package org.accrete.control.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.base.world.NodeId;
+
+/**
+ * Who holds a partition.
+ *
+ * @param followers the backup first, then any nodes that the partition is moving to
+ * @param formers holders that were lost, latest first; they are preferred when they return, since
+ *     they may still have the files
+ */
+public record Seats(int partition, NodeId owner, List<NodeId> followers, List<NodeId> formers)
+    implements Entry {
+
+  /** Seats of which the first is the owner's. */
+  public static Seats of(int partition, List<NodeId> holders, List<NodeId> formers) {
+    return new Seats(
+        partition,
+        holders.getFirst(),
+        List.copyOf(holders.subList(1, holders.size())),
+        formers.stream().filter(former -> !holders.contains(former)).distinct().limit(2).toList());
+  }
+
+  /** The owner, then the followers. */
+  public List<NodeId> holders() {
+    List<NodeId> holders = new ArrayList<>(followers.size() + 1);
+    holders.add(owner);
+    holders.addAll(followers);
+    return holders;
+  }
+
+  @Override
+  public Key key() {
+    return Key.of(Kind.SEATS, partition);
+  }
+}

@@ -1,0 +1,53 @@
+package org.accrete.control.tree;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.message.Report;
+
+/**
+ * The reports of one subtree in one audit. The tree cannot change within an audit, so a report that
+ * the parent has acknowledged need never be sent again.
+ */
+final class Uplink {
+  private record Held(Report report, long sequence) {}
+
+  private final Map<NodeId, Held> latest = new TreeMap<>();
+  private long sequence;
+  private long acknowledged;
+  private long sent;
+
+  /** Returns whether the report is news. */
+  boolean add(Report report) {
+    Held known = latest.get(report.node());
+    if (known != null && known.report.serial() >= report.serial()) {
+      return false;
+    }
+    latest.put(report.node(), new Held(report, ++sequence));
+    return true;
+  }
+
+  void acknowledge(long upTo) {
+    acknowledged = Math.max(acknowledged, upTo);
+  }
+
+  boolean hasUnsent() {
+    return sent < sequence;
+  }
+
+  long sequence() {
+    return sequence;
+  }
+
+  List<Report> takeUnacknowledged() {
+    sent = sequence;
+    if (acknowledged >= sequence) {
+      return List.of();
+    }
+    return latest.values().stream()
+        .filter(held -> held.sequence > acknowledged)
+        .map(Held::report)
+        .toList();
+  }
+}

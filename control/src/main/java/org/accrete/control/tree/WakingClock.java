@@ -1,0 +1,29 @@
+package org.accrete.control.tree;
+
+import org.accrete.base.world.Scheduler;
+import org.accrete.control.port.Timings;
+
+/**
+ * Counts only the time for which this node was running. A node that was paused, or starved of
+ * processors, heard nothing through its own fault, and must not hold that against others.
+ */
+public final class WakingClock {
+  private final Scheduler scheduler;
+  private final long longestStepNanos;
+  private long readAt;
+  private long awakeNanos;
+
+  /** Makes a clock that must be read at least once a heartbeat. */
+  public WakingClock(Scheduler scheduler, Timings timings) {
+    this.scheduler = scheduler;
+    this.longestStepNanos = timings.heartbeatNanos();
+    this.readAt = scheduler.nanos();
+  }
+
+  public long nanos() {
+    long now = scheduler.nanos();
+    awakeNanos += Math.min(now - readAt, longestStepNanos);
+    readAt = now;
+    return awakeNanos;
+  }
+}
