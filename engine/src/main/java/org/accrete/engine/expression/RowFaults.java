@@ -36,6 +36,10 @@ final class RowFaults {
     return codes[row] != 0;
   }
 
+  byte code(int row) {
+    return codes[row];
+  }
+
   void copyTo(byte[] out, int rows) {
     System.arraycopy(codes, 0, out, 0, rows);
   }

@@ -131,7 +131,7 @@ final class Vectors {
       caught.clear();
       tried.compute(registers, rows, out, caught);
       for (int row = 0; row < rows; row++) {
-        out[row] = caught.has(row) ? 1 : 0;
+        out[row] = caught.code(row);
       }
       return out;
     };

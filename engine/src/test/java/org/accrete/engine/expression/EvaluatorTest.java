@@ -50,7 +50,7 @@ final class EvaluatorTest {
   @Test
   void faultsCanBeTestedForAndRaised() {
     assertEquals(
-        List.of("1", "1", "0"), rows.evaluate(new Expression.Faults(apply(Operator.DIVIDE, X, Y))));
+        List.of("2", "2", "0"), rows.evaluate(new Expression.Faults(apply(Operator.DIVIDE, X, Y))));
     assertEquals(
         List.of("0", "OVERFLOW", "DIVISION_BY_ZERO"), rows.evaluate(new Expression.Raise(X, Y)));
   }
