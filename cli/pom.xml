@@ -22,7 +22,26 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>../rules</directory>
+        <targetPath>org/accrete/rules</targetPath>
+        <includes>
+          <include>*.dl</include>
+        </includes>
+      </resource>
+    </resources>
     <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <archive>
+            <manifest>
+              <addDefaultImplementationEntries>true</addDefaultImplementationEntries>
+            </manifest>
+          </archive>
+        </configuration>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.8.1</version>

@@ -1,0 +1,43 @@
+package org.accrete.cli;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintStream;
+import java.io.PrintWriter;
+import org.accrete.cli.command.Commands;
+import org.accrete.cli.command.Root;
+import picocli.CommandLine;
+
+/** The entry point of {@code bin/accrete}. */
+public final class Accrete {
+  private Accrete() {}
+
+  public static void main(String[] arguments) {
+    System.exit(run(open(FileDescriptor.out), open(FileDescriptor.err), arguments));
+  }
+
+  /** Runs one command, and returns its exit code. */
+  public static int run(PrintStream out, PrintStream err, String... arguments) {
+    Root root = new Root(out, err);
+    CommandLine line =
+        Commands.parser(root, arguments)
+            .setOut(new PrintWriter(out, true, UTF_8))
+            .setErr(new PrintWriter(err, true, UTF_8))
+            .setParameterExceptionHandler(
+                (mistake, all) -> Failures.report(mistake, root.terminalDespite(all)))
+            .setExecutionExceptionHandler(
+                (failure, _, _) -> Failures.report(failure, root.terminal()));
+    try {
+      return line.execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
+    } catch (Error failure) {
+      return Failures.report(failure, root.terminal());
+    }
+  }
+
+  /** Symbols and programs are UTF-8 whatever the locale says. */
+  private static PrintStream open(FileDescriptor stream) {
+    return new PrintStream(new FileOutputStream(stream), false, UTF_8);
+  }
+}

@@ -1,0 +1,92 @@
+package org.accrete.cli.command;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.accrete.cli.local.ClusterFolder;
+import org.accrete.cli.local.Home;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.Units;
+import org.accrete.client.Client;
+import org.accrete.client.HttpTransport;
+import org.accrete.cluster.security.Credentials;
+import org.accrete.cluster.security.Tls;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What {@code --cluster} leads to.
+ *
+ * @param folder present for a local cluster, even one that was named by an address
+ */
+record Whereabouts(List<String> addresses, boolean tls, Optional<ClusterFolder> folder) {
+  static final Pattern ADDRESS =
+      Pattern.compile("([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+\\]):([0-5]?[0-9]{1,4}|6[0-5][0-9]{3})");
+
+  static Whereabouts of(@Nullable String cluster) throws IOException {
+    if (cluster == null || cluster.isBlank()) {
+      throw Failure.badInput(
+          "which cluster? Give --cluster DIR-or-ADDRESSES, or set ACCRETE_CLUSTER.\n"
+              + "To start one: accrete cluster start --dir DIR --nodes 4");
+    }
+    List<String> addresses =
+        Stream.of(cluster.split(","))
+            .map(each -> each.strip().replaceAll("^https?://|/.*", ""))
+            .toList();
+    if (Files.isDirectory(Path.of(cluster))
+        || !addresses.stream().allMatch(ADDRESS.asMatchPredicate())) {
+      ClusterFolder folder = new ClusterFolder(Path.of(cluster));
+      return new Whereabouts(
+          folder.layout().addresses(), folder.layout().settings().tls(), Optional.of(folder));
+    }
+    Optional<ClusterFolder> local = Home.clusterAt(addresses);
+    boolean tls =
+        cluster.contains("://")
+            ? cluster.startsWith("https://")
+            : local.isPresent()
+                ? local.get().layout().settings().tls()
+                : !addresses.stream().allMatch(Home::isLoopback);
+    return new Whereabouts(addresses, tls, local);
+  }
+
+  Client connect() throws IOException {
+    Credentials credentials =
+        new Credentials(
+            folder.map(ClusterFolder::credentials).orElseGet(() -> Home.credentialsFor(addresses)));
+    Optional<SSLContext> context = tls ? Optional.of(trust(credentials)) : Optional.empty();
+    return new Client(new HttpTransport(token(credentials), context), addresses, patience());
+  }
+
+  /** With no token at all, the cluster is still asked: it may be down, or say how to get one. */
+  private static String token(Credentials credentials) throws IOException {
+    String given = System.getenv("ACCRETE_TOKEN");
+    return given != null ? given.strip() : credentials.exist() ? credentials.operatorToken() : "";
+  }
+
+  private static SSLContext trust(Credentials credentials) throws IOException {
+    String given = System.getenv("ACCRETE_CERTIFICATE");
+    Path certificate = given != null ? Path.of(given) : credentials.certificate();
+    if (!Files.isReadable(certificate)) {
+      throw new Failure(
+          Failure.UNAVAILABLE,
+          "cannot reach the cluster without its certificate, which is not at "
+              + certificate
+              + "\nAsk its operator for cluster.pem, and set ACCRETE_CERTIFICATE to that file.");
+    }
+    return Tls.forClient(certificate);
+  }
+
+  private static Duration patience() {
+    String given = System.getenv("ACCRETE_PATIENCE");
+    try {
+      return given == null ? Client.USUAL_PATIENCE : Units.parseTime(given);
+    } catch (IllegalArgumentException e) {
+      throw Failure.badInput("ACCRETE_PATIENCE: " + e.getMessage());
+    }
+  }
+}

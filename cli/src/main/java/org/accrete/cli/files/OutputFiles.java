@@ -1,0 +1,169 @@
+package org.accrete.cli.files;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.rows.Heading;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.client.Meter;
+import org.accrete.client.Pages;
+import org.accrete.cluster.api.Output;
+import org.accrete.cluster.api.Schema;
+import org.accrete.formats.Outputs;
+import org.accrete.formats.RowWriter;
+import org.accrete.formats.common.Encoder;
+import org.accrete.language.program.Directive;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options that say where a program's {@code .output} relations go, and the writing of them. No
+ * file takes its name until every relation has arrived whole.
+ */
+public final class OutputFiles {
+  private static final Path STANDARD_OUTPUT = Path.of("-");
+
+  private enum Format {
+    TEXT,
+    PARQUET
+  }
+
+  /** What is being written. */
+  public enum Content {
+    /** The answer to the user's own program, whose directives may name any file. */
+    OWN_ANSWER,
+    /** The answer to a program that someone else may have written, so kept inside the folder. */
+    ANSWER,
+    /** Also kept inside the folder, with {@code .partial} in each name. */
+    SNAPSHOT
+  }
+
+  @Option(
+      names = {"-D", "--output-dir"},
+      paramLabel = "OUT",
+      description = "The folder for the results, or - to print them.")
+  private @Nullable Path folder;
+
+  @Option(names = "--format", paramLabel = "text|parquet", description = "Text unless you say so.")
+  private Format format = Format.TEXT;
+
+  public boolean wanted() {
+    return folder != null;
+  }
+
+  public boolean printed() {
+    return STANDARD_OUTPUT.equals(folder);
+  }
+
+  /** Makes the folder now, so that a bad one is found out before the work and not after it. */
+  public void prepare(Terminal terminal) throws IOException {
+    if (printed() && (terminal.json() || format != Format.TEXT)) {
+      throw Failure.badInput("-D - prints rows as text, so it cannot go with --json or --format.");
+    }
+    if (folder != null && !printed()) {
+      Files.createDirectories(folder);
+    }
+  }
+
+  /** Writes to the working folder unless told otherwise, as Soufflé does. */
+  public void defaultToWorkingFolder() {
+    folder = folder();
+  }
+
+  /** Writes each output, given a way to get its rows. */
+  public void write(
+      Map<String, Output> outputs, Content content, Function<String, Pages> rows, Terminal terminal)
+      throws IOException {
+    Map<Path, RowWriter> drafts = new LinkedHashMap<>();
+    try {
+      for (Map.Entry<String, Output> output : outputs.entrySet()) {
+        Heading heading = new Schema(output.getKey(), output.getValue().columns()).heading();
+        for (Directive directive : output.getValue().directives()) {
+          Pages pages = rows.apply(output.getKey());
+          if (printed()
+              || ("stdout".equals(directive.parameters().get("IO")) && !terminal.json())) {
+            print(heading, directive, pages, outputs.size() > 1 || !printed(), terminal);
+            continue;
+          }
+          Path file = file(directive, content);
+          if (drafts.containsKey(file)) {
+            throw Failure.badInput(
+                file + ": two outputs have this name. Give each its own filename.");
+          }
+          Files.createDirectories(file.toAbsolutePath().getParent());
+          RowWriter draft = Outputs.create(file, heading, options(directive));
+          drafts.put(file, draft);
+          pages.read(block -> write(draft::write, block), terminal.meter("Writing " + file));
+        }
+      }
+      for (RowWriter draft : drafts.values()) {
+        draft.commit();
+      }
+
+    } finally {
+      for (RowWriter draft : drafts.values()) {
+        draft.close();
+      }
+    }
+  }
+
+  /** Something that takes rows. */
+  public interface Sink {
+    void write(RowBlock block) throws IOException;
+  }
+
+  /** For callbacks that may not throw IOException. */
+  public static void write(Sink sink, RowBlock block) {
+    try {
+      sink.write(block);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** The frame is Soufflé's. A lone relation goes without it, so that it can be piped. */
+  private static void print(
+      Heading heading, Directive directive, Pages pages, boolean framed, Terminal terminal)
+      throws IOException {
+    String rule = "===============";
+    terminal.eraseProgress();
+    if (framed) {
+      String columns = String.join("\t", heading.columns());
+      terminal.print(String.join("\n", "---------------", heading.relation(), columns, rule));
+    }
+    Encoder text = Outputs.text(terminal.out(), heading, directive.parameters());
+    pages.read(block -> write(text::write, block), Meter.NONE);
+    text.finish();
+    terminal.print(framed ? rule : "");
+  }
+
+  private Map<String, String> options(Directive directive) {
+    Map<String, String> options = new LinkedHashMap<>(directive.parameters());
+    if (format == Format.PARQUET) {
+      options.put("format", "parquet");
+    }
+    return options;
+  }
+
+  private Path file(Directive directive, Content content) {
+    Path path = Path.of(directive.filename()).normalize();
+    String name = String.valueOf(path.getFileName());
+    boolean escapes = path.isAbsolute() || path.startsWith("..");
+    Path file = folder().resolve(escapes && content != Content.OWN_ANSWER ? Path.of(name) : path);
+    int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
+    return file.resolveSibling(
+        name.substring(0, dot)
+            + (content == Content.SNAPSHOT ? ".partial" : "")
+            + (format == Format.PARQUET ? ".parquet" : name.substring(dot)));
+  }
+
+  private Path folder() {
+    return folder == null ? Path.of(".") : folder;
+  }
+}

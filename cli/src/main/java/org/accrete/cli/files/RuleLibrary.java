@@ -1,0 +1,52 @@
+package org.accrete.cli.files;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.cluster.api.ProgramText;
+
+/** The programs of {@code rules/}, which travel inside the jar and go by their bare names. */
+public final class RuleLibrary {
+  private static final String FOLDER = "/org/accrete/rules";
+  private static final String ENDING = ".dl";
+
+  private RuleLibrary() {}
+
+  public static Optional<ProgramText> find(String name) throws IOException {
+    if (!name.matches("[a-z0-9-]+")) {
+      return Optional.empty();
+    }
+    try (InputStream in = RuleLibrary.class.getResourceAsStream(FOLDER + "/" + name + ENDING)) {
+      return in == null
+          ? Optional.empty()
+          : Optional.of(new ProgramText(name + ENDING, new String(in.readAllBytes(), UTF_8)));
+    }
+  }
+
+  public static List<String> names() throws IOException {
+    URI folder =
+        URI.create(Objects.requireNonNull(RuleLibrary.class.getResource(FOLDER)).toString());
+    try (FileSystem _ =
+            folder.getScheme().equals("jar") ? FileSystems.newFileSystem(folder, Map.of()) : null;
+        Stream<Path> files = Files.list(Path.of(folder))) {
+      return files.map(file -> file.getFileName().toString().replace(ENDING, "")).sorted().toList();
+    }
+  }
+
+  /** The opening paragraph of a program's first comment. */
+  public static String summary(ProgramText program) {
+    Stream<String> opening = program.text().lines().takeWhile(line -> line.startsWith("// "));
+    return String.join(" ", opening.map(line -> line.substring(3)).toList());
+  }
+}

@@ -1,0 +1,124 @@
+package org.accrete.cli.local;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.cluster.security.Credentials;
+
+/** Creates, starts and stops the processes of a cluster on this machine. */
+public final class LocalCluster {
+  private static final Duration TIME_TO_EXIT = Duration.ofSeconds(5);
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+  private final ClusterFolder folder;
+  private final boolean temporary;
+
+  public LocalCluster(Path path) throws IOException {
+    this(path, false);
+  }
+
+  LocalCluster(Path path, boolean temporary) throws IOException {
+    this.folder = new ClusterFolder(Files.createDirectories(path).toRealPath());
+    this.temporary = temporary;
+  }
+
+  public ClusterFolder folder() {
+    return folder;
+  }
+
+  /** Chooses ports and makes credentials, unless the folder holds a cluster already. */
+  public void create(int nodes, Layout.Settings settings) throws IOException {
+    try (FileChannel _ = folder.lock()) {
+      if (!folder.exists()) {
+        save(Layout.of(settings, Ports.reserve(nodes, folder.path())));
+      }
+    }
+  }
+
+  /** Changes the settings that nodes get when they next start, and adds workers. */
+  public void amend(Layout.Settings settings, int moreNodes) throws IOException {
+    try (FileChannel _ = folder.lock()) {
+      Layout layout = new Layout(settings, folder.layout().nodes());
+      save(layout.plus(Ports.reserve(moreNodes, folder.path())));
+    }
+  }
+
+  /** Starts the nodes that are not running, and returns when they are up. */
+  public ClusterStatus start(Terminal terminal) throws IOException {
+    List<Readiness.Launched> launched = new ArrayList<>();
+    try (FileChannel _ = folder.lock()) {
+      Layout layout = folder.layout();
+      List<NodeLauncher> down = launchers().stream().filter(each -> each.find().isEmpty()).toList();
+      down.forEach(launcher -> requireFreePort(launcher.node()));
+      for (NodeLauncher launcher : down) {
+        launched.add(new Readiness.Launched(launcher.node(), launcher.launch(layout, temporary)));
+      }
+    }
+    return new Readiness(folder, launched, terminal).await();
+  }
+
+  /** Returns how many nodes were running, once none is. Their data stays. */
+  public int stop() throws IOException {
+    try (FileChannel _ = folder.lock()) {
+      List<NodeLauncher> nodes = launchers();
+      List<ProcessHandle> running = running(nodes);
+      running.forEach(ProcessHandle::destroy);
+      if (!eventually(() -> running(nodes).isEmpty())) {
+        running(nodes).forEach(ProcessHandle::destroyForcibly);
+      }
+      if (!eventually(() -> running(nodes).isEmpty())) {
+        throw new Failure(
+            Failure.FAILED, "these processes of the cluster will not stop: " + running(nodes));
+      }
+      nodes.forEach(
+          node -> eventually(() -> running.isEmpty() || Ports.isFree(node.node().port())));
+      return running.size();
+    }
+  }
+
+  private void save(Layout layout) throws IOException {
+    if (layout.settings().tls()) {
+      Credentials.createWithTls(folder.credentials());
+    } else {
+      Credentials.create(folder.credentials());
+    }
+    folder.save(layout);
+  }
+
+  private List<NodeLauncher> launchers() throws IOException {
+    return folder.layout().nodes().stream().map(node -> new NodeLauncher(folder, node)).toList();
+  }
+
+  private static List<ProcessHandle> running(List<NodeLauncher> nodes) {
+    return nodes.stream().flatMap(node -> node.find().stream()).toList();
+  }
+
+  /** A node that has just been killed holds its port for a moment longer. */
+  private static void requireFreePort(Layout.Node node) {
+    if (!eventually(() -> Ports.isFree(node.port()))) {
+      throw Failure.badInput(
+          "%s cannot start, because its port %d is in use. Stop whatever listens on %s."
+              .formatted(node.name(), node.port(), node.address()));
+    }
+  }
+
+  private static boolean eventually(BooleanSupplier condition) {
+    long deadline = System.nanoTime() + TIME_TO_EXIT.toNanos();
+    while (!condition.getAsBoolean()) {
+      if (System.nanoTime() - deadline > 0) {
+        return false;
+      }
+      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+    }
+    return true;
+  }
+}

@@ -1,0 +1,71 @@
+package org.accrete.cli.local;
+
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.client.Client;
+import org.accrete.client.Transport;
+import org.accrete.cluster.NodeProcess;
+import org.accrete.cluster.StartFailure;
+
+/** A cluster for one command. It leaves nothing behind, even after Ctrl-C. */
+public final class TemporaryCluster implements Closeable {
+  private final Path folder = Files.createTempDirectory("accrete-");
+  private final Deque<Closeable> cleanUps = new ArrayDeque<>();
+
+  public TemporaryCluster() throws IOException {
+    cleanUps.push(Ports::forgetDeletedClusters);
+    cleanUps.push(this::deleteFolder);
+    Runtime.getRuntime().addShutdownHook(new Thread(this::close));
+  }
+
+  /** Starts one node inside this process, with no sockets. */
+  public Client startHere(Layout.Settings settings) throws StartFailure {
+    NodeProcess node = NodeProcess.embedded(folder, settings.threads(), settings.memoryBytes());
+    onClose(node::close);
+    Transport direct =
+        (_, request) -> node.answer(request.method(), request.target(), request.body());
+    // No other node could answer instead, so there is no point in giving up on a slow one.
+    return new Client(direct, List.of("this process"), Duration.ofDays(1));
+  }
+
+  public Client startProcesses(int nodes, Layout.Settings settings, Terminal terminal)
+      throws IOException {
+    LocalCluster cluster = new LocalCluster(folder, true);
+    cluster.create(nodes, settings);
+    onClose(cluster::stop);
+    cluster.start(terminal);
+    return cluster.folder().connect(Client.USUAL_PATIENCE);
+  }
+
+  @Override
+  public synchronized void close() {
+    try {
+      while (!cleanUps.isEmpty()) {
+        cleanUps.pop().close();
+      }
+    } catch (IOException | RuntimeException e) {
+      System.err.println("warning: could not clean up " + folder + ": " + e.getMessage());
+    }
+  }
+
+  private synchronized void onClose(Closeable cleanUp) {
+    cleanUps.push(cleanUp);
+  }
+
+  private void deleteFolder() throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.deleteIfExists(file);
+      }
+    }
+  }
+}

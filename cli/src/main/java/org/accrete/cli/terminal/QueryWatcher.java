@@ -1,0 +1,28 @@
+package org.accrete.cli.terminal;
+
+import java.util.function.Consumer;
+import org.accrete.cluster.api.QueryStatus;
+
+/** Shows a query's progress. Changes of state and faults get lines that stay on the screen. */
+public final class QueryWatcher implements Consumer<QueryStatus> {
+  private final Terminal terminal;
+  private QueryStatus.State state = QueryStatus.State.RUNNING;
+  private int recoveries;
+
+  public QueryWatcher(Terminal terminal) {
+    this.terminal = terminal;
+  }
+
+  @Override
+  public void accept(QueryStatus status) {
+    for (; recoveries < status.recoveries().size(); recoveries++) {
+      terminal.note("Fault: " + status.recoveries().get(recoveries).cause());
+    }
+    if (status.state() == state) {
+      terminal.progress(Reports.headline(status).lines().findFirst().orElseThrow());
+    } else {
+      state = status.state();
+      terminal.note(Reports.headline(status));
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.accrete.cli.terminal;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.cluster.api.Dataset;
+import org.accrete.cluster.api.Output;
+import org.accrete.cluster.api.QueryStatus;
+
+/** The API's answers as text for people. */
+public final class Reports {
+  private Reports() {}
+
+  public static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static String cluster(ClusterStatus cluster) {
+    Grid nodes = new Grid().row("NODE", "HOST", "PID", "STATE", "ROLE", "THREADS", "PARTITIONS");
+    for (ClusterStatus.Member node : cluster.nodes()) {
+      nodes.row(
+          node.id(),
+          node.host(),
+          node.pid(),
+          word(node.state()) + (node.draining() ? ", draining" : ""),
+          node.leader() ? "leader" : node.coordinator() ? "coordinator" : "worker",
+          node.threads(),
+          node.partitions());
+    }
+    return nodes
+        + "\nEpoch "
+        + cluster.epoch()
+        + ". "
+        + copies(cluster)
+        + "\nConsole: "
+        + cluster.url();
+  }
+
+  /** How safe the cluster's data is. */
+  public static String copies(ClusterStatus cluster) {
+    if (!cluster.redundant()) {
+      return "This cluster has one host, so it has no redundancy: if that is lost, so is the data.";
+    }
+    return cluster.underReplicated() == 0
+        ? "Everything is on two hosts."
+        : "Waiting for a second copy: "
+            + Units.several(cluster.underReplicated(), "partition")
+            + ".";
+  }
+
+  public static String datasets(List<Dataset> datasets) {
+    Grid grid = new Grid().row("DATA SET", "OWNER", "ROWS", "SIZE", "RELATION");
+    for (Dataset dataset : datasets) {
+      for (Dataset.Stored relation : dataset.relations()) {
+        String columns =
+            relation.columns().stream()
+                .map(column -> column.name() + ": " + word(column.type()))
+                .collect(joining(", ", relation.name() + "(", ")"));
+        grid.row(
+            dataset.name(),
+            dataset.owner(),
+            relation.rows(),
+            Units.bytes(relation.bytes()),
+            columns);
+      }
+    }
+    return grid.toString();
+  }
+
+  public static String queries(List<QueryStatus> queries) {
+    Grid grid = new Grid().row("ID", "STATE", "TIME", "OWNER", "PROGRAM", "DATA SET", "REASON");
+    for (QueryStatus query : queries) {
+      grid.row(
+          query.id(),
+          word(query.state()),
+          Units.seconds(query.seconds()),
+          query.owner(),
+          query.program(),
+          Objects.requireNonNullElse(query.dataset(), "-"),
+          reason(query).lines().findFirst().orElse(""));
+    }
+    return grid.toString();
+  }
+
+  public static String query(QueryStatus query) {
+    StringBuilder text = new StringBuilder(headline(query)).append('\n');
+    query.recoveries().forEach(recovery -> text.append(recovery(recovery)).append('\n'));
+    return text + outputs(query.outputs());
+  }
+
+  /** How a query is doing, in one line unless its reason has more. */
+  public static String headline(QueryStatus query) {
+    String line =
+        "Query "
+            + query.id()
+            + (query.state() == QueryStatus.State.FAILED ? " " : " is ")
+            + word(query.state())
+            + " after "
+            + Units.seconds(query.seconds());
+    QueryStatus.Running stage = query.progress();
+    if (!reason(query).isEmpty()) {
+      return line + ": " + reason(query);
+    }
+    line += ": " + Units.count(query.tuplesJoined()) + " tuples joined, ";
+    return stage == null
+        ? line + Units.bytes(query.bytesSent()) + " sent"
+        : line
+            + Units.count(stage.facts())
+            + " facts, "
+            + Units.count(stage.pending())
+            + " pending in "
+            + stage.stage();
+  }
+
+  public static String outputs(Map<String, Output> outputs) {
+    Grid grid = new Grid();
+    outputs.forEach((name, output) ->
+        grid.row("", name, Units.several(output.rows(), "row"), "digest " + output.digest()));
+    return grid.toString();
+  }
+
+  private static String recovery(QueryStatus.Recovery recovery) {
+    return "  At "
+        + Units.seconds(recovery.atSeconds())
+        + ", "
+        + recovery.cause()
+        + "; that cost "
+        + Units.seconds(recovery.lostSeconds())
+        + ".";
+  }
+
+  private static String reason(QueryStatus query) {
+    return Objects.requireNonNullElse(query.reason(), "");
+  }
+}

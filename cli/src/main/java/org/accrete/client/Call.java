@@ -1,0 +1,210 @@
+package org.accrete.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.accrete.cluster.api.Problem;
+import org.accrete.cluster.api.Reply;
+
+/**
+ * One request, sent to as many nodes as it takes to get an answer.
+ *
+ * <p>Invariant: no node can hold a call up for longer than the request should take. A silent node
+ * cannot be told from a slow one, so an attempt is never timed out; another is started beside it,
+ * and the first answer wins. That is safe because a request takes effect once however often it is
+ * sent.
+ */
+final class Call {
+  private static final int MOST_ATTEMPTS_AT_ONCE = 4;
+  private static final int MOST_COMPLAINTS_SHOWN = 5;
+  private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
+  private static final Duration PROBE_PATIENCE = Duration.ofMillis(1500);
+  private static final Request PROBE = Request.get("cluster");
+
+  private sealed interface Event {}
+
+  private record Answered(String node, Reply reply) implements Event {}
+
+  /** The node is absent if nothing listens at its address. */
+  private record Missed(String node, String why, boolean absent) implements Event {}
+
+  private record Alive(String node) implements Event {}
+
+  private final Transport transport;
+  private final Roster roster;
+  private final Request request;
+  private final int turn;
+
+  /** Holds at most one event for each attempt and probe under way. */
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+  private final Map<String, Thread> attempts = new LinkedHashMap<>();
+  private final Map<String, Thread> probes = new LinkedHashMap<>();
+  private final Map<String, String> complaints = new LinkedHashMap<>();
+  private final Set<String> triedThisRound = new HashSet<>();
+  private final Set<String> absent = new HashSet<>();
+  private long nextMoveNanos = System.nanoTime();
+  private long lastHeardNanos = System.nanoTime();
+
+  Call(Transport transport, Roster roster, Request request, int turn) {
+    this.transport = transport;
+    this.roster = roster;
+    this.request = request;
+    this.turn = turn;
+  }
+
+  /**
+   * The body of the first success.
+   *
+   * @param patience how long to go on while no node answers or is seen to be working on it
+   * @param patienceIfAbsent the same, while nothing at all listens at any address
+   */
+  byte[] run(Duration patience, Duration patienceIfAbsent) {
+    try {
+      while (true) {
+        Duration limit = absent.containsAll(roster.order(0)) ? patienceIfAbsent : patience;
+        if (System.nanoTime() - lastHeardNanos > limit.toNanos()) {
+          throw giveUp();
+        }
+        switch (events.poll(nextMoveNanos - System.nanoTime(), NANOSECONDS)) {
+          case null -> move();
+          case Answered(String node, Reply reply) -> {
+            roster.trust(node);
+            if (reply.status() != 200) {
+              throw ClusterError.of(reply);
+            }
+            return reply.body();
+          }
+          case Missed missed -> note(missed);
+          case Alive(String node) -> {
+            probes.remove(node);
+            if (attempts.containsKey(node)) {
+              lastHeardNanos = System.nanoTime();
+              moveAfter(PROBE_PATIENCE);
+            }
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      throw ClusterError.interrupted();
+    } finally {
+      attempts.values().forEach(Thread::interrupt);
+      probes.values().forEach(Thread::interrupt);
+    }
+  }
+
+  private void note(Missed missed) {
+    attempts.remove(missed.node());
+    roster.suspect(missed.node());
+    complaints.put(missed.node(), missed.why());
+    if (missed.absent()) {
+      absent.add(missed.node());
+    }
+    moveAfter(Duration.ZERO);
+  }
+
+  /** Time is up for the attempts under way, if there are any. */
+  private void move() {
+    if (request.costly() && startProbes()) {
+      moveAfter(PROBE_PATIENCE);
+      return;
+    }
+    attempts.keySet().forEach(roster::suspect);
+    Optional<String> next =
+        roster.order(turn).stream()
+            .filter(node -> !attempts.containsKey(node) && !triedThisRound.contains(node))
+            .findFirst();
+    if (next.isPresent()) {
+      start(next.get());
+      moveAfter(request.expected());
+    } else {
+      triedThisRound.clear();
+      moveAfter(PAUSE_BETWEEN_ROUNDS);
+    }
+  }
+
+  private void start(String node) {
+    if (attempts.size() == MOST_ATTEMPTS_AT_ONCE) {
+      // The newest goes, since the older ones may be slow rather than silent, and nearly done.
+      String newest = attempts.keySet().stream().reduce((_, later) -> later).orElseThrow();
+      Objects.requireNonNull(attempts.remove(newest)).interrupt();
+    }
+    triedThisRound.add(node);
+    absent.remove(node);
+    complaints.putIfAbsent(node, "no answer");
+    attempts.put(node, Thread.startVirtualThread(() -> report(exchange(node, request))));
+  }
+
+  /**
+   * Asks each busy node whether it is alive. False if all have been asked, and have not said so.
+   */
+  private boolean startProbes() {
+    boolean started = false;
+    for (String node : attempts.keySet()) {
+      if (!probes.containsKey(node)) {
+        probes.put(node, Thread.startVirtualThread(() -> probe(node)));
+        started = true;
+      }
+    }
+    return started;
+  }
+
+  private void probe(String node) {
+    if (exchange(node, PROBE) instanceof Answered) {
+      report(new Alive(node));
+    }
+  }
+
+  private void report(Event event) {
+    if (!Thread.currentThread().isInterrupted()) {
+      events.add(event);
+    }
+  }
+
+  private Event exchange(String node, Request what) {
+    try {
+      Reply reply = transport.exchange(node, what);
+      if (reply.status() != 200) {
+        ClusterError error = ClusterError.of(reply);
+        if (error.kind() == Problem.Kind.UNAVAILABLE) {
+          return new Missed(node, error.getMessage(), false);
+        }
+      }
+      return new Answered(node, reply);
+    } catch (UnknownHostException e) {
+      return new Missed(node, "there is no such host", true);
+    } catch (IOException | RuntimeException e) {
+      String why = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      return new Missed(node, why, e instanceof ConnectException);
+    }
+  }
+
+  private void moveAfter(Duration delay) {
+    nextMoveNanos = System.nanoTime() + delay.toNanos();
+  }
+
+  private ClusterError giveUp() {
+    String nodes =
+        complaints.entrySet().stream()
+            .limit(MOST_COMPLAINTS_SHOWN)
+            .map(complaint -> "\n  " + complaint.getKey() + ": " + complaint.getValue())
+            .collect(joining());
+    return new ClusterError(
+        Problem.Kind.UNAVAILABLE,
+        absent.containsAll(complaints.keySet())
+            ? "cannot reach the cluster" + nodes + "\nCheck the address, and that it is started."
+            : "the cluster cannot answer now" + nodes + "\nTry again once its nodes are back.");
+  }
+}

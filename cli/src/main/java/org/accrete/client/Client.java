@@ -1,0 +1,152 @@
+package org.accrete.client;
+
+import static org.accrete.client.Connection.escape;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.cluster.api.Dataset;
+import org.accrete.cluster.api.Output;
+import org.accrete.cluster.api.Problem;
+import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cluster.api.Snapshot;
+import org.accrete.cluster.api.Submission;
+import org.accrete.cluster.api.Token;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster, as its users see it. Every method blocks until some node has answered, and throws
+ * {@link ClusterError} if the answer is a refusal or none comes. Safe for any thread.
+ */
+public final class Client {
+  /** Longer than an election and a recovery together. */
+  public static final Duration USUAL_PATIENCE = Duration.ofSeconds(20);
+
+  /** How long a node may hold a question about a running query. It answers at once at the end. */
+  private static final Duration POLL = Duration.ofMillis(500);
+
+  private final Connection connection;
+
+  /**
+   * Nothing is sent yet.
+   *
+   * @param addresses the {@code HOST:PORT} of at least one node
+   * @param patience how long to try before the first answer; three times as long afterwards
+   */
+  public Client(Transport transport, List<String> addresses, Duration patience) {
+    connection = new Connection(transport, addresses, patience);
+  }
+
+  public ClusterStatus cluster() {
+    return connection.survey();
+  }
+
+  /** Starts to move a node's partitions to the others. */
+  public void drain(String node) {
+    connection.call(Request.post("nodes/" + escape(node) + "/drain"), 0);
+  }
+
+  public Token token(String analyst, @Nullable Integer days) {
+    return connection.call(Request.post("tokens", new Token.Request(analyst, days)), Token.class);
+  }
+
+  /** A load into the data set, which with {@code append} adds to the relations that it has. */
+  public Loader load(String dataset, boolean append, Meter meter) {
+    return new Loader(connection, dataset, append, meter);
+  }
+
+  public List<Dataset> datasets() {
+    return connection.call(Request.get("datasets"), Dataset.Listing.class).datasets();
+  }
+
+  public Dataset dataset(String name) {
+    return connection.call(Request.get("datasets/" + escape(name)), Dataset.class);
+  }
+
+  public void drop(String dataset) {
+    String path = "datasets/" + escape(dataset) + "?request_id=" + UUID.randomUUID();
+    connection.call(Request.delete(path), 0);
+  }
+
+  /** The submission needs a request id of its own, or a repeated request would run it twice. */
+  public QueryStatus submit(Submission submission) {
+    Objects.requireNonNull(submission.requestId(), "a submission needs a request id");
+    return connection.call(Request.post("queries", submission), QueryStatus.class);
+  }
+
+  public String explain(Submission submission) {
+    return connection
+        .call(Request.post("explain", submission), Submission.Explanation.class)
+        .plan();
+  }
+
+  /** Newest first. */
+  public List<QueryStatus> queries() {
+    return connection.call(Request.get("queries"), QueryStatus.Listing.class).queries();
+  }
+
+  public QueryStatus status(String query) {
+    return connection.call(Request.get(path(query)), QueryStatus.class);
+  }
+
+  /** Returns when the query has ended, and until then shows the watcher how it is doing. */
+  public QueryStatus await(String query, Consumer<QueryStatus> watcher) {
+    Request poll = Request.get(path(query) + "?wait=" + POLL.toMillis() / 1000.0).heldFor(POLL);
+    int turn = 0;
+    for (long polls = 0; ; polls++) {
+      QueryStatus status = connection.call(poll, QueryStatus.class, turn);
+      if (status.state().ended()) {
+        return status;
+      }
+      watcher.accept(status);
+      if (polls == 0) {
+        // The one node that the user named may be the one that is lost.
+        connection.survey();
+      }
+      if (status.state() == QueryStatus.State.STALLED) {
+        // It may only look so from this node's side of a partition.
+        turn++;
+      }
+    }
+  }
+
+  /** A query that has already ended stays as it is. */
+  public QueryStatus cancel(String query) {
+    return connection.call(Request.post(path(query) + "/cancel"), QueryStatus.class);
+  }
+
+  /** Deletes an ended query, with its answer. */
+  public void forget(String query) {
+    connection.call(Request.delete(path(query)), 0);
+  }
+
+  public Snapshot snapshot(String query) {
+    return connection.call(Request.post(path(query) + "/snapshots").asCostly(), Snapshot.class);
+  }
+
+  /** One relation of a complete query's answer. */
+  public Pages rows(QueryStatus complete, String relation) {
+    return pages(complete.id(), relation, "", complete.outputs().get(relation));
+  }
+
+  /** One relation as a snapshot shows it. */
+  public Pages rows(String query, Snapshot snapshot, String relation) {
+    String selector = "snapshot=" + snapshot.sequence() + "&";
+    return pages(query, relation, selector, snapshot.outputs().get(relation));
+  }
+
+  private Pages pages(String query, String relation, String selector, @Nullable Output output) {
+    if (output == null) {
+      throw new ClusterError(Problem.Kind.NOT_FOUND, "query " + query + " shows no " + relation);
+    }
+    String path = path(query) + "/outputs/" + escape(relation) + "?format=block&" + selector;
+    return new Pages(connection, path, output);
+  }
+
+  private static String path(String query) {
+    return "queries/" + escape(query);
+  }
+}

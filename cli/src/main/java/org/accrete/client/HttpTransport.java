@@ -1,0 +1,65 @@
+package org.accrete.client;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.OutputStream;
+import java.net.HttpURLConnection;
+import java.net.Proxy;
+import java.net.URI;
+import java.util.Objects;
+import java.util.Optional;
+import javax.net.ssl.HttpsURLConnection;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSocketFactory;
+import org.accrete.cluster.api.Reply;
+
+/**
+ * HTTP or HTTPS over the JDK's blocking client, which starts faster than its asynchronous one. It
+ * is meant for virtual threads, where an interrupt closes the socket.
+ */
+public final class HttpTransport implements Transport {
+  private final String token;
+  private final Optional<SSLSocketFactory> tls;
+
+  public HttpTransport(String token, Optional<SSLContext> tls) {
+    this.token = token;
+    this.tls = tls.map(SSLContext::getSocketFactory);
+  }
+
+  @Override
+  public Reply exchange(String node, Request request) throws IOException {
+    HttpURLConnection connection = open(node, request.target());
+    connection.setRequestMethod(request.method());
+    connection.setRequestProperty("Authorization", "Bearer " + token);
+    connection.setInstanceFollowRedirects(false);
+    if (request.method().equals("POST")) {
+      connection.setRequestProperty("Content-Type", request.contentType());
+      connection.setDoOutput(true);
+      try (OutputStream out = connection.getOutputStream()) {
+        out.write(request.body());
+      }
+    }
+    int status = connection.getResponseCode();
+    try (InputStream in =
+        status < 400 ? connection.getInputStream() : connection.getErrorStream()) {
+      byte[] body = in == null ? new byte[0] : in.readAllBytes();
+      if (body.length < connection.getContentLengthLong()) {
+        throw new EOFException("the connection closed in the middle of an answer");
+      }
+      return new Reply(status, Objects.requireNonNullElse(connection.getContentType(), ""), body);
+    }
+  }
+
+  private HttpURLConnection open(String node, String target) throws IOException {
+    URI uri = URI.create((tls.isPresent() ? "https://" : "http://") + node + target);
+    HttpURLConnection connection = (HttpURLConnection) uri.toURL().openConnection(Proxy.NO_PROXY);
+    if (tls.isPresent()) {
+      HttpsURLConnection secure = (HttpsURLConnection) connection;
+      secure.setSSLSocketFactory(tls.get());
+      // The context trusts the cluster's one certificate, which names no host.
+      secure.setHostnameVerifier((_, _) -> true);
+    }
+    return connection;
+  }
+}

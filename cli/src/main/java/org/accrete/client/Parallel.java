@@ -1,0 +1,60 @@
+package org.accrete.client;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+
+/** Runs numbered jobs on a few threads, each of which holds one block of rows at a time. */
+public final class Parallel {
+  private static final long HEAP_BYTES_PER_THREAD = 192L << 20;
+  private static final int MOST_THREADS = 32;
+
+  private Parallel() {}
+
+  /** Enough threads to keep the cores busy while some wait for the network, if the heap allows. */
+  public static int threads() {
+    Runtime runtime = Runtime.getRuntime();
+    long affordable = runtime.maxMemory() / HEAP_BYTES_PER_THREAD;
+    return Math.clamp(Math.min(2L * runtime.availableProcessors(), affordable), 1, MOST_THREADS);
+  }
+
+  /**
+   * Returns when every job has run. After a failure no further job starts, and the failure of the
+   * lowest number is thrown, so that a file's first bad row is the one reported.
+   */
+  public static void forEach(int jobs, int threads, IntConsumer job) {
+    AtomicInteger next = new AtomicInteger();
+    ConcurrentSkipListMap<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
+    Runnable work =
+        () -> {
+          for (int number; failures.isEmpty() && (number = next.getAndIncrement()) < jobs; ) {
+            try {
+              job.accept(number);
+            } catch (RuntimeException | Error failure) {
+              failures.put(number, failure);
+            }
+          }
+        };
+    List<Thread> helpers = new ArrayList<>();
+    while (helpers.size() + 1 < Math.min(jobs, threads)) {
+      helpers.add(Thread.ofPlatform().daemon().start(work));
+    }
+    work.run();
+    try {
+      for (Thread helper : helpers) {
+        helper.join();
+      }
+    } catch (InterruptedException e) {
+      throw ClusterError.interrupted();
+    }
+    if (!failures.isEmpty()) {
+      Throwable first = failures.firstEntry().getValue();
+      if (first instanceof Error error) {
+        throw error;
+      }
+      throw (RuntimeException) first;
+    }
+  }
+}

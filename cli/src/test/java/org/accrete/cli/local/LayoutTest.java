@@ -1,0 +1,27 @@
+package org.accrete.cli.local;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class LayoutTest {
+  @ParameterizedTest
+  @CsvSource({
+    "1, 1, host0",
+    "2, 1, host0",
+    "4, 1, host0 host1 host2",
+    "7, 3, host0 host1 host2",
+    "4, 2, host0 host0 host1"
+  })
+  void coordinatorsAreOnAsManyHostsAsPossible(int nodes, int nodesPerHost, String hosts) {
+    Layout.Settings settings = new Layout.Settings(1, 1L << 30, nodesPerHost, 0, false, List.of());
+    Layout layout =
+        Layout.of(settings, IntStream.range(1, nodes + 1).boxed().toList()).plus(List.of(99));
+    assertEquals(
+        List.of(hosts.split(" ")),
+        layout.nodes().stream().filter(Layout.Node::coordinator).map(Layout.Node::host).toList());
+  }
+}
