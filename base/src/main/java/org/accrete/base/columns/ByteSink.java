@@ -41,6 +41,11 @@ public final class ByteSink {
     buffer.putInt(at, value);
   }
 
+  /** Takes back everything after the first {@code length} bytes. */
+  public void truncate(int length) {
+    size = Math.min(size, length);
+  }
+
   /** Returns what was written, and starts again. */
   public byte[] take() {
     byte[] written = Arrays.copyOf(buffer.array(), size);

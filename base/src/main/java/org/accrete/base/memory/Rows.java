@@ -72,6 +72,21 @@ public final class Rows implements AutoCloseable {
     }
   }
 
+  /** Returns a copy, which the caller must close. */
+  public Rows copy(Memory memory) {
+    Rows copy = new Rows(memory, width);
+    try {
+      copy.extend(size);
+    } catch (MemoryExhausted e) {
+      copy.close();
+      throw e;
+    }
+    for (int row = 0; row < size; row++) {
+      copy.copy(row, this, row);
+    }
+    return copy;
+  }
+
   /** Whether two rows agree in the given columns. */
   public boolean agree(int row, int otherRow, int[] columns) {
     for (int column : columns) {

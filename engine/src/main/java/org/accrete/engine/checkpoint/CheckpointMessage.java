@@ -1,0 +1,24 @@
+package org.accrete.engine.checkpoint;
+
+import org.accrete.engine.port.Checkpoints.Stream;
+
+/** What an owner and a follower say to each other about a checkpoint stream. */
+public sealed interface CheckpointMessage {
+  Stream stream();
+
+  /**
+   * One numbered piece, from the owner.
+   *
+   * @param stored how many pieces the owner believes that the follower has
+   * @param closesCut with this piece the stream covers something new
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Piece(Stream stream, int number, int stored, boolean closesCut, byte[] bytes)
+      implements CheckpointMessage {}
+
+  /** The follower has the stream's first {@code pieces} pieces. */
+  record Stored(Stream stream, int pieces) implements CheckpointMessage {}
+
+  /** The follower cannot continue this stream: it has lost it, or its disk is full. */
+  record Refused(Stream stream) implements CheckpointMessage {}
+}

@@ -1,0 +1,154 @@
+package org.accrete.engine.checkpoint;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import org.accrete.base.world.Agent;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.checkpoint.CheckpointMessage.Piece;
+import org.accrete.engine.port.Checkpoints;
+import org.accrete.engine.port.Checkpoints.Stream;
+import org.accrete.engine.port.Orders;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The follower's end of checkpoint streams: puts pieces on disk, in order.
+ *
+ * <p>It takes pieces only from a partition's present owner, which fences an old one. It keeps the
+ * previous stream until the next has closed a cut, so starting afresh never leaves it with less.
+ */
+public final class Keeper implements Agent {
+  private record Arrival(NodeId from, Piece piece) {}
+
+  private record Slot(long stage, int partition) {}
+
+  private static final class Incoming {
+    final Stream stream;
+    final Map<Integer, Piece> early = new HashMap<>();
+    int stored;
+
+    Incoming(Stream stream) {
+      this.stream = stream;
+    }
+  }
+
+  private final NodeId self;
+  private final Checkpoints checkpoints;
+  private final BiConsumer<NodeId, CheckpointMessage> post;
+
+  /** Bounded by the owners' windows. */
+  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+
+  private final Map<Slot, Incoming> incoming = new HashMap<>();
+  private final Set<Slot> whole = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable Orders orders;
+  private @Nullable Orders applied;
+  private @Nullable Set<Long> running;
+
+  public Keeper(NodeId self, Checkpoints checkpoints, BiConsumer<NodeId, CheckpointMessage> post) {
+    this.self = self;
+    this.checkpoints = checkpoints;
+    this.post = post;
+  }
+
+  public void update(Orders latest) {
+    orders = latest;
+  }
+
+  public void offer(NodeId from, Piece piece) {
+    arrivals.add(new Arrival(from, piece));
+  }
+
+  /** Whether a whole cut of the partition has arrived since this node began to follow it. */
+  public boolean holds(long stage, int partition) {
+    return whole.contains(new Slot(stage, partition));
+  }
+
+  @Override
+  public int step() {
+    Orders current = orders;
+    if (current == null) {
+      return 0;
+    }
+    Set<Long> stages = apply(current);
+    Arrival arrival = arrivals.poll();
+    if (arrival == null) {
+      return 0;
+    }
+    Stream stream = arrival.piece().stream();
+    if (stages.contains(stream.stage())
+        && follows(current, stream.partition())
+        && current.placement().get(stream.partition()).owner().equals(arrival.from())) {
+      post.accept(arrival.from(), take(arrival.piece()));
+    }
+    return 1;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Set<Long> apply(Orders current) {
+    if (current == applied && running != null) {
+      return running;
+    }
+    Set<Long> stages = new LinkedHashSet<>();
+    current.stages().forEach(stage -> stages.add(stage.id()));
+    if (!stages.equals(running)) {
+      checkpoints.retain(stages);
+    }
+    incoming.keySet().removeIf(slot -> !stages.contains(slot.stage()));
+    whole.removeIf(slot -> !stages.contains(slot.stage()) || !follows(current, slot.partition()));
+    applied = current;
+    running = stages;
+    return stages;
+  }
+
+  private boolean follows(Orders current, int partition) {
+    return current.placement().get(partition).followers().contains(self);
+  }
+
+  private CheckpointMessage take(Piece piece) {
+    Stream stream = piece.stream();
+    Slot slot = new Slot(stream.stage(), stream.partition());
+    Incoming current = incoming.get(slot);
+    if (current == null || !current.stream.equals(stream)) {
+      List<Stream> kept = checkpoints.streams(stream.stage(), stream.partition());
+      boolean superseded =
+          (current != null && current.stream.id() > stream.id())
+              || (!kept.isEmpty() && kept.getLast().id() >= stream.id());
+      if (superseded || piece.stored() > 0) {
+        return new CheckpointMessage.Refused(stream);
+      }
+      kept.stream().skip(1).forEach(checkpoints::delete);
+      current = new Incoming(stream);
+      incoming.put(slot, current);
+    }
+    if (piece.number() >= current.stored) {
+      current.early.put(piece.number(), piece);
+    }
+    try {
+      appendInOrder(slot, current);
+      return new CheckpointMessage.Stored(stream, current.stored);
+    } catch (IOException e) {
+      incoming.remove(slot);
+      return new CheckpointMessage.Refused(stream);
+    }
+  }
+
+  private void appendInOrder(Slot slot, Incoming current) throws IOException {
+    for (Piece next; (next = current.early.remove(current.stored)) != null; current.stored++) {
+      checkpoints.append(current.stream, next.bytes());
+      if (next.closesCut()) {
+        whole.add(slot);
+        checkpoints.streams(slot.stage(), slot.partition()).stream()
+            .filter(stream -> stream.id() < current.stream.id())
+            .forEach(checkpoints::delete);
+      }
+    }
+  }
+}

@@ -1,0 +1,155 @@
+package org.accrete.engine.checkpoint;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.accrete.base.columns.ByteSink;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.checkpoint.CheckpointMessage.Piece;
+import org.accrete.engine.partition.Partition;
+import org.accrete.engine.port.Checkpoints.Stream;
+import org.accrete.engine.port.Rewind;
+import org.accrete.engine.store.StoreState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams one partition's changes to its followers: a cut whenever the partition covers more.
+ *
+ * <p>Nothing depends on this for safety. It bounds how much a crash makes the cluster do again, so
+ * when it falls behind it asks for firing to pause; but when a follower refuses, work goes on
+ * without it. A stream survives a change of epoch. It starts afresh, with the whole state, for a new
+ * follower, or when replaying it would take much longer than reading the state once.
+ */
+public final class Streamer {
+  private static final int WINDOW_PIECES = 4;
+  private static final long RESEND_NANOS = 1_000_000_000L;
+  private static final long RETRY_NANOS = 2_000_000_000L;
+  private static final long MAX_LAG_NANOS = 10_000_000_000L;
+  private static final int MAX_STREAM_TO_STATE = 6;
+  private static final int STREAMS_PER_EPOCH_BITS = 24;
+
+  private final long stage;
+  private final Partition partition;
+  private final int pieceBytes;
+  private final BiConsumer<NodeId, CheckpointMessage> post;
+  private final Map<NodeId, Integer> storedByFollower = new LinkedHashMap<>();
+  private final Deque<Piece> unconfirmed = new ArrayDeque<>();
+  private long epoch;
+  private @Nullable Stream stream;
+  private long lastStreamId;
+  private long streamBytes;
+  private int pieces;
+  private @Nullable Cut cut;
+  private int cutCovers;
+  private long cutStartNanos;
+  private long resendNanos;
+  private long retryNanos;
+
+  public Streamer(
+      long stage,
+      Partition partition,
+      int pieceBytes,
+      long nowNanos,
+      BiConsumer<NodeId, CheckpointMessage> post) {
+    this.stage = stage;
+    this.partition = partition;
+    this.pieceBytes = pieceBytes;
+    this.post = post;
+    retryNanos = nowNanos;
+  }
+
+  public void follow(long currentEpoch, List<NodeId> followers) {
+    epoch = currentEpoch;
+    storedByFollower.keySet().retainAll(followers);
+    if (storedByFollower.size() < followers.size() || followers.isEmpty()) {
+      abandon();
+      followers.forEach(follower -> storedByFollower.put(follower, 0));
+    }
+    forgetConfirmed();
+  }
+
+  public void receive(NodeId from, CheckpointMessage message, long nowNanos) {
+    if (!message.stream().equals(stream) || !storedByFollower.containsKey(from)) {
+      return;
+    }
+    if (message instanceof CheckpointMessage.Stored stored) {
+      storedByFollower.merge(from, stored.pieces(), Math::max);
+      resendNanos = nowNanos + RESEND_NANOS;
+      forgetConfirmed();
+    } else {
+      abandon();
+      retryNanos = nowNanos + RETRY_NANOS;
+    }
+  }
+
+  /** Whether a cut has been under way for so long that firing should wait for it. */
+  public boolean lags(long nowNanos) {
+    return (cut != null || !unconfirmed.isEmpty()) && nowNanos - cutStartNanos > MAX_LAG_NANOS;
+  }
+
+  /** Sends at most one new piece, using {@code out} to build it, and says whether it did. */
+  public boolean step(ByteSink out, long nowNanos) {
+    if (!unconfirmed.isEmpty() && nowNanos - resendNanos > 0) {
+      resendNanos = nowNanos + RESEND_NANOS;
+      unconfirmed.forEach(this::send);
+    }
+    if (cut == null && unconfirmed.isEmpty() && cutIsDue(nowNanos)) {
+      beginCut(nowNanos);
+    }
+    if (cut == null || stream == null || unconfirmed.size() == WINDOW_PIECES) {
+      return false;
+    }
+    boolean closed = cut.writePiece(out, pieceBytes);
+    cut = closed ? null : cut;
+    streamBytes += out.size();
+    resendNanos = nowNanos + RESEND_NANOS;
+    unconfirmed.add(new Piece(stream, pieces++, 0, closed, out.take()));
+    send(unconfirmed.getLast());
+    return true;
+  }
+
+  private boolean cutIsDue(long nowNanos) {
+    int saved = stream == null ? Rewind.NOTHING : cutCovers;
+    return partition.covers() > saved && !storedByFollower.isEmpty() && nowNanos - retryNanos >= 0;
+  }
+
+  private void beginCut(long nowNanos) {
+    long allowance = MAX_STREAM_TO_STATE * partition.factBytes() + 64L * pieceBytes;
+    if (stream == null || streamBytes > allowance) {
+      lastStreamId = Math.max(lastStreamId + 1, epoch << STREAMS_PER_EPOCH_BITS);
+      stream = new Stream(stage, partition.number(), lastStreamId);
+      streamBytes = 0;
+      pieces = 0;
+      storedByFollower.replaceAll((_, _) -> 0);
+      partition.stores().forEach(StoreState::forgetSaved);
+    }
+    cut = new Cut(partition);
+    cutCovers = partition.covers();
+    cutStartNanos = nowNanos;
+  }
+
+  private void send(Piece piece) {
+    storedByFollower.forEach(
+        (follower, stored) -> {
+          if (piece.number() >= stored) {
+            post.accept(
+                follower,
+                new Piece(piece.stream(), piece.number(), stored, piece.closesCut(), piece.bytes()));
+          }
+        });
+  }
+
+  private void forgetConfirmed() {
+    int confirmed = storedByFollower.values().stream().min(Integer::compare).orElse(pieces);
+    unconfirmed.removeIf(piece -> piece.number() < confirmed);
+  }
+
+  private void abandon() {
+    stream = null;
+    cut = null;
+    unconfirmed.clear();
+  }
+}

@@ -1,0 +1,51 @@
+package org.accrete.engine.exchange;
+
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * One worker's flow control: it stops producing while any node has a window of its bytes unmerged.
+ *
+ * <p>This cannot deadlock, although rules are cyclic. Each level has windows of its own. A batch of
+ * level 0 is merged without sending anything, so that credit always returns; a batch of a higher
+ * level needs credit only of lower ones.
+ */
+final class Credits {
+  private static final int LEAST_WINDOW_SHARE = 64;
+
+  private record Debt(int member, int worker, int level) {}
+
+  private final int windowBytes;
+  private final int returnBytes;
+  private final long[][] spent;
+  private final int[] exhausted;
+  private final Map<Debt, int[]> owed = new HashMap<>();
+
+  Credits(int creditBytes, int members, int levels, int workers) {
+    windowBytes = creditBytes / Math.clamp(members, 4, LEAST_WINDOW_SHARE);
+    // What a node's workers hold back together is under half a window, so a sender never starves.
+    returnBytes = windowBytes / (2 * workers);
+    spent = new long[levels][members];
+    exhausted = new int[levels];
+  }
+
+  boolean available(int level) {
+    return exhausted[level] == 0;
+  }
+
+  /** Counts bytes sent; a negative number is credit returned. */
+  void spend(int member, int level, int bytes) {
+    long before = spent[level][member];
+    spent[level][member] += bytes;
+    exhausted[level] += (before + bytes > windowBytes ? 1 : 0) - (before > windowBytes ? 1 : 0);
+  }
+
+  /** Notes that a batch was dealt with, and says how much credit to return now, if any. */
+  int consume(Batch batch, int level) {
+    int[] debt = owed.computeIfAbsent(new Debt(batch.member(), batch.worker(), level), _ -> new int[1]);
+    debt[0] += batch.bytes();
+    int due = debt[0] > returnBytes ? debt[0] : 0;
+    debt[0] -= due;
+    return due;
+  }
+}

@@ -1,0 +1,48 @@
+package org.accrete.engine.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses, because
+ * the senders' {@link Credits} bound it.
+ */
+public final class Inbox {
+  private final Queue<Batch> forStores = new ConcurrentLinkedQueue<>();
+  private final List<Queue<Batch>> byChannel = new ArrayList<>();
+  private final Queue<Frames.Credit> credits = new ConcurrentLinkedQueue<>();
+  private final Runnable wake;
+
+  public Inbox(List<Channel> channels, Runnable wake) {
+    this.wake = wake;
+    for (Channel channel : channels) {
+      byChannel.add(channel.level() == 0 ? forStores : new ConcurrentLinkedQueue<>());
+    }
+  }
+
+  public @Nullable Batch pollForStores() {
+    return forStores.poll();
+  }
+
+  /** The next batch of an exchange's channel. */
+  public @Nullable Batch poll(int channel) {
+    return byChannel.get(channel).poll();
+  }
+
+  Frames.@Nullable Credit pollCredit() {
+    return credits.poll();
+  }
+
+  void offer(Batch batch) {
+    byChannel.get(batch.channel()).add(batch);
+    wake.run();
+  }
+
+  void offer(Frames.Credit credit) {
+    credits.add(credit);
+    wake.run();
+  }
+}

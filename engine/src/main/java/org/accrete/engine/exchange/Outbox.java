@@ -1,0 +1,104 @@
+package org.accrete.engine.exchange;
+
+import java.util.List;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.memory.Memory;
+import org.accrete.engine.port.Tuning;
+import org.accrete.engine.termination.Ledger;
+
+/**
+ * Everything that one worker sends for one stage in one epoch, and its account of what it sent and
+ * received. A new epoch gets a new one: nothing buffered, counted or remembered here outlives it.
+ */
+public final class Outbox implements AutoCloseable {
+  private final List<Channel> channels;
+  private final int partitions;
+  private final Tuning tuning;
+  private final Memory memory;
+  private final Ledger ledger = new Ledger();
+  private final Credits credits;
+  private final Shipper shipper;
+  private final Sender[] senders;
+  private int generation;
+
+  public Outbox(
+      List<Channel> channels, Routes routes, Tuning tuning, Memory memory, Symbols symbols) {
+    this.channels = channels;
+    this.partitions = routes.owners().length;
+    this.tuning = tuning;
+    this.memory = memory;
+    int levels = channels.stream().mapToInt(Channel::level).max().orElse(0) + 1;
+    credits = new Credits(tuning.creditBytes(), routes.members(), levels, routes.workers());
+    shipper = new Shipper(routes, credits, ledger, symbols, tuning.vectorRows());
+    senders = new Sender[channels.size()];
+  }
+
+  /** The generation in which this worker now fires. */
+  public int generation() {
+    return generation;
+  }
+
+  public void enter(int announced) {
+    generation = Math.max(generation, announced);
+  }
+
+  /** Whether a segment that sends to stores, and on this level, may produce another vector. */
+  public boolean hasCredit(int level) {
+    return credits.available(0) && credits.available(level);
+  }
+
+  /** Sends rows that follow from a firing of the given generation, from partition {@code from}. */
+  public void send(int channel, long[][] columns, int count, int cause, int from) {
+    if (senders[channel] == null) {
+      senders[channel] =
+          new Sender(channel, channels.get(channel), shipper, partitions, tuning, memory);
+    }
+    senders[channel].send(columns, count, Math.min(cause, generation), cause >= generation, from);
+  }
+
+  /** Counts a batch as received, once all its consequences are merged or buffered here. */
+  public void consumed(Batch batch) {
+    ledger.received(batch.generation());
+    int level = channels.get(batch.channel()).level();
+    int due = credits.consume(batch, level);
+    if (due > 0) {
+      shipper.returnCredit(batch, level, due);
+    }
+  }
+
+  public void collectCredit(Inbox inbox) {
+    for (Frames.Credit credit = inbox.pollCredit(); credit != null; credit = inbox.pollCredit()) {
+      credits.spend(credit.member(), credit.level(), -credit.bytes());
+    }
+  }
+
+  /** Sends everything that is buffered, and says in how many frames. */
+  public int flush() {
+    for (Sender sender : senders) {
+      if (sender != null) {
+        sender.flush();
+      }
+    }
+    return shipper.flush();
+  }
+
+  /** Flushes first, so that no consequence hides from the count in a buffer. */
+  public Ledger settledLedger() {
+    flush();
+    return ledger;
+  }
+
+  /** Bytes that have left this node since the last call. */
+  public long takeBytesSent() {
+    return shipper.takeBytesSent();
+  }
+
+  @Override
+  public void close() {
+    for (Sender sender : senders) {
+      if (sender != null) {
+        sender.close();
+      }
+    }
+  }
+}

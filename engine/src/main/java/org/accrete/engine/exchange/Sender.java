@@ -1,0 +1,119 @@
+package org.accrete.engine.exchange;
+
+import java.util.Arrays;
+import org.accrete.base.memory.Memory;
+import org.accrete.engine.port.Tuning;
+import org.accrete.language.plan.Route;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Sorts one channel's rows into a buffer for each partition, and ships a buffer when it is full.
+ * Everything buffered is of one generation.
+ */
+final class Sender implements AutoCloseable {
+  private static final long[] NO_BUFFER = new long[0];
+
+  /** The rows that all of a sender's buffers may hold, in vectors, however many partitions exist. */
+  private static final int BUFFERED_VECTORS = 128;
+
+  private final int number;
+  private final Channel channel;
+  private final Shipper shipper;
+  private final Router router;
+  private final @Nullable SentCache cache;
+  private final int width;
+  private final int batchRows;
+  private final long[][] buffers;
+  private final int[] counts;
+  private final int[] chosen;
+  private final int[] targets;
+  private int generation;
+  private boolean holdsRows;
+
+  Sender(int number, Channel channel, Shipper shipper, int partitions, Tuning tuning, Memory memory) {
+    this.number = number;
+    this.channel = channel;
+    this.shipper = shipper;
+    int vectorRows = tuning.vectorRows();
+    router = new Router(channel, partitions, vectorRows);
+    // A row that stays where it is made must reach each partition that makes it.
+    cache =
+        channel.route() instanceof Route.Anywhere
+            ? null
+            : new SentCache(channel, vectorRows, tuning.cacheAfterRows(), memory);
+    width = channel.types().size();
+    batchRows =
+        Math.clamp((long) vectorRows * BUFFERED_VECTORS / partitions, vectorRows / 16 + 1, vectorRows);
+    buffers = new long[partitions][];
+    Arrays.fill(buffers, NO_BUFFER);
+    counts = new int[partitions];
+    chosen = new int[vectorRows];
+    targets = new int[vectorRows];
+  }
+
+  /**
+   * Only rows of the worker's present generation are {@code siftable}. An older row may not be
+   * dropped for a newer twin, which could still be on its way when the older generation drains.
+   */
+  void send(long[][] columns, int count, int rowsGeneration, boolean siftable, int from) {
+    if (rowsGeneration != generation) {
+      flush();
+      generation = rowsGeneration;
+    }
+    int kept =
+        siftable && cache != null
+            ? cache.sift(columns, count, chosen)
+            : SentCache.chooseAll(count, chosen);
+    if (kept == 0) {
+      return;
+    }
+    holdsRows = true;
+    router.route(columns, count, from, targets);
+    for (int i = 0; i < kept; i++) {
+      int row = chosen[i];
+      if (targets[row] != Router.ALL) {
+        buffer(targets[row], columns, row);
+      } else {
+        for (int partition = 0; partition < counts.length; partition++) {
+          buffer(partition, columns, row);
+        }
+      }
+    }
+  }
+
+  void flush() {
+    for (int partition = 0; holdsRows && partition < counts.length; partition++) {
+      if (counts[partition] > 0) {
+        ship(partition);
+      }
+    }
+    holdsRows = false;
+  }
+
+  private void buffer(int partition, long[][] columns, int row) {
+    long[] buffer = buffers[partition];
+    int at = counts[partition] * width;
+    if (at == buffer.length && width > 0) {
+      buffer = Arrays.copyOf(buffer, Math.min(batchRows * width, at * 4 + 8 * width));
+      buffers[partition] = buffer;
+    }
+    for (int column = 0; column < width; column++) {
+      buffer[at + column] = columns[column][row];
+    }
+    if (++counts[partition] == batchRows) {
+      ship(partition);
+    }
+  }
+
+  private void ship(int partition) {
+    shipper.ship(partition, number, channel, generation, buffers[partition], counts[partition]);
+    counts[partition] = 0;
+  }
+
+  @Override
+  public void close() {
+    if (cache != null) {
+      cache.close();
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package org.accrete.engine.partition;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.table.TableFile;
+import org.accrete.engine.pipeline.Blueprint;
+import org.accrete.engine.pipeline.Site;
+import org.accrete.engine.port.Rewind;
+import org.accrete.engine.store.Cursor;
+import org.accrete.engine.store.Lookup;
+import org.accrete.engine.store.Pending;
+import org.accrete.engine.store.Scratch;
+import org.accrete.engine.store.StoreState;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.Store;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of one stage: its facts, which of them are pending, and what it covers.
+ *
+ * <p>Invariant: if a fact anywhere is stamped no later than {@code covers}, then each of its
+ * consequences that belongs here is here. It holds for any state that the partition was ever in,
+ * live or restored, provided that a state which has missed some rewinds claims no more than the
+ * earliest of their points. So an old or empty state costs time, and never an answer.
+ */
+public final class Partition implements Site, AutoCloseable {
+  private final int number;
+  private final Map<Long, List<TableFile>> inputs;
+  private final List<StoreState> stores = new ArrayList<>();
+  private final List<List<Lookup>> lookups = new ArrayList<>();
+  private final List<Pending> origins = new ArrayList<>();
+  private final Set<Fault> faults = new LinkedHashSet<>();
+  private int attempt;
+  private int covers = Rewind.NOTHING;
+
+  /** An empty partition, with all its input pending. */
+  public Partition(
+      int number,
+      Blueprint blueprint,
+      Map<Long, List<TableFile>> inputs,
+      Scratch scratch,
+      Symbols symbols) {
+    this.number = number;
+    this.inputs = inputs;
+    for (Store store : blueprint.plan().stores()) {
+      StoreState state =
+          StoreState.of(store.merge(), store.types(), blueprint.fires(stores.size()), scratch);
+      stores.add(state);
+      lookups.add(
+          store.lookups().stream()
+              .map(columns -> new Lookup(state.facts(), store.readTypes(), columns, scratch))
+              .toList());
+    }
+    for (Blueprint.Origin origin : blueprint.origins()) {
+      origins.add(pending(origin.source(), symbols));
+    }
+  }
+
+  private Pending pending(Source source, Symbols symbols) {
+    return switch (source) {
+      case Source.Fired fired -> stores.get(fired.store()).pending();
+      case Source.Scan scan -> new Cursor(new Scan(scan, parts(scan.table())));
+      case Source.Literal literal when number == 0 ->
+          new Cursor(new LiteralRows(RowBlock.decode(literal.block(), symbols)));
+      case Source.Literal _ ->
+          new Cursor(new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols)));
+    };
+  }
+
+  @Override
+  public int number() {
+    return number;
+  }
+
+  public List<StoreState> stores() {
+    return stores;
+  }
+
+  /** What is pending at each of the blueprint's origins. */
+  public List<Pending> origins() {
+    return origins;
+  }
+
+  public Set<Fault> faults() {
+    return faults;
+  }
+
+  @Override
+  public @Nullable TableFile index(long table) {
+    List<TableFile> parts = parts(table);
+    if (parts.size() > 1) {
+      throw new IllegalStateException("table " + table + " has no index to probe");
+    }
+    return parts.isEmpty() ? null : parts.getFirst();
+  }
+
+  @Override
+  public Lookup lookup(int store, int lookup) {
+    return lookups.get(store).get(lookup);
+  }
+
+  @Override
+  public void record(Fault fault) {
+    faults.add(fault);
+  }
+
+  public int covers() {
+    return covers;
+  }
+
+  /** Every batch of this generation and those before it has been merged, everywhere. */
+  public void drained(int generation) {
+    covers = Math.max(covers, generation);
+  }
+
+  /** Whether the partition is known to hold its share of the fixpoint, and so needs nothing more. */
+  public boolean isFinished() {
+    return covers == Generation.EVERYTHING;
+  }
+
+  /** What the partition may claim to cover, given every rewind that has been committed. */
+  public int covers(List<Rewind> rewinds) {
+    return isFinished() ? covers : Math.min(covers, missedPoint(rewinds));
+  }
+
+  /** Undergoes the rewinds that it has missed, and says how many facts that makes pending again. */
+  public long rewind(List<Rewind> rewinds) {
+    int point = missedPoint(rewinds);
+    covers = covers(rewinds);
+    attempt = rewinds.size() - 1;
+    return origins.stream().mapToLong(origin -> origin.rewind(point)).sum();
+  }
+
+  private int missedPoint(List<Rewind> rewinds) {
+    return rewinds.stream()
+        .skip(attempt + 1L)
+        .mapToInt(Rewind::point)
+        .min()
+        .orElse(Generation.EVERYTHING);
+  }
+
+  public Standing standing() {
+    return new Standing(
+        attempt,
+        covers,
+        new LinkedHashSet<>(faults),
+        cursors().stream().map(Cursor::marks).toList());
+  }
+
+  public void restore(Standing standing) {
+    attempt = standing.attempt();
+    covers = standing.covers();
+    faults.addAll(standing.faults());
+    List<Cursor> cursors = cursors();
+    for (int i = 0; i < cursors.size(); i++) {
+      cursors.get(i).restore(standing.marks().get(i));
+    }
+  }
+
+  /** The size of the facts alone. */
+  public long factBytes() {
+    return stores.stream().mapToLong(store -> store.facts().bytes()).sum();
+  }
+
+  private List<Cursor> cursors() {
+    return origins.stream().filter(Cursor.class::isInstance).map(Cursor.class::cast).toList();
+  }
+
+  private List<TableFile> parts(long table) {
+    List<TableFile> parts = inputs.get(table);
+    if (parts == null) {
+      throw new IllegalStateException("table " + table + " is not among the stage's inputs");
+    }
+    return parts;
+  }
+
+  @Override
+  public void close() {
+    stores.forEach(StoreState::close);
+    lookups.forEach(each -> each.forEach(Lookup::close));
+  }
+}

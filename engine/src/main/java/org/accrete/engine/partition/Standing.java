@@ -1,0 +1,16 @@
+package org.accrete.engine.partition;
+
+import java.util.List;
+import java.util.Set;
+import org.accrete.engine.store.Cursor;
+import org.accrete.language.plan.Fault;
+
+/**
+ * All of a partition but its stores' facts. It closes each cut of a checkpoint.
+ *
+ * @param attempt the last of the stage's rewinds that the partition has undergone
+ * @param covers every consequence of a firing up to this generation that was meant for the
+ *     partition is in it
+ * @param marks of each origin that is fired by a cursor, in order
+ */
+public record Standing(int attempt, int covers, Set<Fault> faults, List<List<Cursor.Mark>> marks) {}

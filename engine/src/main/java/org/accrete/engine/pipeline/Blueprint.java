@@ -1,0 +1,177 @@
+package org.accrete.engine.pipeline;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.accrete.engine.exchange.Channel;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Step;
+import org.accrete.language.plan.Store;
+
+/**
+ * A stage's plan, cut at its exchanges into segments that channels join. Every node works out the
+ * same one, so they can name channels and origins by number.
+ */
+public final class Blueprint {
+  /** Somewhere that facts fire from, and the segments that each of them starts. */
+  public record Origin(Source source, List<Segment> segments) {}
+
+  private final StagePlan plan;
+  private final List<Channel> channels = new ArrayList<>();
+  private final Map<Integer, Segment> onward = new LinkedHashMap<>();
+  private final List<Origin> origins = new ArrayList<>();
+
+  public Blueprint(StagePlan plan) {
+    this.plan = plan;
+    for (Store store : plan.stores()) {
+      channels.add(new Channel(store.types(), store.route(), store.merge(), 0));
+    }
+    for (int number = 0; number < plan.pipelines().size(); number++) {
+      Pipeline pipeline = plan.pipelines().get(number);
+      originOf(pipeline.source()).segments().add(cut(number, pipeline));
+    }
+  }
+
+  public StagePlan plan() {
+    return plan;
+  }
+
+  /** The stores' channels, under the stores' numbers, and then the exchanges'. */
+  public List<Channel> channels() {
+    return channels;
+  }
+
+  /** The segment that each exchange's channel leads to, those nearest to a store first. */
+  public Map<Integer, Segment> onward() {
+    return onward;
+  }
+
+  public List<Origin> origins() {
+    return origins;
+  }
+
+  /** Whether any pipeline starts from this store's facts. */
+  public boolean fires(int store) {
+    return origins.stream().anyMatch(origin -> firesStore(origin.source(), store));
+  }
+
+  private Origin originOf(Source source) {
+    for (Origin origin : origins) {
+      if (source instanceof Source.Fired fired && firesStore(origin.source(), fired.store())) {
+        return origin;
+      }
+    }
+    origins.add(new Origin(source, new ArrayList<>()));
+    return origins.getLast();
+  }
+
+  private static boolean firesStore(Source source, int store) {
+    return source instanceof Source.Fired fired && fired.store() == store;
+  }
+
+  /** Works from the last step back, and returns the first segment. */
+  private Segment cut(int number, Pipeline pipeline) {
+    List<Step> steps = pipeline.steps();
+    List<SortedSet<Integer>> live = liveness(steps);
+    int end = steps.size();
+    int exit = -1;
+    int level = 0;
+    for (int at = end - 1; ; at--) {
+      if (at >= 0 && !(steps.get(at) instanceof Step.Exchange)) {
+        continue;
+      }
+      List<Integer> carried = at < 0 ? List.of() : List.copyOf(live.get(at));
+      List<Binding> entry = at < 0 ? pipeline.source().bindings() : inOrder(carried);
+      Segment segment =
+          new Segment(
+              number,
+              pipeline,
+              entry,
+              steps.subList(at + 1, end),
+              live.subList(at + 1, end),
+              exit,
+              level);
+      if (at < 0) {
+        return segment;
+      }
+      exit = channels.size();
+      end = at + 1;
+      onward.put(exit, segment);
+      channels.add(
+          new Channel(
+              carried.stream().map(pipeline.registers()::get).toList(),
+              renumber(((Step.Exchange) steps.get(at)).route(), carried),
+              Store.Merge.COLLECT,
+              ++level));
+    }
+  }
+
+  /** For each step, the registers needed after it. An exchange also carries its key. */
+  private static List<SortedSet<Integer>> liveness(List<Step> steps) {
+    List<SortedSet<Integer>> after = new ArrayList<>();
+    SortedSet<Integer> live = new TreeSet<>();
+    for (Step step : steps.reversed()) {
+      if (step instanceof Step.Exchange) {
+        live.addAll(reads(step));
+      }
+      after.addFirst(new TreeSet<>(live));
+      writes(step).forEach(live::remove);
+      live.addAll(reads(step));
+    }
+    return after;
+  }
+
+  private static List<Integer> reads(Step step) {
+    return switch (step) {
+      case Step.Probe probe -> probe.key();
+      case Step.ProbeStore probe -> probe.key();
+      case Step.Exists exists -> exists.key();
+      case Step.Compute compute -> compute.value().registers();
+      case Step.Filter filter -> filter.test().registers();
+      case Step.Range range when range.step() == Step.Range.TOWARDS ->
+          List.of(range.from(), range.to());
+      case Step.Range range -> List.of(range.from(), range.to(), range.step());
+      case Step.Exchange(Route.Hashed hashed) -> hashed.key();
+      case Step.Exchange(Route.Sliced sliced) -> sliced.key();
+      case Step.Exchange _ -> List.of();
+      case Step.Emit emit -> emit.registers();
+    };
+  }
+
+  static List<Integer> writes(Step step) {
+    return switch (step) {
+      case Step.Probe probe -> probe.bindings().stream().map(Binding::register).toList();
+      case Step.ProbeStore probe -> probe.bindings().stream().map(Binding::register).toList();
+      case Step.Exists exists -> List.of(exists.register());
+      case Step.Compute compute -> List.of(compute.register());
+      case Step.Range range -> List.of(range.register());
+      case Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
+    };
+  }
+
+  private static List<Binding> inOrder(List<Integer> registers) {
+    return IntStream.range(0, registers.size())
+        .mapToObj(column -> new Binding(column, registers.get(column)))
+        .toList();
+  }
+
+  /** Restates a route over registers as one over the columns that carry them. */
+  private static Route renumber(Route route, List<Integer> carried) {
+    return switch (route) {
+      case Route.Hashed hashed ->
+          new Route.Hashed(hashed.key().stream().map(carried::indexOf).toList());
+      case Route.Sliced sliced ->
+          new Route.Sliced(
+              sliced.key().stream().map(carried::indexOf).toList(), sliced.hubs(), List.of());
+      case Route.Everywhere _, Route.Anywhere _ -> route;
+    };
+  }
+}

@@ -1,0 +1,26 @@
+package org.accrete.engine.pipeline;
+
+import java.util.List;
+import java.util.SortedSet;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Step;
+
+/**
+ * The steps of a pipeline that run in one partition: from its source or an exchange, up to and
+ * including the next exchange.
+ *
+ * @param number the pipeline's place in the stage's plan
+ * @param entry how arriving columns fill the registers
+ * @param liveAfter for each step, the registers that later steps read
+ * @param exit the channel that a final exchange sends on
+ * @param exitLevel that channel's credit level, or 0 if there is no exchange
+ */
+public record Segment(
+    int number,
+    Pipeline pipeline,
+    List<Binding> entry,
+    List<Step> steps,
+    List<SortedSet<Integer>> liveAfter,
+    int exit,
+    int exitLevel) {}

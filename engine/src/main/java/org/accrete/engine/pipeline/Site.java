@@ -1,0 +1,18 @@
+package org.accrete.engine.pipeline;
+
+import org.accrete.base.table.TableFile;
+import org.accrete.engine.store.Lookup;
+import org.accrete.language.plan.Fault;
+import org.jspecify.annotations.Nullable;
+
+/** The partition that a pipeline is running in. */
+public interface Site {
+  int number();
+
+  /** This partition's part of a keyed table, or null if the catalogue says that it has no rows. */
+  @Nullable TableFile index(long table);
+
+  Lookup lookup(int store, int lookup);
+
+  void record(Fault fault);
+}

@@ -1,0 +1,47 @@
+package org.accrete.engine.pipeline;
+
+import java.util.Arrays;
+import java.util.Collection;
+
+/** Some rows on their way through a segment: {@code registers[r][0..rows)}, for the live r. */
+final class Vector {
+  private static final long[] DEAD = new long[0];
+
+  final long[][] registers;
+  final int capacity;
+  int rows;
+
+  Vector(int registerCount, int capacity) {
+    this.registers = new long[registerCount][];
+    this.capacity = capacity;
+    Arrays.fill(registers, DEAD);
+  }
+
+  /** A register's values. It comes to life the first time that it is asked for. */
+  long[] register(int register) {
+    if (registers[register] == DEAD) {
+      registers[register] = new long[capacity];
+    }
+    return registers[register];
+  }
+
+  long[][] select(Collection<Integer> which) {
+    return which.stream().map(this::register).toArray(long[][]::new);
+  }
+
+  /** An empty vector of the same shape. */
+  Vector sibling() {
+    return new Vector(registers.length, capacity);
+  }
+
+  /** Copies the chosen rows of each column. Copying a column onto itself needs rising rows. */
+  static void gather(long[][] from, int[] chosen, int count, long[][] to) {
+    for (int column = 0; column < from.length; column++) {
+      long[] source = from[column];
+      long[] target = to[column];
+      for (int i = 0; i < count; i++) {
+        target[i] = source[chosen[i]];
+      }
+    }
+  }
+}

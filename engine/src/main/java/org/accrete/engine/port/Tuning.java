@@ -1,0 +1,28 @@
+package org.accrete.engine.port;
+
+/**
+ * The engine's sizes and intervals, the same on every node. None of them can change an answer; a
+ * simulator shrinks them so that small inputs meet every boundary.
+ *
+ * @param vectorRows the most rows in a batch, and in a pipeline at once
+ * @param stepRows about how many rows a worker handles before it looks for other duties
+ * @param creditBytes what a worker may have unmerged at all nodes together, for each credit level
+ * @param cacheAfterRows a worker remembers what it sends to a store once it has sent this many
+ * @param pieceBytes the size of a checkpoint piece
+ * @param generationNanos the shortest generation; they lengthen as a stage ages
+ * @param symbolBytes the most heap that one stage's symbols may take on one node
+ */
+public record Tuning(
+    int vectorRows,
+    int stepRows,
+    int creditBytes,
+    int cacheAfterRows,
+    int pieceBytes,
+    long generationNanos,
+    long symbolBytes) {
+
+  public static Tuning standard() {
+    long heapBytes = Runtime.getRuntime().maxMemory();
+    return new Tuning(1024, 16_384, 4 << 20, 4096, 256 << 10, 100_000_000, heapBytes / 3);
+  }
+}

@@ -1,0 +1,46 @@
+package org.accrete.engine.sealing;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.accrete.base.table.Statistics;
+import org.accrete.base.table.TableImage;
+import org.accrete.engine.port.Decisions.Durable;
+import org.accrete.engine.port.Decisions.Written;
+import org.accrete.engine.port.Parts;
+
+/** Builds table files off the workers' threads, and sees them onto two disks. */
+public record Publication(Parts parts, Executor compute) {
+  /** An empty partition has no file. */
+  static final CompletableFuture<Written> NOTHING =
+      CompletableFuture.completedFuture(new Written(List.of(), Statistics.EMPTY));
+
+  CompletableFuture<Written> publish(long table, int partition, Supplier<TableImage> build) {
+    return CompletableFuture.supplyAsync(build, compute)
+        .thenCompose(
+            image ->
+                parts
+                    .publish(image.part(table, partition, 0), image.bytes())
+                    .whenComplete((_, _) -> image.close())
+                    .thenApply(durable -> new Written(List.of(durable), image.statistics())));
+  }
+
+  /** Makes a part durable again after an epoch has cast doubt on its holders, if it is still here. */
+  Optional<CompletableFuture<Written>> renew(Written written) {
+    if (written.parts().isEmpty()) {
+      return Optional.of(NOTHING);
+    }
+    Durable before = written.parts().getFirst();
+    Optional<MemorySegment> bytes = parts.open(before.part());
+    return bytes.map(
+        file ->
+            parts
+                .publish(before.part(), file)
+                .whenComplete((_, _) -> Reference.reachabilityFence(file))
+                .thenApply(durable -> new Written(List.of(durable), written.statistics())));
+  }
+}

@@ -1,0 +1,139 @@
+package org.accrete.engine.sealing;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.function.Supplier;
+import org.accrete.base.memory.Rows;
+import org.accrete.base.table.Statistics;
+import org.accrete.base.table.TableFile;
+import org.accrete.engine.partition.Partition;
+import org.accrete.engine.port.Decisions.Written;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Store;
+
+/** One partition's stores on their way to being tables: final ones, or a snapshot. */
+public final class Sealing {
+  private final List<Store> stores;
+  private final int partition;
+  private final Publication publication;
+  private final Map<Integer, Supplier<CompletableFuture<Written>>> recipes = new TreeMap<>();
+  private final Map<Integer, CompletableFuture<Written>> results = new TreeMap<>();
+
+  private Sealing(List<Store> stores, int partition, Publication publication) {
+    this.stores = stores;
+    this.partition = partition;
+    this.publication = publication;
+  }
+
+  /** Seals a finished partition. It must stay open until this has {@link #settled}. */
+  public static Sealing ofFinal(
+      List<Store> stores, Partition from, long firstTable, Sealer sealer, Publication publication) {
+    int number = from.number();
+    Sealing sealing = new Sealing(stores, number, publication);
+    for (int i = 0; i < stores.size(); i++) {
+      Store store = stores.get(i);
+      Rows facts = from.stores().get(i).facts();
+      long table = firstTable + i;
+      if (store.seal().isPresent()) {
+        sealing.start(
+            i,
+            () ->
+                facts.size() == 0
+                    ? Publication.NOTHING
+                    : publication.publish(table, number, () -> sealer.seal(store, facts, number)));
+      }
+    }
+    return sealing;
+  }
+
+  /** Copies the output stores as they are now, so that the partition can work on. */
+  public static Sealing ofSnapshot(
+      List<Store> stores,
+      Partition from,
+      long firstTable,
+      Map<Integer, List<TableFile>> previous,
+      Sealer sealer,
+      Publication publication) {
+    Sealing sealing = new Sealing(stores, from.number(), publication);
+    for (int i = 0; i < stores.size(); i++) {
+      Store store = stores.get(i);
+      if (store.seal().filter(Sealing::isShown).isEmpty()) {
+        continue;
+      }
+      Rows facts = from.stores().get(i).facts();
+      List<TableFile> before = previous.getOrDefault(i, List.of());
+      if (facts.size() == 0 && before.isEmpty()) {
+        sealing.results.put(i, Publication.NOTHING);
+      } else {
+        Rows copy = facts.copy(sealer.memory());
+        sealing.results.put(
+            i,
+            publication
+                .publish(firstTable + i, from.number(), () -> sealer.snapshot(store, copy, before))
+                .whenComplete((_, _) -> copy.close()));
+      }
+    }
+    return sealing;
+  }
+
+  private static boolean isShown(Seal seal) {
+    return seal.role() instanceof Seal.Output && seal.reduction().isEmpty();
+  }
+
+  private void start(int store, Supplier<CompletableFuture<Written>> recipe) {
+    recipes.put(store, recipe);
+    results.put(store, recipe.get());
+  }
+
+  /** After a change of epoch, a holder of a final part may be gone. */
+  public void renew() {
+    recipes.forEach(
+        (store, recipe) -> {
+          CompletableFuture<Written> result = results.get(store);
+          if (result != null && result.isDone()) {
+            Optional<CompletableFuture<Written>> renewed =
+                result.isCompletedExceptionally()
+                    ? Optional.empty()
+                    : publication.renew(result.resultNow());
+            results.put(store, renewed.orElseGet(recipe));
+          }
+        });
+  }
+
+  /** Completes when nothing is reading the partition any more, whatever the outcome. */
+  public CompletableFuture<Void> settled() {
+    return CompletableFuture.allOf(results.values().toArray(CompletableFuture[]::new));
+  }
+
+  public boolean isDurable() {
+    return results.values().stream()
+        .allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
+  }
+
+  public Optional<Throwable> failure() {
+    return results.values().stream()
+        .filter(CompletableFuture::isCompletedExceptionally)
+        .map(result -> result.handle((_, error) -> error).join())
+        .map(error -> error instanceof CompletionException ? error.getCause() : error)
+        .findFirst();
+  }
+
+  /** Only once it {@link #isDurable}. */
+  public Harvest harvest(Set<Fault> faults) {
+    Map<Integer, Written> written = new TreeMap<>();
+    results.forEach(
+        (store, result) -> {
+          Written part = result.resultNow();
+          boolean isCopy = stores.get(store).route() instanceof Route.Everywhere && partition > 0;
+          written.put(store, isCopy ? new Written(part.parts(), Statistics.EMPTY) : part);
+        });
+    return new Harvest(written, faults);
+  }
+}

@@ -1,0 +1,2 @@
+/** Turning stores into durable tables, with exact aggregates. */
+package org.accrete.engine.sealing;

@@ -1,0 +1,77 @@
+package org.accrete.engine.store;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fires a {@link Feed} in order. The rows before the cursor are fired and the rest are pending, so
+ * one mark for each generation stands in for a stamp on every row.
+ */
+public final class Cursor implements Pending {
+  private static final int MAX_MARKS = 128;
+
+  /** Every row before {@code position} was fired in this generation or an earlier one. */
+  public record Mark(int generation, long position) {}
+
+  private final Feed feed;
+  private final List<Mark> marks = new ArrayList<>();
+  private long position;
+  private int taken;
+
+  public Cursor(Feed feed) {
+    this.feed = feed;
+  }
+
+  @Override
+  public long count() {
+    return feed.size() - position;
+  }
+
+  @Override
+  public long urgency() {
+    return -count();
+  }
+
+  @Override
+  public int take(int limit, long[][] columns) {
+    taken = feed.read(position, limit, columns);
+    return taken;
+  }
+
+  @Override
+  public void fired(int generation) {
+    position += taken;
+    if (!marks.isEmpty() && marks.getLast().generation() == generation) {
+      marks.removeLast();
+    }
+    marks.add(new Mark(generation, position));
+    if (marks.size() > MAX_MARKS) {
+      // Without its mark, a row looks as if it was fired later than it was, which is safe.
+      for (int i = 0; i < MAX_MARKS / 4; i++) {
+        marks.remove(i);
+      }
+    }
+  }
+
+  @Override
+  public long rewind(int point) {
+    long before = position;
+    marks.removeIf(mark -> mark.generation() > point);
+    position = markedPosition();
+    return before - position;
+  }
+
+  public List<Mark> marks() {
+    return List.copyOf(marks);
+  }
+
+  public void restore(List<Mark> saved) {
+    marks.clear();
+    marks.addAll(saved);
+    position = markedPosition();
+  }
+
+  private long markedPosition() {
+    return marks.isEmpty() ? 0 : marks.getLast().position();
+  }
+}

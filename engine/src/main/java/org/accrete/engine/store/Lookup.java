@@ -1,0 +1,76 @@
+package org.accrete.engine.store;
+
+import java.util.List;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Rows;
+import org.accrete.base.memory.Words;
+import org.accrete.base.table.Key;
+
+/**
+ * Finds a store's facts by some of their columns. Facts with one key form a chain, newest first, so
+ * a suspended walk is not disturbed by those that arrive meanwhile.
+ */
+public final class Lookup implements AutoCloseable {
+  /** Where a chain ends. */
+  public static final int END = -1;
+
+  private final Rows facts;
+  private final List<Integer> columns;
+  private final Scratch scratch;
+  private final Rows heads;
+  private final KeyIndex index;
+  private final Words older;
+  private int indexed;
+
+  public Lookup(Rows facts, List<Type> types, List<Integer> columns, Scratch scratch) {
+    this.facts = facts;
+    this.columns = columns;
+    this.scratch = scratch;
+    heads = new Rows(scratch.memory, columns.size() + 1);
+    List<Type> keyTypes = columns.stream().map(types::get).toList();
+    index = new KeyIndex(heads, Key.leading(keyTypes, columns.size()), scratch);
+    older = new Words(scratch.memory);
+  }
+
+  /** Gives the newest fact with each key, or {@link #END}. */
+  public void first(long[][] keys, int count, int[] found) {
+    catchUp();
+    index.find(keys, count, found);
+    for (int i = 0; i < count; i++) {
+      found[i] = found[i] == KeyIndex.ABSENT ? END : (int) heads.get(found[i], columns.size());
+    }
+  }
+
+  public int next(int fact) {
+    return older.getInt(fact);
+  }
+
+  public Rows facts() {
+    return facts;
+  }
+
+  private void catchUp() {
+    int head = columns.size();
+    older.reserveInts(facts.size());
+    while (indexed < facts.size()) {
+      int count = Math.min(scratch.vectorRows, facts.size() - indexed);
+      long[][] keys = scratch.columns(head);
+      for (int k = 0; k < head; k++) {
+        facts.read(columns.get(k), indexed, count, keys[k]);
+      }
+      index.findOrAdd(keys, count, scratch.rows);
+      for (int i = 0; i < count; i++, indexed++) {
+        int row = scratch.rows[i];
+        older.setInt(indexed, row < 0 ? END : (int) heads.get(row, head));
+        heads.set(row < 0 ? ~row : row, head, indexed);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    heads.close();
+    index.close();
+    older.close();
+  }
+}

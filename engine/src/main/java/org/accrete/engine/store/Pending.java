@@ -1,0 +1,24 @@
+package org.accrete.engine.store;
+
+/**
+ * The facts of one store or scan, in one partition, that have yet to be fired.
+ *
+ * <p>Every fact is either pending or stamped with the generation in which its firing ended. Facts
+ * that were taken stay pending until {@link #fired}, so a half-done firing is never mistaken for a
+ * whole one.
+ */
+public interface Pending {
+  long count();
+
+  /** Among partitions, the one with the lowest urgency fires first. Only asked if facts pend. */
+  long urgency();
+
+  /** Copies up to {@code limit} of the best pending facts, and says how many. */
+  int take(int limit, long[][] columns);
+
+  /** Stamps the facts that were last taken. */
+  void fired(int generation);
+
+  /** Makes pending each fact that is stamped after {@code point}, and says how many those were. */
+  long rewind(int point);
+}

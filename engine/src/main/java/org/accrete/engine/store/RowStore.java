@@ -1,0 +1,102 @@
+package org.accrete.engine.store;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import org.accrete.base.columns.ByteSink;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Rows;
+import org.accrete.base.table.Key;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Facts that never change, in order of arrival. So the pending ones are a suffix, and so are those
+ * that the backup has not seen.
+ */
+final class RowStore implements StoreState, Feed {
+  private final List<Type> types;
+  private final Scratch scratch;
+  private final Rows rows;
+  private final @Nullable KeyIndex index;
+  private final Cursor cursor = new Cursor(this);
+  private int saved;
+  private int cutEnd;
+
+  RowStore(List<Type> types, boolean distinct, Scratch scratch) {
+    this.types = types;
+    this.scratch = scratch;
+    rows = new Rows(scratch.memory, types.size());
+    index = distinct ? new KeyIndex(rows, Key.leading(types, types.size()), scratch) : null;
+  }
+
+  @Override
+  public void merge(long[][] columns, int count) {
+    if (index == null) {
+      rows.append(columns, count);
+    } else {
+      index.findOrAdd(columns, count, scratch.rows);
+    }
+  }
+
+  @Override
+  public Rows facts() {
+    return rows;
+  }
+
+  @Override
+  public Pending pending() {
+    return cursor;
+  }
+
+  @Override
+  public long size() {
+    return rows.size();
+  }
+
+  @Override
+  public int read(long from, int limit, long[][] columns) {
+    int count = (int) Math.min(limit, rows.size() - from);
+    for (int column = 0; column < rows.width(); column++) {
+      rows.read(column, (int) from, count, columns[column]);
+    }
+    return count;
+  }
+
+  @Override
+  public void beginCut() {
+    cutEnd = rows.size();
+  }
+
+  @Override
+  public boolean save(ByteSink out) {
+    int count = Math.min(scratch.vectorRows, cutEnd - saved);
+    if (count == 0) {
+      return false;
+    }
+    out.putInt(count);
+    for (int column = 0; column < rows.width(); column++) {
+      rows.read(column, saved, count, scratch.values);
+      scratch.packValues(out, types.get(column), count);
+    }
+    saved += count;
+    return true;
+  }
+
+  @Override
+  public void forgetSaved() {
+    saved = 0;
+  }
+
+  @Override
+  public void restore(ByteBuffer section) {
+    int count = section.getInt();
+    merge(scratch.unpack(section, types, count), count);
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    if (index != null) {
+      index.close();
+    }
+  }
+}

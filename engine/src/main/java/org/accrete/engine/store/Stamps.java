@@ -1,0 +1,143 @@
+package org.accrete.engine.store;
+
+import org.accrete.base.memory.Rows;
+import org.accrete.base.memory.Words;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which of a {@link ValueStore}'s facts are pending, and when the others were fired.
+ *
+ * <p>A fact that improves while it is pending stays one pending fact, and only its latest value
+ * fires. The two marks for unfired facts are later than any generation, so a rewind treats a firing
+ * that was cut short like any other that must be done again.
+ */
+final class Stamps implements Pending, AutoCloseable {
+  private static final int PENDING = Integer.MAX_VALUE;
+  private static final int FIRING = PENDING - 1;
+
+  private final Rows facts;
+  private final @Nullable Ranking ranking;
+  private final Unsaved unsaved;
+  private final Scratch scratch;
+  private final Words stamps;
+  private final BestFirstQueue queue;
+  private int[] taken = new int[0];
+  private int takenCount;
+  private long pending;
+
+  /** With no ranking, facts fire in no particular order. */
+  Stamps(Rows facts, @Nullable Ranking ranking, Unsaved unsaved, Scratch scratch) {
+    this.facts = facts;
+    this.ranking = ranking;
+    this.unsaved = unsaved;
+    this.scratch = scratch;
+    stamps = new Words(scratch.memory);
+    queue = new BestFirstQueue(scratch.memory);
+  }
+
+  /** Makes room for the facts that have just been added. */
+  void reserve() {
+    stamps.reserveInts(facts.size());
+  }
+
+  /** The fact is new, or has a better value. */
+  void improved(int fact) {
+    if (stamps.getInt(fact) != PENDING) {
+      stamps.setInt(fact, PENDING);
+      pending++;
+    } else if (ranking == null) {
+      return;
+    }
+    queue.add(rank(fact), fact);
+    if (queue.size() > 4 * pending + scratch.vectorRows) {
+      queue.removeStale(this::isStale);
+    }
+  }
+
+  int get(int fact) {
+    return stamps.getInt(fact);
+  }
+
+  /** Sets a stamp from a checkpoint. A {@link #rewind} must follow before anything fires. */
+  void restore(int fact, int stamp) {
+    stamps.setInt(fact, stamp);
+  }
+
+  @Override
+  public long count() {
+    return pending;
+  }
+
+  @Override
+  public long urgency() {
+    return ranking == null ? -pending : queue.leastRank();
+  }
+
+  @Override
+  public int take(int limit, long[][] columns) {
+    if (taken.length < limit) {
+      taken = new int[scratch.vectorRows];
+    }
+    takenCount = 0;
+    while (takenCount == 0) {
+      int entries = queue.take(limit, taken, scratch.values);
+      facts.gather(facts.width() - 1, taken, entries, scratch.hashes);
+      for (int i = 0; i < entries; i++) {
+        if (!isStale(taken[i], scratch.values[i])) {
+          stamps.setInt(taken[i], FIRING);
+          taken[takenCount++] = taken[i];
+        }
+      }
+    }
+    pending -= takenCount;
+    for (int column = 0; column < facts.width(); column++) {
+      facts.gather(column, taken, takenCount, columns[column]);
+    }
+    return takenCount;
+  }
+
+  @Override
+  public void fired(int generation) {
+    for (int i = 0; i < takenCount; i++) {
+      if (stamps.getInt(taken[i]) == FIRING) {
+        stamps.setInt(taken[i], generation);
+        unsaved.mark(taken[i]);
+      }
+    }
+  }
+
+  @Override
+  public long rewind(int point) {
+    queue.close();
+    pending = 0;
+    long again = 0;
+    for (int fact = 0; fact < facts.size(); fact++) {
+      int stamp = stamps.getInt(fact);
+      if (stamp > point) {
+        if (stamp != PENDING) {
+          stamps.setInt(fact, PENDING);
+          unsaved.mark(fact);
+          again++;
+        }
+        queue.add(rank(fact), fact);
+        pending++;
+      }
+    }
+    return again;
+  }
+
+  private long rank(int fact) {
+    return ranking == null ? 0 : ranking.rank(facts.get(fact, facts.width() - 1));
+  }
+
+  /** Values only improve, so of a pending fact's entries exactly one has its present rank. */
+  private boolean isStale(int fact, long rank) {
+    return rank(fact) != rank;
+  }
+
+  @Override
+  public void close() {
+    stamps.close();
+    queue.close();
+  }
+}

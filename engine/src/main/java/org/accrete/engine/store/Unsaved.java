@@ -1,0 +1,57 @@
+package org.accrete.engine.store;
+
+import org.accrete.base.memory.Memory;
+import org.accrete.base.memory.Words;
+
+/** A bit for each fact that has changed since the backup was last sent it. */
+final class Unsaved implements AutoCloseable {
+  private final Words bits;
+  private int next;
+  private int end;
+
+  Unsaved(Memory memory) {
+    bits = new Words(memory);
+  }
+
+  void reserve(int facts) {
+    bits.reserve((facts >>> 6) + 1);
+  }
+
+  void mark(int fact) {
+    bits.set(fact >>> 6, bits.get(fact >>> 6) | 1L << fact);
+  }
+
+  void markAll(int facts) {
+    for (int fact = 0; fact < facts; fact++) {
+      mark(fact);
+    }
+  }
+
+  /** Starts one pass over the first {@code facts} facts. */
+  void beginPass(int facts) {
+    next = 0;
+    end = facts;
+  }
+
+  /** Clears and gives the pass's next marked facts; none once it is over. */
+  int take(int[] facts) {
+    int count = 0;
+    while (next < end && count < facts.length) {
+      long word = bits.get(next >>> 6);
+      long ahead = word >>> next;
+      if (ahead == 0) {
+        next = (next | 63) + 1;
+      } else {
+        next += Long.numberOfTrailingZeros(ahead);
+        bits.set(next >>> 6, word & ~(1L << next));
+        facts[count++] = next++;
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public void close() {
+    bits.close();
+  }
+}

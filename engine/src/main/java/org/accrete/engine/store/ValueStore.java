@@ -1,0 +1,165 @@
+package org.accrete.engine.store;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.base.columns.ByteSink;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Rows;
+import org.accrete.base.table.Key;
+import org.accrete.language.plan.Store;
+
+/**
+ * One fact for each key, whose last column only improves.
+ *
+ * <p>A cut is written while merging goes on, so it may show a fact as it was after the cut began.
+ * That is safe: the later value is as sound, and it comes with its own stamp.
+ */
+final class ValueStore implements StoreState {
+  private final List<Type> types;
+  private final List<Type> savedTypes;
+  private final int valueColumn;
+  private final Store.Merge merge;
+  private final Ranking ranking;
+  private final boolean symbolic;
+  private final boolean fires;
+  private final Scratch scratch;
+  private final Rows rows;
+  private final KeyIndex index;
+  private final Unsaved unsaved;
+  private final Stamps stamps;
+
+  ValueStore(List<Type> types, Store.Merge merge, boolean fires, Scratch scratch) {
+    this.types = types;
+    this.merge = merge;
+    this.fires = fires;
+    this.scratch = scratch;
+    savedTypes = new ArrayList<>(types);
+    savedTypes.add(Type.NUMBER);
+    valueColumn = types.size() - 1;
+    ranking = Ranking.of(types.getLast(), merge);
+    symbolic = types.getLast() == Type.SYMBOL;
+    rows = new Rows(scratch.memory, types.size());
+    index = new KeyIndex(rows, Key.leading(types, valueColumn), scratch);
+    unsaved = new Unsaved(scratch.memory);
+    boolean ordered = !symbolic && merge != Store.Merge.COUNT;
+    stamps = new Stamps(rows, ordered ? ranking : null, unsaved, scratch);
+  }
+
+  @Override
+  public void merge(long[][] columns, int count) {
+    int[] found = findOrAdd(columns, count);
+    long[] values = columns[valueColumn];
+    for (int i = 0; i < count; i++) {
+      int row = found[i];
+      if (row < 0) {
+        improve(~row, values[i]);
+      } else if (isBetter(values[i], rows.get(row, valueColumn))) {
+        improve(row, values[i]);
+      }
+    }
+  }
+
+  /** Adds one to each key's value, which starts at zero. */
+  void increment(long[][] keys, int count) {
+    int[] found = findOrAdd(keys, count);
+    for (int i = 0; i < count; i++) {
+      int row = found[i];
+      improve(row < 0 ? ~row : row, row < 0 ? 1 : rows.get(row, valueColumn) + 1);
+    }
+  }
+
+  private int[] findOrAdd(long[][] keys, int count) {
+    index.findOrAdd(keys, count, scratch.rows);
+    unsaved.reserve(rows.size());
+    if (fires) {
+      stamps.reserve();
+    }
+    return scratch.rows;
+  }
+
+  private boolean isBetter(long value, long present) {
+    if (symbolic) {
+      int order = scratch.symbols.compare(value, present);
+      return merge == Store.Merge.MIN ? order < 0 : order > 0;
+    }
+    return ranking.rank(value) < ranking.rank(present);
+  }
+
+  private void improve(int row, long value) {
+    rows.set(row, valueColumn, value);
+    unsaved.mark(row);
+    if (fires) {
+      stamps.improved(row);
+    }
+  }
+
+  @Override
+  public Rows facts() {
+    return rows;
+  }
+
+  @Override
+  public Pending pending() {
+    return stamps;
+  }
+
+  @Override
+  public void beginCut() {
+    unsaved.beginPass(rows.size());
+  }
+
+  @Override
+  public boolean save(ByteSink out) {
+    int[] changed = scratch.rows;
+    int count = unsaved.take(changed);
+    if (count == 0) {
+      return false;
+    }
+    out.putInt(count);
+    for (int column = 0; column < types.size(); column++) {
+      rows.gather(column, changed, count, scratch.values);
+      scratch.packValues(out, types.get(column), count);
+    }
+    for (int i = 0; i < count; i++) {
+      scratch.values[i] = fires ? stamps.get(changed[i]) : 0;
+    }
+    scratch.packValues(out, Type.NUMBER, count);
+    return true;
+  }
+
+  @Override
+  public void forgetSaved() {
+    unsaved.markAll(rows.size());
+  }
+
+  /** Counts are not taken from a checkpoint: only their stamps, where the witnesses bear them out. */
+  @Override
+  public void restore(ByteBuffer section) {
+    int count = section.getInt();
+    long[][] columns = scratch.unpack(section, savedTypes, count);
+    int[] found = scratch.rows;
+    if (merge == Store.Merge.COUNT) {
+      index.find(columns, count, found);
+    } else {
+      findOrAdd(columns, count);
+      for (int i = 0; i < count; i++) {
+        found[i] = found[i] < 0 ? ~found[i] : found[i];
+        rows.set(found[i], valueColumn, columns[valueColumn][i]);
+      }
+    }
+    for (int i = 0; fires && i < count; i++) {
+      if (found[i] >= 0 && rows.get(found[i], valueColumn) == columns[valueColumn][i]) {
+        stamps.restore(found[i], (int) columns[valueColumn + 1][i]);
+      }
+    }
+  }
+
+  @Override
+  public void close() {
+    rows.close();
+    index.close();
+    unsaved.close();
+    stamps.close();
+  }
+}

@@ -1,0 +1,2 @@
+/** Telling from counts alone that asynchronous work has ended. */
+package org.accrete.engine.termination;

@@ -1,0 +1,44 @@
+package org.accrete.engine.wave;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.port.Progress;
+import org.accrete.engine.wave.Report.Usage;
+
+/** What the leader has heard of one stage over all its epochs, kept for those who watch it. */
+final class Chronicle {
+  final long startNanos;
+  private final Map<NodeId, Usage> usage = new TreeMap<>();
+  private Usage total = Usage.NONE;
+  private List<Progress.NodeLoad> nodes = List.of();
+
+  Chronicle(long startNanos) {
+    this.startNanos = startNanos;
+  }
+
+  Progress record(long epoch, Progress.Phase phase, Report report) {
+    if (!report.usage().isEmpty()) {
+      usage.putAll(report.usage());
+      total = usage.values().stream().reduce(Usage.NONE, Usage::plus);
+      nodes = usage.entrySet().stream().map(each -> load(each.getKey(), each.getValue())).toList();
+    }
+    Report.Load load = report.load();
+    return new Progress(
+        epoch,
+        phase,
+        phase == Progress.Phase.RECOVERING || load.redoing(),
+        load.pending(),
+        total.bytesSent(),
+        load.memoryBytes(),
+        total.joinedByPipeline(),
+        load.rowsByStore(),
+        nodes);
+  }
+
+  private static Progress.NodeLoad load(NodeId node, Usage used) {
+    long joined = used.joinedByPipeline().stream().mapToLong(Long::longValue).sum();
+    return new Progress.NodeLoad(node, joined, used.merged(), used.busyNanos(), used.pending());
+  }
+}

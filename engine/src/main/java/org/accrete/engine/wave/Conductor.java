@@ -1,0 +1,199 @@
+package org.accrete.engine.wave;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.accrete.engine.partition.Generation;
+import org.accrete.engine.port.Decisions;
+import org.accrete.engine.port.Orders;
+import org.accrete.engine.port.Progress;
+import org.accrete.engine.port.Progress.Phase;
+import org.accrete.engine.port.Rewind;
+import org.accrete.engine.port.StageOrder;
+import org.accrete.engine.termination.Quiescence;
+import org.accrete.engine.wave.WaveMessage.Gather;
+import org.accrete.engine.wave.WaveMessage.Wave;
+
+/**
+ * The leader's part in one stage and one epoch: it sends waves one after another, and draws
+ * conclusions from them. No worker ever waits for it.
+ *
+ * <p>Invariant: a conclusion rests only on waves of this epoch that were answered for every
+ * partition. First every partition says what it covers, and the least becomes the rewind point.
+ * Once that is committed, waves watch for the fixpoint; then for every partition to be sealed.
+ */
+final class Conductor {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+  private static final long STUCK_NANOS = 5 * SECOND_NANOS;
+
+  private final long epoch;
+  private final int partitions;
+  private final long generationNanos;
+  private final Decisions decisions;
+  private final Chronicle chronicle;
+  private final Consumer<Progress> publish;
+  private final Quiescence termination = new Quiescence();
+  private final Pacer pacer;
+  private StageOrder order;
+  private Phase phase = Phase.RECOVERING;
+  private Generations generations;
+  private Gather gather = Gather.NOTHING;
+  private long waves;
+  private long effort = -1;
+  private long effortNanos;
+  private long usageNanos;
+  private long snapshotSettled = Wave.NO_SNAPSHOT;
+  private long snapshotSettledNanos;
+
+  Conductor(
+      Orders orders,
+      StageOrder order,
+      long generationNanos,
+      Decisions decisions,
+      Chronicle chronicle,
+      Consumer<Progress> publish,
+      long nowNanos) {
+    this.epoch = orders.epoch();
+    this.partitions = orders.placement().size();
+    this.order = order;
+    this.generationNanos = generationNanos;
+    this.decisions = decisions;
+    this.chronicle = chronicle;
+    this.publish = publish;
+    pacer = new Pacer(generationNanos, orders.members().size(), nowNanos);
+    generations = new Generations(0, generationNanos, nowNanos);
+    usageNanos = nowNanos;
+    update(order, nowNanos);
+    publish.accept(chronicle.record(epoch, phase, Report.NONE));
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  void update(StageOrder latest, long nowNanos) {
+    order = latest;
+    if (phase == Phase.RECOVERING && order.rewinds().getLast().epoch() == epoch) {
+      phase = Phase.RUNNING;
+      generations = new Generations(order.rewinds().size() - 1, generationNanos, nowNanos);
+      pacer.hurry(nowNanos);
+    }
+  }
+
+  long nanosToNextWave(long nowNanos) {
+    return pacer.nanosToNext(nowNanos);
+  }
+
+  /** Starts a wave, and gives up on the last one if it is still out. */
+  Wave nextWave(long nowNanos) {
+    pacer.sent(nowNanos);
+    if (gather == Gather.NOTHING && nowNanos - usageNanos > 2 * generationNanos) {
+      gather = Gather.USAGE;
+    }
+    boolean justSettled = nowNanos - snapshotSettledNanos < SECOND_NANOS;
+    long snapshot =
+        order
+            .snapshot()
+            .map(StageOrder.Snapshot::firstTable)
+            .filter(table -> table != snapshotSettled || !justSettled)
+            .orElse(Wave.NO_SNAPSHOT);
+    WaveMessage.Id id = new WaveMessage.Id(order.id(), epoch, ++waves);
+    return new Wave(id, phase, generations.current(), generations.drained(), snapshot, gather);
+  }
+
+  void returned(Wave wave, Report report, long nowNanos) {
+    if (wave.id().number() != waves || wave.phase() != phase) {
+      return;
+    }
+    pacer.returned(nowNanos - chronicle.startNanos, nowNanos);
+    gather = Gather.NOTHING;
+    usageNanos = report.usage().isEmpty() ? usageNanos : nowNanos;
+    boolean complete = report.roll().answered() == partitions;
+    if (complete) {
+      publish.accept(chronicle.record(epoch, phase, report));
+    }
+    Optional<String> failure = report.failure().or(() -> limitPassed(report.load()));
+    if (failure.isPresent()) {
+      decisions.failed(order.id(), epoch, failure.get());
+      pacer.rest(nowNanos, SECOND_NANOS);
+    } else if (complete) {
+      settleSnapshot(wave, report, nowNanos);
+      switch (phase) {
+        case RECOVERING -> chooseRewind(report, nowNanos);
+        case RUNNING -> watch(report, nowNanos);
+        case SEALING -> seal(wave, report, nowNanos);
+      }
+    }
+  }
+
+  private void chooseRewind(Report report, long nowNanos) {
+    decisions.rewind(order.id(), new Rewind(epoch, report.roll().covers()));
+    pacer.rest(nowNanos, SECOND_NANOS);
+  }
+
+  private void watch(Report report, long nowNanos) {
+    if (termination.observe(report.activity().idle(), report.activity().all())) {
+      phase = Phase.SEALING;
+      pacer.hurry(nowNanos);
+      return;
+    }
+    generations.observe(report.activity().older(), nowNanos - chronicle.startNanos, nowNanos);
+    if (termination.promising() || generations.promising()) {
+      pacer.hurry(nowNanos);
+    }
+    if (report.load().effort() != effort || report.load().paused()) {
+      effort = report.load().effort();
+      effortNanos = nowNanos;
+    } else if (nowNanos - effortNanos > STUCK_NANOS) {
+      decisions.stuck(order.id(), epoch);
+      effortNanos += SECOND_NANOS;
+    }
+  }
+
+  private void seal(Wave wave, Report report, long nowNanos) {
+    if (report.roll().sealed() < partitions) {
+      return;
+    }
+    if (wave.gather() == Gather.SEALED) {
+      decisions.sealed(order.id(), epoch, report.harvest().stores(), report.harvest().faults());
+      pacer.rest(nowNanos, SECOND_NANOS);
+    } else {
+      gather = Gather.SEALED;
+      pacer.hurry(nowNanos);
+    }
+  }
+
+  private void settleSnapshot(Wave wave, Report report, long nowNanos) {
+    if (report.refusal().isPresent()) {
+      decisions.snapshotRefused(order.id(), epoch, wave.snapshot(), report.refusal().get());
+    } else if (report.roll().snapshotted() < partitions) {
+      return;
+    } else if (wave.gather() == Gather.SNAPSHOT) {
+      decisions.snapshotTaken(order.id(), epoch, wave.snapshot(), report.harvest().stores());
+    } else {
+      gather = Gather.SNAPSHOT;
+      return;
+    }
+    snapshotSettled = wave.snapshot();
+    snapshotSettledNanos = nowNanos;
+  }
+
+  private Optional<String> limitPassed(Report.Load load) {
+    if (order.rewinds().size() >= Generation.MAX_ATTEMPTS) {
+      return Optional.of("it has been interrupted " + Generation.MAX_ATTEMPTS + " times");
+    } else if (order.quotaBytes() <= 0 || load.memoryBytes() <= order.quotaBytes()) {
+      return Optional.empty();
+    }
+    List<Long> rows = load.rowsByStore();
+    return IntStream.range(0, rows.size())
+        .boxed()
+        .max(Comparator.comparing(rows::get))
+        .map(
+            store ->
+                "relation %s grew to %d rows, past the query's memory quota of %d bytes; bound the recursion or raise the quota"
+                    .formatted(
+                        order.plan().stores().get(store).name(), rows.get(store), order.quotaBytes()));
+  }
+}

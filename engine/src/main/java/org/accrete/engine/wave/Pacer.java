@@ -1,0 +1,47 @@
+package org.accrete.engine.wave;
+
+/**
+ * Spaces one stage's waves: closely while the stage is young, so that a lookup ends promptly, and
+ * further apart as it ages and the cluster grows, so that watching stays cheap.
+ */
+final class Pacer {
+  private static final int AGE_PER_GAP = 100;
+  private static final long FIRST_TIMEOUT_NANOS = 1_000_000_000L;
+  private static final long LAST_TIMEOUT_NANOS = 16 * FIRST_TIMEOUT_NANOS;
+
+  private final long leastGapNanos;
+  private final long greatestGapNanos;
+  private long timeoutNanos = FIRST_TIMEOUT_NANOS;
+  private boolean waveIsOut;
+  private long nextNanos;
+
+  Pacer(long generationNanos, int members, long nowNanos) {
+    leastGapNanos = generationNanos / 200 * (1 + members / 8);
+    greatestGapNanos = Math.max(leastGapNanos, generationNanos / 8);
+    nextNanos = nowNanos;
+  }
+
+  long nanosToNext(long nowNanos) {
+    return nextNanos - nowNanos;
+  }
+
+  /** A wave that stays out too long is given up, and the next is allowed twice as long. */
+  void sent(long nowNanos) {
+    timeoutNanos = waveIsOut ? Math.min(2 * timeoutNanos, LAST_TIMEOUT_NANOS) : FIRST_TIMEOUT_NANOS;
+    waveIsOut = true;
+    nextNanos = nowNanos + timeoutNanos;
+  }
+
+  void returned(long ageNanos, long nowNanos) {
+    waveIsOut = false;
+    rest(nowNanos, Math.clamp(ageNanos / AGE_PER_GAP, leastGapNanos, greatestGapNanos));
+  }
+
+  void hurry(long nowNanos) {
+    rest(nowNanos, 0);
+  }
+
+  void rest(long nowNanos, long forNanos) {
+    nextNanos = nowNanos + forNanos;
+  }
+}

@@ -1,0 +1,127 @@
+package org.accrete.engine.wave;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.partition.Generation;
+import org.accrete.engine.sealing.Harvest;
+import org.accrete.engine.termination.Activity;
+
+/**
+ * What some workers answer to a wave. Reports add up in any order.
+ *
+ * @param usage by node, if the wave asked for it
+ * @param failure why the stage cannot go on
+ * @param refusal why the snapshot cannot be taken
+ */
+public record Report(
+    Roll roll,
+    Activity activity,
+    Load load,
+    Map<NodeId, Usage> usage,
+    Harvest harvest,
+    Optional<String> failure,
+    Optional<String> refusal) {
+
+  public static final Report NONE = of(Roll.NONE, Harvest.NONE);
+
+  /**
+   * How many partitions have got how far.
+   *
+   * @param answered those that are ready for the wave's phase; the wave counts only if all are
+   * @param covers the least that any of those covers
+   */
+  public record Roll(int answered, int covers, int snapshotted, int sealed) {
+    public static final Roll NONE = new Roll(0, Generation.EVERYTHING, 0, 0);
+    public static final Roll SNAPSHOTTED = new Roll(0, Generation.EVERYTHING, 1, 0);
+    public static final Roll SEALED = new Roll(0, Generation.EVERYTHING, 0, 1);
+
+    Roll plus(Roll other) {
+      return new Roll(
+          answered + other.answered,
+          Math.min(covers, other.covers),
+          snapshotted + other.snapshotted,
+          sealed + other.sealed);
+    }
+  }
+
+  /**
+   * The size of the work.
+   *
+   * @param effort rises whenever a worker does anything
+   * @param paused firing is waiting for a checkpoint
+   */
+  public record Load(
+      long effort,
+      boolean paused,
+      boolean redoing,
+      long pending,
+      long memoryBytes,
+      List<Long> rowsByStore) {
+    Load plus(Load other) {
+      return new Load(
+          effort + other.effort,
+          paused || other.paused,
+          redoing || other.redoing,
+          pending + other.pending,
+          memoryBytes + other.memoryBytes,
+          add(rowsByStore, other.rowsByStore));
+    }
+  }
+
+  /** What a node has done for the stage, over all epochs. */
+  public record Usage(
+      List<Long> joinedByPipeline, long merged, long busyNanos, long bytesSent, long pending) {
+    public static final Usage NONE = new Usage(List.of(), 0, 0, 0, 0);
+
+    Usage plus(Usage other) {
+      return new Usage(
+          add(joinedByPipeline, other.joinedByPipeline),
+          merged + other.merged,
+          busyNanos + other.busyNanos,
+          bytesSent + other.bytesSent,
+          pending + other.pending);
+    }
+  }
+
+  public static Report of(Roll roll, Harvest harvest) {
+    return only(roll, harvest, Optional.empty(), Optional.empty());
+  }
+
+  public static Report failed(String reason) {
+    return only(Roll.NONE, Harvest.NONE, Optional.of(reason), Optional.empty());
+  }
+
+  public static Report refused(String reason) {
+    return only(Roll.NONE, Harvest.NONE, Optional.empty(), Optional.of(reason));
+  }
+
+  private static Report only(
+      Roll roll, Harvest harvest, Optional<String> failure, Optional<String> refusal) {
+    Load nothing = new Load(0, false, false, 0, 0, List.of());
+    return new Report(roll, Activity.NONE, nothing, Map.of(), harvest, failure, refusal);
+  }
+
+  public Report plus(Report other) {
+    Map<NodeId, Usage> bothUsages = new TreeMap<>(usage);
+    other.usage.forEach((node, used) -> bothUsages.merge(node, used, Usage::plus));
+    return new Report(
+        roll.plus(other.roll),
+        activity.plus(other.activity),
+        load.plus(other.load),
+        bothUsages,
+        harvest.plus(other.harvest),
+        failure.or(other::failure),
+        refusal.or(other::refusal));
+  }
+
+  private static List<Long> add(List<Long> left, List<Long> right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      return left.isEmpty() ? right : left;
+    }
+    return IntStream.range(0, left.size()).mapToObj(i -> left.get(i) + right.get(i)).toList();
+  }
+}

@@ -1,0 +1,35 @@
+package org.accrete.engine.wave;
+
+import org.accrete.engine.port.Progress;
+
+/** What travels the tree of a stage's members: a wave down, and its echo up. */
+public sealed interface WaveMessage {
+  /** Names one wave. Later waves of an epoch have higher numbers. */
+  record Id(long stage, long epoch, long number) {}
+
+  Id id();
+
+  /** What a wave should bring back besides its counts. */
+  enum Gather {
+    NOTHING,
+    USAGE,
+    SNAPSHOT,
+    SEALED
+  }
+
+  /**
+   * News for every worker, and a request for its {@link Report}.
+   *
+   * @param phase {@code SEALING} says that the fixpoint has been reached
+   * @param generation to fire in from now on
+   * @param drained the latest generation of which, with all before it, every batch is merged
+   * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
+   */
+  record Wave(Id id, Progress.Phase phase, int generation, int drained, long snapshot, Gather gather)
+      implements WaveMessage {
+    public static final long NO_SNAPSHOT = -1;
+  }
+
+  /** The sum of the reports of a worker, or of a node and all below it. */
+  record Echo(Id id, Report report) implements WaveMessage {}
+}

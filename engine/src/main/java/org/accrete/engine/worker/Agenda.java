@@ -1,0 +1,170 @@
+package org.accrete.engine.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.accrete.engine.exchange.Outbox;
+import org.accrete.engine.partition.Partition;
+import org.accrete.engine.pipeline.Blueprint;
+import org.accrete.engine.pipeline.Chain;
+import org.accrete.engine.pipeline.Segment;
+import org.accrete.engine.store.Pending;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Source;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses what one worker fires next, and sees each firing through.
+ *
+ * <p>Input goes first, since facts derived from part of it tend to be overtaken. Then the stores
+ * take turns, each in the partition that has its best facts. A firing takes about as many facts as
+ * make one step's work, so facts with many consequences are fired a few at a time, in good order.
+ */
+final class Agenda {
+  private static final class Origin {
+    final int number;
+    final List<Chain> chains;
+    final long[][] facts;
+    int limit = 1;
+
+    Origin(int number, List<Chain> chains, long[][] facts) {
+      this.number = number;
+      this.chains = chains;
+      this.facts = facts;
+    }
+  }
+
+  private static final class Firing {
+    final Origin origin;
+    final Partition partition;
+    final int facts;
+    int started;
+    long work;
+
+    Firing(Origin origin, Partition partition, int facts) {
+      this.origin = origin;
+      this.partition = partition;
+      this.facts = facts;
+    }
+  }
+
+  private final List<Partition> partitions;
+  private final Outbox outbox;
+  private final int vectorRows;
+  private final int firingRows;
+  private final List<Origin> inputs = new ArrayList<>();
+  private final List<Origin> stores = new ArrayList<>();
+  private int turn;
+  private @Nullable Firing firing;
+  private long fired;
+
+  Agenda(
+      Blueprint blueprint,
+      List<Partition> partitions,
+      Outbox outbox,
+      Function<Segment, Chain> chains,
+      int vectorRows,
+      int firingRows) {
+    this.partitions = partitions;
+    this.outbox = outbox;
+    this.vectorRows = vectorRows;
+    this.firingRows = firingRows;
+    for (Blueprint.Origin origin : blueprint.origins()) {
+      Source source = origin.source();
+      int width =
+          source instanceof Source.Fired fromStore
+              ? blueprint.plan().stores().get(fromStore.store()).types().size()
+              : source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
+      (source instanceof Source.Fired ? stores : inputs)
+          .add(
+              new Origin(
+                  inputs.size() + stores.size(),
+                  origin.segments().stream().map(chains).toList(),
+                  new long[width][vectorRows]));
+    }
+  }
+
+  /** Facts that are pending, or half fired. */
+  long pending() {
+    long pending = firing == null ? 0 : 1;
+    for (Partition partition : partitions) {
+      for (Pending origin : partition.origins()) {
+        pending += origin.count();
+      }
+    }
+    return pending;
+  }
+
+  /** Facts fired in this epoch. */
+  long fired() {
+    return fired;
+  }
+
+  /** Fires until the budget is spent, credit runs out or nothing is pending; returns the work. */
+  int fireBest(int budgetRows) {
+    int work = 0;
+    while (work < budgetRows && outbox.hasCredit(0) && (firing != null || begin())) {
+      int done = advance(budgetRows - work);
+      if (done == 0) {
+        break;
+      }
+      work += done;
+    }
+    return work;
+  }
+
+  private boolean begin() {
+    for (Origin input : inputs) {
+      if (begin(input)) {
+        return true;
+      }
+    }
+    for (int tried = 0; tried < stores.size(); tried++) {
+      turn = (turn + 1) % stores.size();
+      if (begin(stores.get(turn))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean begin(Origin origin) {
+    Partition best = null;
+    long bestUrgency = 0;
+    for (Partition partition : partitions) {
+      Pending pending = partition.origins().get(origin.number);
+      if (pending.count() > 0 && (best == null || pending.urgency() < bestUrgency)) {
+        best = partition;
+        bestUrgency = pending.urgency();
+      }
+    }
+    if (best != null) {
+      int facts = best.origins().get(origin.number).take(origin.limit, origin.facts);
+      firing = new Firing(origin, best, facts);
+    }
+    return best != null;
+  }
+
+  /** Takes the firing through its origin's chains, one after another. */
+  private int advance(int budgetRows) {
+    Firing current = firing;
+    if (current == null) {
+      return 0;
+    }
+    List<Chain> chains = current.origin.chains;
+    if (current.started > 0 && !chains.get(current.started - 1).isDone()) {
+      int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
+      current.work += work;
+      return work;
+    } else if (current.started < chains.size()) {
+      chains.get(current.started++).start(current.origin.facts, current.facts, current.partition);
+      return 1;
+    }
+    current.partition.origins().get(current.origin.number).fired(outbox.generation());
+    fired += current.facts;
+    long fitting = (long) current.facts * firingRows / (current.work + 1);
+    current.origin.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.origin.limit));
+    firing = null;
+    return current.facts;
+  }
+}

@@ -1,0 +1,199 @@
+package org.accrete.engine.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Function;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Memory;
+import org.accrete.base.world.Network;
+import org.accrete.engine.exchange.Batch;
+import org.accrete.engine.exchange.Channel;
+import org.accrete.engine.exchange.Frames;
+import org.accrete.engine.exchange.Inbox;
+import org.accrete.engine.exchange.Outbox;
+import org.accrete.engine.exchange.Routes;
+import org.accrete.engine.partition.Generation;
+import org.accrete.engine.partition.Partition;
+import org.accrete.engine.pipeline.Chain;
+import org.accrete.engine.pipeline.Segment;
+import org.accrete.engine.port.Orders;
+import org.accrete.engine.port.Rewind;
+import org.accrete.engine.port.Tuning;
+import org.accrete.engine.store.Scratch;
+import org.accrete.engine.termination.Activity;
+import org.accrete.engine.termination.Ledger;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's evaluation of one stage in one epoch: merge what arrived, join onward what is passing
+ * through, fire the best pending facts, flush.
+ *
+ * <p>Invariant: every consequence of a fired fact is merged, or on its way in this epoch. A new epoch
+ * throws this object away with all that was on its way, and makes the invariant true again by the
+ * rewind with which its successor begins.
+ */
+final class Evaluation implements AutoCloseable {
+  /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
+  private static final int STEPS_PER_FLUSH = 16;
+
+  /** An exchange's channel, and the batch that is passing through its segment. */
+  private static final class Passage {
+    final int channel;
+    final Chain chain;
+    @Nullable Batch batch;
+
+    Passage(int channel, Chain chain) {
+      this.channel = channel;
+      this.chain = chain;
+    }
+  }
+
+  private final List<Channel> channels;
+  private final Partition[] byNumber;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final Agenda agenda;
+  private final List<Passage> passages = new ArrayList<>();
+  private final Scratch scratch;
+  private final Meter meter;
+  private final int stepRows;
+  private final long madePendingAgain;
+  private int stepsSinceFlush;
+  private boolean caughtUp;
+
+  Evaluation(
+      Surroundings around,
+      Assignment assignment,
+      int worker,
+      List<Partition> partitions,
+      Memory memory,
+      Scratch scratch,
+      Meter meter) {
+    this.scratch = scratch;
+    this.meter = meter;
+    Tuning tuning = around.tuning();
+    stepRows = tuning.stepRows();
+    channels = assignment.blueprint.channels();
+    inbox = assignment.inboxes.get(worker);
+    outbox =
+        new Outbox(channels, routes(around, assignment, worker), tuning, memory, assignment.symbols);
+    Function<Segment, Chain> chains =
+        segment ->
+            new Chain(
+                segment, tuning.vectorRows(), outbox, assignment.symbols, meter.joinedByPipeline);
+    agenda =
+        new Agenda(assignment.blueprint, partitions, outbox, chains, tuning.vectorRows(), stepRows);
+    assignment
+        .blueprint
+        .onward()
+        .forEach((channel, segment) -> passages.add(new Passage(channel, chains.apply(segment))));
+    byNumber = new Partition[assignment.orders.placement().size()];
+    partitions.forEach(partition -> byNumber[partition.number()] = partition);
+
+    List<Rewind> rewinds = assignment.order.rewinds();
+    madePendingAgain = partitions.stream().mapToLong(partition -> partition.rewind(rewinds)).sum();
+    outbox.enter(Generation.first(rewinds.size() - 1));
+  }
+
+  private static Routes routes(Surroundings around, Assignment assignment, int worker) {
+    Orders orders = assignment.orders;
+    int self = orders.members().indexOf(around.self());
+    return new Routes(
+        new Frames.Header(assignment.order.id(), orders.epoch(), self, worker),
+        orders.members().size(),
+        assignment.owners(),
+        around.workers(),
+        (frame, member) -> {
+          if (member == self) {
+            assignment.deliver(frame);
+          } else {
+            around.network().send(orders.members().get(member), Network.Traffic.FACTS, frame);
+          }
+        });
+  }
+
+  /** Does a bounded amount of work, so that a hub never keeps a wave or another query waiting. */
+  int step(boolean mayFire) {
+    outbox.collectCredit(inbox);
+    int work = merge(stepRows);
+    work += joinOnward(stepRows - work);
+    work += mayFire ? agenda.fireBest(stepRows - work) : 0;
+    if (work == 0 || ++stepsSinceFlush == STEPS_PER_FLUSH) {
+      stepsSinceFlush = 0;
+      work += outbox.flush();
+    }
+    meter.effort += work;
+    meter.bytesSent += outbox.takeBytesSent();
+    return work;
+  }
+
+  private int merge(int budgetRows) {
+    int work = 0;
+    for (Batch batch; work < budgetRows && (batch = inbox.pollForStores()) != null; ) {
+      Partition partition = byNumber[batch.partition()];
+      if (!partition.isFinished()) {
+        partition.stores().get(batch.channel()).merge(unpack(batch), batch.rows());
+      }
+      outbox.consumed(batch);
+      meter.merged += batch.rows();
+      work += batch.rows();
+    }
+    return work;
+  }
+
+  private int joinOnward(int budgetRows) {
+    int work = 0;
+    for (Passage passage : passages) {
+      while (work < budgetRows) {
+        Batch batch = passage.batch == null ? admit(passage) : passage.batch;
+        if (batch == null) {
+          break;
+        }
+        work += passage.chain.run(batch.generation(), budgetRows - work);
+        if (!passage.chain.isDone()) {
+          break;
+        }
+        outbox.consumed(batch);
+        passage.batch = null;
+        work++;
+      }
+    }
+    return work;
+  }
+
+  private @Nullable Batch admit(Passage passage) {
+    Batch batch = inbox.poll(passage.channel);
+    if (batch != null) {
+      passage.chain.start(unpack(batch), batch.rows(), byNumber[batch.partition()]);
+    }
+    passage.batch = batch;
+    return batch;
+  }
+
+  private long[][] unpack(Batch batch) {
+    List<Type> types = channels.get(batch.channel()).types();
+    return scratch.unpack(batch.columns(), types, batch.rows());
+  }
+
+  /** Moves on to a wave's generation, and answers the wave. */
+  Activity answer(int generation) {
+    outbox.enter(generation);
+    Ledger ledger = outbox.settledLedger();
+    return new Activity(agenda.pending() == 0, ledger.all(), ledger.before(generation));
+  }
+
+  long pending() {
+    return agenda.pending();
+  }
+
+  /** Whether the worker has yet to fire as many facts as the rewind gave back to it. */
+  boolean isRedoing() {
+    caughtUp |= agenda.fired() >= madePendingAgain || agenda.pending() == 0;
+    return !caughtUp;
+  }
+
+  @Override
+  public void close() {
+    outbox.close();
+  }
+}

@@ -1,0 +1,157 @@
+package org.accrete.engine.worker;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.base.columns.ByteSink;
+import org.accrete.base.table.Part;
+import org.accrete.base.table.TableFile;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.checkpoint.CheckpointMessage;
+import org.accrete.engine.checkpoint.Restorer;
+import org.accrete.engine.checkpoint.Streamer;
+import org.accrete.engine.partition.Generation;
+import org.accrete.engine.partition.Partition;
+import org.accrete.engine.port.StageOrder;
+import org.accrete.engine.sealing.Publication;
+import org.accrete.engine.sealing.Sealer;
+import org.accrete.engine.sealing.Sealing;
+import org.accrete.engine.store.Scratch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition in a worker's care, from taking it over to giving it up: restoring it, streaming its
+ * checkpoints, taking its snapshots and sealing it.
+ */
+final class Holding implements AutoCloseable {
+  final Partition partition;
+  final Streamer streamer;
+  private final Surroundings around;
+  private final Sealer sealer;
+  private final Publication publication;
+  private Assignment assignment;
+  private @Nullable Restorer restorer;
+  private @Nullable Sealing sealing;
+  private @Nullable Sealing snapshot;
+  private long snapshotTable;
+
+  private Holding(Surroundings around, Assignment assignment, Partition partition) {
+    this.around = around;
+    this.assignment = assignment;
+    this.partition = partition;
+    long stage = assignment.order.id();
+    sealer = new Sealer(around.memory(), assignment.symbols);
+    publication = new Publication(around.parts(), around.scheduler()::compute);
+    streamer =
+        new Streamer(
+            stage, partition, around.tuning().pieceBytes(), around.scheduler().nanos(), this::post);
+    // A partition can have a past only if this epoch is not the stage's first.
+    restorer = assignment.mayFire() ? null : new Restorer(around.checkpoints(), stage, partition);
+    update(assignment);
+  }
+
+  /** Takes a partition over, unless some of its input is not on this node yet. */
+  static Optional<Holding> open(
+      Surroundings around, Assignment assignment, int number, Scratch scratch) {
+    return openAll(around, assignment, assignment.order.inputs(), number)
+        .map(files -> new Partition(number, assignment.blueprint, files, scratch, assignment.symbols))
+        .map(partition -> new Holding(around, assignment, partition));
+  }
+
+  /** Asks for every part, even after one is found missing, so that all are fetched at once. */
+  private static <K> Optional<Map<K, List<TableFile>>> openAll(
+      Surroundings around, Assignment assignment, Map<K, List<Part>> tables, int number) {
+    Map<K, List<TableFile>> opened = new HashMap<>();
+    boolean whole = true;
+    for (Map.Entry<K, List<Part>> table : tables.entrySet()) {
+      List<TableFile> files = new ArrayList<>();
+      for (Part part : table.getValue()) {
+        if (part.partition() == number) {
+          Optional<MemorySegment> bytes = around.parts().open(part);
+          bytes.ifPresent(file -> files.add(TableFile.open(file, assignment.symbols)));
+          whole &= bytes.isPresent();
+        }
+      }
+      opened.put(table.getKey(), files);
+    }
+    return whole ? Optional.of(opened) : Optional.empty();
+  }
+
+  void update(Assignment latest) {
+    if (latest.epoch() != assignment.epoch()) {
+      snapshot = null;
+      if (sealing != null) {
+        sealing.renew();
+      }
+    }
+    assignment = latest;
+    streamer.follow(latest.epoch(), latest.orders.placement().get(partition.number()).followers());
+  }
+
+  boolean isRestored() {
+    return restorer == null;
+  }
+
+  /** Restores a piece, and says whether there was one. */
+  boolean restore() {
+    if (restorer != null && !restorer.step()) {
+      restorer = null;
+    }
+    return restorer != null;
+  }
+
+  boolean checkpoint(ByteSink buffer, long nowNanos) {
+    return streamer.step(buffer, nowNanos);
+  }
+
+  /** The stage has reached its fixpoint: starts sealing, if that has not begun. */
+  Sealing seal() {
+    if (sealing == null) {
+      StageOrder order = assignment.order;
+      partition.drained(Generation.EVERYTHING);
+      sealing =
+          Sealing.ofFinal(order.plan().stores(), partition, order.firstTable(), sealer, publication);
+    }
+    return sealing;
+  }
+
+  /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
+  Optional<Sealing> snapshot(StageOrder.Snapshot request) {
+    if (snapshot == null || snapshotTable != request.firstTable()) {
+      snapshotTable = request.firstTable();
+      snapshot =
+          openAll(around, assignment, request.previous(), partition.number())
+              .map(
+                  previous ->
+                      Sealing.ofSnapshot(
+                          assignment.order.plan().stores(),
+                          partition,
+                          request.firstTable(),
+                          previous,
+                          sealer,
+                          publication))
+              .orElse(null);
+    }
+    return Optional.ofNullable(snapshot);
+  }
+
+  private void post(NodeId follower, CheckpointMessage message) {
+    byte[] frame = Codec.encode(CheckpointMessage.class, message);
+    around.network().send(follower, Network.Traffic.CHECKPOINTS, frame);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void close() {
+    if (sealing == null) {
+      partition.close();
+    } else {
+      sealing.settled().whenComplete((_, _) -> partition.close());
+    }
+  }
+}

@@ -1,0 +1,156 @@
+package org.accrete.engine.worker;
+
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.accrete.base.memory.MemoryExhausted;
+import org.accrete.engine.port.Progress.Phase;
+import org.accrete.engine.port.StageOrder;
+import org.accrete.engine.sealing.Harvest;
+import org.accrete.engine.sealing.Sealing;
+import org.accrete.engine.termination.Activity;
+import org.accrete.engine.wave.Report;
+import org.accrete.engine.wave.Report.Roll;
+import org.accrete.engine.wave.WaveMessage.Gather;
+import org.accrete.engine.wave.WaveMessage.Wave;
+import org.jspecify.annotations.Nullable;
+
+/** Passes a wave's news to one {@link Share}'s partitions, and answers for them. */
+final class Reporter {
+  private static final System.Logger LOG = System.getLogger(Reporter.class.getName());
+  private static final long SNAPSHOT_WAIT_NANOS = 10_000_000_000L;
+
+  private final Surroundings around;
+  private final Collection<Holding> holdings;
+  private final Meter meter;
+  private final Account memory;
+  private long snapshotAsked = Wave.NO_SNAPSHOT;
+  private long snapshotAskedNanos;
+
+  Reporter(Surroundings around, Collection<Holding> holdings, Meter meter, Account memory) {
+    this.around = around;
+    this.holdings = holdings;
+    this.meter = meter;
+    this.memory = memory;
+  }
+
+  /** A share that is not ready for the wave's phase answers for no partition. */
+  Report answer(Wave wave, Assignment assignment, boolean ready, @Nullable Evaluation evaluation) {
+    boolean recovering = wave.phase() == Phase.RECOVERING;
+    if (recovering ? !ready : evaluation == null) {
+      return Report.NONE;
+    }
+    Activity activity =
+        recovering || evaluation == null ? Activity.NONE : evaluation.answer(wave.generation());
+    long nowNanos = around.scheduler().nanos();
+    long pending = evaluation == null ? 0 : evaluation.pending();
+    Report.Load load =
+        new Report.Load(
+            meter.effort,
+            holdings.stream().anyMatch(holding -> holding.streamer.lags(nowNanos)),
+            evaluation != null && evaluation.isRedoing(),
+            pending,
+            memory.bytes(),
+            rowsByStore(assignment));
+    Report report =
+        new Report(
+            Roll.NONE,
+            activity,
+            load,
+            wave.gather() == Gather.NOTHING ? Map.of() : Map.of(around.self(), meter.usage(pending)),
+            Harvest.NONE,
+            Optional.empty(),
+            Optional.empty());
+    for (Holding holding : holdings) {
+      report = report.plus(answerFor(holding, wave, assignment));
+    }
+    return report;
+  }
+
+  private Report answerFor(Holding holding, Wave wave, Assignment assignment) {
+    StageOrder order = assignment.order;
+    if (wave.phase() == Phase.RECOVERING) {
+      return Report.of(new Roll(1, holding.partition.covers(order.rewinds()), 0, 0), Harvest.NONE);
+    }
+    holding.partition.drained(wave.drained());
+    Report report = Report.of(new Roll(1, holding.partition.covers(), 0, 0), Harvest.NONE);
+    if (wave.phase() == Phase.SEALING) {
+      report = report.plus(seal(holding, wave, assignment));
+    }
+    return order
+        .snapshot()
+        .filter(request -> request.firstTable() == wave.snapshot())
+        .map(request -> snapshot(holding, wave, request, assignment))
+        .orElse(Report.NONE)
+        .plus(report);
+  }
+
+  private Report seal(Holding holding, Wave wave, Assignment assignment) {
+    Sealing sealing = holding.seal();
+    if (!sealing.isDurable()) {
+      return sealing.failure().map(e -> Report.failed(explain(e, assignment))).orElse(Report.NONE);
+    }
+    boolean gathered = wave.gather() == Gather.SEALED;
+    return Report.of(
+        Roll.SEALED, gathered ? sealing.harvest(holding.partition.faults()) : Harvest.NONE);
+  }
+
+  private Report snapshot(
+      Holding holding, Wave wave, StageOrder.Snapshot request, Assignment assignment) {
+    long nowNanos = around.scheduler().nanos();
+    if (snapshotAsked != request.firstTable()) {
+      snapshotAsked = request.firstTable();
+      snapshotAskedNanos = nowNanos;
+    }
+    Optional<Sealing> snapshot;
+    try {
+      snapshot = holding.snapshot(request);
+    } catch (MemoryExhausted e) {
+      return Report.refused(explain(e, assignment));
+    }
+    if (snapshot.isEmpty()) {
+      return nowNanos - snapshotAskedNanos < SNAPSHOT_WAIT_NANOS
+          ? Report.NONE
+          : Report.refused(
+              "partition " + holding.partition.number() + " of the last snapshot is missing");
+    } else if (!snapshot.get().isDurable()) {
+      return snapshot.get().failure().map(e -> Report.refused(explain(e, assignment))).orElse(Report.NONE);
+    }
+    boolean gathered = wave.gather() == Gather.SNAPSHOT;
+    return Report.of(Roll.SNAPSHOTTED, gathered ? snapshot.get().harvest(Set.of()) : Harvest.NONE);
+  }
+
+  /** Says what went wrong in words for the analyst. */
+  String explain(Throwable error, Assignment assignment) {
+    if (error instanceof IOException) {
+      return "node " + around.self() + " could not save its work: " + error.getMessage();
+    } else if (error instanceof MemoryExhausted) {
+      List<Long> rows = rowsByStore(assignment);
+      String largest =
+          IntStream.range(0, rows.size())
+              .boxed()
+              .max(Comparator.comparing(rows::get))
+              .map(store -> assignment.order.plan().stores().get(store).name())
+              .orElse("");
+      return "relation %s outgrew node %s: %s".formatted(largest, around.self(), error.getMessage());
+    }
+    LOG.log(Level.ERROR, "stage " + assignment.order.id() + " failed", error);
+    return "internal error on node " + around.self() + ", described in its log: " + error;
+  }
+
+  private List<Long> rowsByStore(Assignment assignment) {
+    return IntStream.range(0, assignment.order.plan().stores().size())
+        .mapToObj(
+            store ->
+                holdings.stream()
+                    .mapToLong(holding -> holding.partition.stores().get(store).facts().size())
+                    .sum())
+        .toList();
+  }
+}

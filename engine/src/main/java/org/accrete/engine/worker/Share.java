@@ -1,0 +1,154 @@
+package org.accrete.engine.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.accrete.base.columns.ByteSink;
+import org.accrete.base.memory.MemoryExhausted;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.checkpoint.CheckpointMessage;
+import org.accrete.engine.partition.Partition;
+import org.accrete.engine.store.Scratch;
+import org.accrete.engine.wave.Report;
+import org.accrete.engine.wave.WaveMessage.Wave;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's share of one stage, through all its epochs. In each it first gets its partitions
+ * ready, and then, once the rewind is committed, evaluates.
+ *
+ * <p>Whatever goes wrong in here fails this stage and leaves the worker and its other stages alone.
+ */
+final class Share implements AutoCloseable {
+  private final Surroundings around;
+  private final int worker;
+  private final Account memory;
+  private final Scratch scratch;
+  private final Meter meter;
+  private final ByteSink buffer;
+  private final Map<Integer, Holding> holdings = new TreeMap<>();
+  private final Reporter reporter;
+  private Assignment assignment;
+  private List<Integer> assigned;
+  private @Nullable Evaluation evaluation;
+  private @Nullable String failure;
+
+  /** The {@code buffer} is the worker's, and holds nothing between steps. */
+  Share(Surroundings around, int worker, Assignment assignment, ByteSink buffer) {
+    this.around = around;
+    this.worker = worker;
+    this.assignment = assignment;
+    this.buffer = buffer;
+    assigned = assignment.partitionsOf(worker);
+    memory = new Account(around.memory());
+    scratch = new Scratch(memory, assignment.symbols, around.tuning().vectorRows());
+    meter = new Meter(assignment.order.plan().pipelines().size());
+    reporter = new Reporter(around, holdings.values(), meter, memory);
+  }
+
+  Assignment assignment() {
+    return assignment;
+  }
+
+  void update(Assignment latest) {
+    if (latest.epoch() != assignment.epoch()) {
+      endEvaluation();
+      assigned = latest.partitionsOf(worker);
+      for (Integer number : new ArrayList<>(holdings.keySet())) {
+        if (!assigned.contains(number)) {
+          holdings.remove(number).close();
+        }
+      }
+    }
+    assignment = latest;
+    holdings.values().forEach(holding -> holding.update(latest));
+  }
+
+  int step() {
+    long startNanos = around.scheduler().nanos();
+    int work = guarded(() -> evaluation == null ? prepare() : evaluate(evaluation, startNanos), 0);
+    meter.busyNanos += work == 0 ? 0 : around.scheduler().nanos() - startNanos;
+    return work;
+  }
+
+  Report answer(Wave wave) {
+    if (evaluation == null) {
+      step();
+    }
+    Report report =
+        guarded(() -> reporter.answer(wave, assignment, isReady(), evaluation), Report.NONE);
+    return failure == null ? report : Report.failed(failure);
+  }
+
+  void receive(NodeId from, CheckpointMessage reply) {
+    Holding holding = holdings.get(reply.stream().partition());
+    if (holding != null) {
+      holding.streamer.receive(from, reply, around.scheduler().nanos());
+    }
+  }
+
+  private boolean isReady() {
+    return holdings.size() == assigned.size()
+        && holdings.values().stream().allMatch(Holding::isRestored);
+  }
+
+  private int prepare() {
+    for (int number : assigned) {
+      if (!holdings.containsKey(number)) {
+        Holding.open(around, assignment, number, scratch)
+            .ifPresent(holding -> holdings.put(number, holding));
+      }
+    }
+    if (holdings.values().stream().anyMatch(Holding::restore)) {
+      return around.tuning().stepRows();
+    } else if (!isReady() || !assignment.mayFire()) {
+      return 0;
+    }
+    List<Partition> partitions = holdings.values().stream().map(each -> each.partition).toList();
+    evaluation = new Evaluation(around, assignment, worker, partitions, memory, scratch, meter);
+    return 1;
+  }
+
+  private int evaluate(Evaluation current, long nowNanos) {
+    int work = 0;
+    boolean lagging = false;
+    for (Holding holding : holdings.values()) {
+      work += holding.checkpoint(buffer, nowNanos) ? around.tuning().stepRows() : 0;
+      lagging |= holding.streamer.lags(nowNanos);
+    }
+    work += current.step(!lagging);
+    if (work > 0 && assignment.symbols.heapBytes() > around.tuning().symbolBytes()) {
+      throw new MemoryExhausted("its symbols no longer fit in the node's heap");
+    }
+    return work;
+  }
+
+  private <T> T guarded(Supplier<T> action, T otherwise) {
+    if (failure != null) {
+      return otherwise;
+    }
+    try {
+      return action.get();
+    } catch (RuntimeException e) {
+      failure = reporter.explain(e, assignment);
+      buffer.truncate(0);
+      close();
+      return otherwise;
+    }
+  }
+
+  private void endEvaluation() {
+    Optional.ofNullable(evaluation).ifPresent(Evaluation::close);
+    evaluation = null;
+  }
+
+  @Override
+  public void close() {
+    endEvaluation();
+    holdings.values().forEach(Holding::close);
+    holdings.clear();
+  }
+}

@@ -1,0 +1,20 @@
+package org.accrete.engine.worker;
+
+import org.accrete.base.memory.Memory;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.NodeId;
+import org.accrete.base.world.Scheduler;
+import org.accrete.engine.port.Checkpoints;
+import org.accrete.engine.port.Parts;
+import org.accrete.engine.port.Tuning;
+
+/** Everything outside the engine that one node's workers use. */
+public record Surroundings(
+    NodeId self,
+    int workers,
+    Tuning tuning,
+    Scheduler scheduler,
+    Network network,
+    Memory memory,
+    Parts parts,
+    Checkpoints checkpoints) {}

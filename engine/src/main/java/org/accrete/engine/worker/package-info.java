@@ -1,0 +1,2 @@
+/** The threads that evaluate, and how each shares its time. */
+package org.accrete.engine.worker;
