@@ -80,17 +80,17 @@ public final class Engine implements Network.Receiver {
       Runnable waker = scheduler.start("worker-" + number, worker);
       workers.add(worker);
       workerWakers.add(waker);
-      listeners.add(
-          wave -> {
-            worker.offer(wave);
-            waker.run();
-          });
+      listeners.add(wave -> {
+        worker.offer(wave);
+        waker.run();
+      });
     }
     waves =
         new Waves(
             self,
             listeners,
-            (to, message) -> network.send(to, Traffic.WAVES, Codec.encode(WaveMessage.class, message)),
+            (to, message) ->
+                network.send(to, Traffic.WAVES, Codec.encode(WaveMessage.class, message)),
             decisions,
             scheduler::nanos,
             tuning.generationNanos());
@@ -100,7 +100,8 @@ public final class Engine implements Network.Receiver {
             self,
             checkpoints,
             (to, reply) ->
-                network.send(to, Traffic.CHECKPOINTS, Codec.encode(CheckpointMessage.class, reply)));
+                network.send(
+                    to, Traffic.CHECKPOINTS, Codec.encode(CheckpointMessage.class, reply)));
     keeperWaker = scheduler.start("keeper", keeper);
   }
 

@@ -14,7 +14,9 @@ import org.accrete.base.memory.Rows;
 public final class Survey {
   private static final int BLOCK_ROWS = 1024;
 
-  /** A part samples at a fixed rate, so that parts of any size merge fairly, up to about this many. */
+  /**
+   * A part samples at a fixed rate, so that parts of any size merge fairly, up to about this many.
+   */
   private static final int PART_SAMPLE_ROWS = 1024;
 
   private static final int SAMPLE_ONE_IN = 16;

@@ -30,7 +30,9 @@ public final class TableFile {
   private final boolean oneRowEach;
   private long[] symbolIds = new long[0];
 
-  /** Holds the result of reads that are made only to warm the cache, so that they are not elided. */
+  /**
+   * Holds the result of reads that are made only to warm the cache, so that they are not elided.
+   */
   @SuppressWarnings("unused")
   private long touched;
 

@@ -80,7 +80,8 @@ public final class TableWriter {
     int bucketBits = Key.bitsFor(groups / GROUPS_PER_BUCKET);
     Field buckets = place((1 << bucketBits) + 1, List.of(upTo(groups))).getFirst();
 
-    List<Extent> groupRecord = new ArrayList<>(List.of(upTo(groups < rows.size() ? rows.size() : 0)));
+    List<Extent> groupRecord =
+        new ArrayList<>(List.of(upTo(groups < rows.size() ? rows.size() : 0)));
     keyColumns.forEach(column -> groupRecord.add(extent(column)));
     List<Extent> rowRecord = Arrays.stream(payload).mapToObj(this::extent).toList();
     List<Field> fields = new ArrayList<>();

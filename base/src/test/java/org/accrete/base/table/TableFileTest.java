@@ -44,7 +44,8 @@ class TableFileTest {
     for (int seed = 0; seed < 200; seed++) {
       Random random = new Random(seed);
       RowBlock block = randomBlock(random);
-      List<Integer> columns = new ArrayList<>(IntStream.range(0, block.types().size()).boxed().toList());
+      List<Integer> columns =
+          new ArrayList<>(IntStream.range(0, block.types().size()).boxed().toList());
       Collections.shuffle(columns, random);
       List<Integer> key = columns.subList(0, random.nextInt(columns.size() + 1));
       TableFile file = index(block, key);
@@ -75,7 +76,8 @@ class TableFileTest {
       long[] ids = IntStream.range(0, 20_000).mapToLong(i -> offset + i).toArray();
       long[] skewed = Arrays.stream(ids).map(id -> id % 4 == 0 ? 7 : id).toArray();
       RowBlock block =
-          new RowBlock(List.of(Type.NUMBER, Type.NUMBER), new long[][] {ids, skewed}, 20_000, symbols);
+          new RowBlock(
+              List.of(Type.NUMBER, Type.NUMBER), new long[][] {ids, skewed}, 20_000, symbols);
       total = total.plus(TableWriter.segment(block, memory).statistics());
     }
     assertEquals(200_000, total.rows());
@@ -111,7 +113,8 @@ class TableFileTest {
       int shift = random.nextInt(64);
       columns[column] = random.longs(rows).map(bits -> bits >> shift).toArray();
       if (types.get(column) == Type.SYMBOL) {
-        columns[column] = Arrays.stream(columns[column]).map(v -> symbols.intern("é" + v)).toArray();
+        columns[column] =
+            Arrays.stream(columns[column]).map(v -> symbols.intern("é" + v)).toArray();
       }
     }
     return new RowBlock(types, columns, rows, symbols);

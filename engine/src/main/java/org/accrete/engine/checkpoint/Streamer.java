@@ -20,8 +20,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Nothing depends on this for safety. It bounds how much a crash makes the cluster do again, so
  * when it falls behind it asks for firing to pause; but when a follower refuses, work goes on
- * without it. A stream survives a change of epoch. It starts afresh, with the whole state, for a new
- * follower, or when replaying it would take much longer than reading the state once.
+ * without it. A stream survives a change of epoch. It starts afresh, with the whole state, for a
+ * new follower, or when replaying it would take much longer than reading the state once.
  */
 public final class Streamer {
   private static final int WINDOW_PIECES = 4;
@@ -81,8 +81,13 @@ public final class Streamer {
       forgetConfirmed();
     } else {
       abandon();
-      retryNanos = nowNanos + RETRY_NANOS;
+      holdOff(nowNanos);
     }
+  }
+
+  /** Begins no cut for a while, since the stage may well be sealed before one would be of use. */
+  public void holdOff(long nowNanos) {
+    retryNanos = nowNanos + RETRY_NANOS;
   }
 
   /** Whether a cut has been under way for so long that firing should wait for it. */
@@ -132,14 +137,13 @@ public final class Streamer {
   }
 
   private void send(Piece piece) {
-    storedByFollower.forEach(
-        (follower, stored) -> {
-          if (piece.number() >= stored) {
-            post.accept(
-                follower,
-                new Piece(piece.stream(), piece.number(), stored, piece.closesCut(), piece.bytes()));
-          }
-        });
+    storedByFollower.forEach((follower, stored) -> {
+      if (piece.number() >= stored) {
+        post.accept(
+            follower,
+            new Piece(piece.stream(), piece.number(), stored, piece.closesCut(), piece.bytes()));
+      }
+    });
   }
 
   private void forgetConfirmed() {

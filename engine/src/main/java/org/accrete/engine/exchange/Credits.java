@@ -42,7 +42,8 @@ final class Credits {
 
   /** Notes that a batch was dealt with, and says how much credit to return now, if any. */
   int consume(Batch batch, int level) {
-    int[] debt = owed.computeIfAbsent(new Debt(batch.member(), batch.worker(), level), _ -> new int[1]);
+    int[] debt =
+        owed.computeIfAbsent(new Debt(batch.member(), batch.worker(), level), _ -> new int[1]);
     debt[0] += batch.bytes();
     int due = debt[0] > returnBytes ? debt[0] : 0;
     debt[0] -= due;

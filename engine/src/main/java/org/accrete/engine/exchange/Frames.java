@@ -32,7 +32,9 @@ public final class Frames {
 
   private Frames() {}
 
-  /** Starts a batch. Its columns must follow, and then {@link #endBatch} with what this returned. */
+  /**
+   * Starts a batch. Its columns must follow, and then {@link #endBatch} with what this returned.
+   */
   static int beginBatch(ByteSink out, int partition, int channel, int generation, int rows) {
     int start = out.size();
     out.putInt(partition).putInt(0).putInt(channel).putInt(generation).putInt(rows);

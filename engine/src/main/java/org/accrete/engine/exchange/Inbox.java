@@ -7,8 +7,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses, because
- * the senders' {@link Credits} bound it.
+ * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses,
+ * because the senders' {@link Credits} bound it.
  */
 public final class Inbox {
   private final Queue<Batch> forStores = new ConcurrentLinkedQueue<>();

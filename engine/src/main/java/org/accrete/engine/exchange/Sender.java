@@ -13,7 +13,9 @@ import org.jspecify.annotations.Nullable;
 final class Sender implements AutoCloseable {
   private static final long[] NO_BUFFER = new long[0];
 
-  /** The rows that all of a sender's buffers may hold, in vectors, however many partitions exist. */
+  /**
+   * The rows that all of a sender's buffers may hold, in vectors, however many partitions exist.
+   */
   private static final int BUFFERED_VECTORS = 128;
 
   private final int number;
@@ -30,7 +32,8 @@ final class Sender implements AutoCloseable {
   private int generation;
   private boolean holdsRows;
 
-  Sender(int number, Channel channel, Shipper shipper, int partitions, Tuning tuning, Memory memory) {
+  Sender(
+      int number, Channel channel, Shipper shipper, int partitions, Tuning tuning, Memory memory) {
     this.number = number;
     this.channel = channel;
     this.shipper = shipper;
@@ -43,7 +46,8 @@ final class Sender implements AutoCloseable {
             : new SentCache(channel, vectorRows, tuning.cacheAfterRows(), memory);
     width = channel.types().size();
     batchRows =
-        Math.clamp((long) vectorRows * BUFFERED_VECTORS / partitions, vectorRows / 16 + 1, vectorRows);
+        Math.clamp(
+            (long) vectorRows * BUFFERED_VECTORS / partitions, vectorRows / 16 + 1, vectorRows);
     buffers = new long[partitions][];
     Arrays.fill(buffers, NO_BUFFER);
     counts = new int[partitions];

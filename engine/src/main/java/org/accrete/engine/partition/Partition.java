@@ -119,7 +119,9 @@ public final class Partition implements Site, AutoCloseable {
     covers = Math.max(covers, generation);
   }
 
-  /** Whether the partition is known to hold its share of the fixpoint, and so needs nothing more. */
+  /**
+   * Whether the partition is known to hold its share of the fixpoint, and so needs nothing more.
+   */
   public boolean isFinished() {
     return covers == Generation.EVERYTHING;
   }

@@ -77,7 +77,10 @@ public final class Chain {
   public int run(int generation, int budgetRows) {
     Site here = site;
     int work = 0;
-    while (here != null && depth >= 0 && work < budgetRows && outbox.hasCredit(segment.exitLevel())) {
+    while (here != null
+        && depth >= 0
+        && work < budgetRows
+        && outbox.hasCredit(segment.exitLevel())) {
       unfinished[depth] = operators[depth].advance(here, generation);
       int rows = outputs[depth].rows;
       if (joins[depth]) {
@@ -121,7 +124,11 @@ public final class Chain {
   }
 
   private Operator calculation(
-      Vector vector, Expression expression, long[] result, boolean isTest, SortedSet<Integer> live) {
+      Vector vector,
+      Expression expression,
+      long[] result,
+      boolean isTest,
+      SortedSet<Integer> live) {
     Evaluator evaluator = Evaluator.of(expression, symbols, vector.capacity);
     return new Calculation(vector, evaluator, result, isTest, segment.pipeline().rule(), live);
   }

@@ -13,7 +13,8 @@ final class Enumeration extends Expansion {
   private long stride;
   private long value;
 
-  Enumeration(Vector input, Vector output, Collection<Integer> carried, Step.Range step, Type type) {
+  Enumeration(
+      Vector input, Vector output, Collection<Integer> carried, Step.Range step, Type type) {
     super(input, output, carried);
     this.step = step;
     this.type = type;

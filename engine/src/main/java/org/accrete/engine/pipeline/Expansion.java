@@ -2,7 +2,9 @@ package org.accrete.engine.pipeline;
 
 import java.util.Collection;
 
-/** An operator that makes any number of rows from each one, and carries the live registers along. */
+/**
+ * An operator that makes any number of rows from each one, and carries the live registers along.
+ */
 abstract class Expansion implements Operator {
   protected final Vector input;
   protected final Vector output;

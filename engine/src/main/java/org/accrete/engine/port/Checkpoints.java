@@ -10,7 +10,9 @@ import java.util.Set;
  * lost can be recomputed. One thread writes, while others may read.
  */
 public interface Checkpoints {
-  /** A series of pieces that describes one partition of one stage. Later streams have higher ids. */
+  /**
+   * A series of pieces that describes one partition of one stage. Later streams have higher ids.
+   */
   record Stream(long stage, int partition, long id) {}
 
   void append(Stream stream, byte[] piece) throws IOException;

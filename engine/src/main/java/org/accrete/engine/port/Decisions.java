@@ -10,8 +10,8 @@ import org.accrete.language.plan.Fault;
 
 /**
  * What the leader's engine asks the coordinators to commit. Calls come from an engine thread and
- * must not block. Each is repeated about once a second until the {@link Orders} show its effect, and
- * must be ignored unless its epoch is still the current one when it is applied.
+ * must not block. Each is repeated about once a second until the {@link Orders} show its effect,
+ * and must be ignored unless its epoch is still the current one when it is applied.
  */
 public interface Decisions {
   /** Add this to the stage's rewinds, unless it already has one for that epoch. */

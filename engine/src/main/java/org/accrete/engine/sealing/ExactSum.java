@@ -75,7 +75,8 @@ final class ExactSum {
       limbs[bits < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES]++;
       return;
     }
-    long significand = bits & ((1L << FRACTION_BITS) - 1) | (exponent == 0 ? 0 : 1L << FRACTION_BITS);
+    long significand =
+        bits & ((1L << FRACTION_BITS) - 1) | (exponent == 0 ? 0 : 1L << FRACTION_BITS);
     int shift = Math.max(0, exponent - 1);
     int limb = FIRST_DIGIT + shift / DIGIT_BITS;
     long sign = bits < 0 ? -1 : 1;
@@ -88,7 +89,8 @@ final class ExactSum {
     BigInteger total = BigInteger.ZERO;
     for (int limb = FIRST_DIGIT; limb < limbs.length; limb++) {
       if (limbs[limb] != 0) {
-        total = total.add(BigInteger.valueOf(limbs[limb]).shiftLeft((limb - FIRST_DIGIT) * DIGIT_BITS));
+        total =
+            total.add(BigInteger.valueOf(limbs[limb]).shiftLeft((limb - FIRST_DIGIT) * DIGIT_BITS));
       }
     }
     return total;

@@ -21,26 +21,26 @@ public record Publication(Parts parts, Executor compute) {
 
   CompletableFuture<Written> publish(long table, int partition, Supplier<TableImage> build) {
     return CompletableFuture.supplyAsync(build, compute)
-        .thenCompose(
-            image ->
-                parts
-                    .publish(image.part(table, partition, 0), image.bytes())
-                    .whenComplete((_, _) -> image.close())
-                    .thenApply(durable -> new Written(List.of(durable), image.statistics())));
+        .thenCompose(image ->
+            parts
+                .publish(image.part(table, partition, 0), image.bytes())
+                .whenComplete((_, _) -> image.close())
+                .thenApply(durable -> new Written(List.of(durable), image.statistics())));
   }
 
-  /** Makes a part durable again after an epoch has cast doubt on its holders, if it is still here. */
+  /**
+   * Makes a part durable again after an epoch has cast doubt on its holders, if it is still here.
+   */
   Optional<CompletableFuture<Written>> renew(Written written) {
     if (written.parts().isEmpty()) {
       return Optional.of(NOTHING);
     }
     Durable before = written.parts().getFirst();
     Optional<MemorySegment> bytes = parts.open(before.part());
-    return bytes.map(
-        file ->
-            parts
-                .publish(before.part(), file)
-                .whenComplete((_, _) -> Reference.reachabilityFence(file))
-                .thenApply(durable -> new Written(List.of(durable), written.statistics())));
+    return bytes.map(file ->
+        parts
+            .publish(before.part(), file)
+            .whenComplete((_, _) -> Reference.reachabilityFence(file))
+            .thenApply(durable -> new Written(List.of(durable), written.statistics())));
   }
 }

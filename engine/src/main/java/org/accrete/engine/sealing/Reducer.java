@@ -71,7 +71,8 @@ final class Reducer {
       put(group, sum.count(), 0);
     } else if (isMean || reduction.type() == Type.FLOAT) {
       double value = sum.dividedBy(isMean ? sum.count() : 1);
-      putUnless(Double.isNaN(value), Fault.Kind.NOT_A_NUMBER, group, Double.doubleToLongBits(value));
+      putUnless(
+          Double.isNaN(value), Fault.Kind.NOT_A_NUMBER, group, Double.doubleToLongBits(value));
     } else {
       BigInteger value = sum.integer();
       int room = reduction.type() == Type.UNSIGNED ? Long.SIZE : Long.SIZE - 1;

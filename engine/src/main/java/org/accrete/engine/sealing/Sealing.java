@@ -94,17 +94,16 @@ public final class Sealing {
 
   /** After a change of epoch, a holder of a final part may be gone. */
   public void renew() {
-    recipes.forEach(
-        (store, recipe) -> {
-          CompletableFuture<Written> result = results.get(store);
-          if (result != null && result.isDone()) {
-            Optional<CompletableFuture<Written>> renewed =
-                result.isCompletedExceptionally()
-                    ? Optional.empty()
-                    : publication.renew(result.resultNow());
-            results.put(store, renewed.orElseGet(recipe));
-          }
-        });
+    recipes.forEach((store, recipe) -> {
+      CompletableFuture<Written> result = results.get(store);
+      if (result != null && result.isDone()) {
+        Optional<CompletableFuture<Written>> renewed =
+            result.isCompletedExceptionally()
+                ? Optional.empty()
+                : publication.renew(result.resultNow());
+        results.put(store, renewed.orElseGet(recipe));
+      }
+    });
   }
 
   /** Completes when nothing is reading the partition any more, whatever the outcome. */
@@ -128,12 +127,11 @@ public final class Sealing {
   /** Only once it {@link #isDurable}. */
   public Harvest harvest(Set<Fault> faults) {
     Map<Integer, Written> written = new TreeMap<>();
-    results.forEach(
-        (store, result) -> {
-          Written part = result.resultNow();
-          boolean isCopy = stores.get(store).route() instanceof Route.Everywhere && partition > 0;
-          written.put(store, isCopy ? new Written(part.parts(), Statistics.EMPTY) : part);
-        });
+    results.forEach((store, result) -> {
+      Written part = result.resultNow();
+      boolean isCopy = stores.get(store).route() instanceof Route.Everywhere && partition > 0;
+      written.put(store, isCopy ? new Written(part.parts(), Statistics.EMPTY) : part);
+    });
     return new Harvest(written, faults);
   }
 }

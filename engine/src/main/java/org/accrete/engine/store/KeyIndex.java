@@ -22,7 +22,9 @@ final class KeyIndex implements AutoCloseable {
   private int mask = -1;
   private int limit;
 
-  /** Holds the result of reads that are made only to warm the cache, so that they are not elided. */
+  /**
+   * Holds the result of reads that are made only to warm the cache, so that they are not elided.
+   */
   @SuppressWarnings("unused")
   private long touched;
 

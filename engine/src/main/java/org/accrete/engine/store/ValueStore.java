@@ -133,7 +133,9 @@ final class ValueStore implements StoreState {
     unsaved.markAll(rows.size());
   }
 
-  /** Counts are not taken from a checkpoint: only their stamps, where the witnesses bear them out. */
+  /**
+   * Counts are not taken from a checkpoint: only their stamps, where the witnesses bear them out.
+   */
   @Override
   public void restore(ByteBuffer section) {
     int count = section.getInt();

@@ -3,7 +3,8 @@ package org.accrete.engine.termination;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides from successive waves that some kind of work has ended for good (Mattern's four counters).
+ * Decides from successive waves that some kind of work has ended for good (Mattern's four
+ * counters).
  *
  * <p>One wave proves nothing, because it visits workers at different times: a batch sent after its
  * sender was visited can cancel one received before its receiver was. But counts never fall, so if

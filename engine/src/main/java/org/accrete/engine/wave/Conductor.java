@@ -190,10 +190,9 @@ final class Conductor {
     return IntStream.range(0, rows.size())
         .boxed()
         .max(Comparator.comparing(rows::get))
-        .map(
-            store ->
-                "relation %s grew to %d rows, past the query's memory quota of %d bytes; bound the recursion or raise the quota"
-                    .formatted(
-                        order.plan().stores().get(store).name(), rows.get(store), order.quotaBytes()));
+        .map(store ->
+            "relation %s grew to %d rows, past the query's memory quota of %d bytes; bound the recursion or raise the quota"
+                .formatted(
+                    order.plan().stores().get(store).name(), rows.get(store), order.quotaBytes()));
   }
 }

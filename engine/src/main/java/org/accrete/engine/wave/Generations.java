@@ -13,7 +13,9 @@ import org.accrete.engine.termination.Tally;
  * generation is announced only after that, so at most one is ever draining.
  */
 final class Generations {
-  /** A generation lasts this fraction of the stage's age, so short stages lose little to a crash. */
+  /**
+   * A generation lasts this fraction of the stage's age, so short stages lose little to a crash.
+   */
   private static final int AGE_PER_GENERATION = 16;
 
   private static final int LONGEST_TO_SHORTEST = 10;
@@ -47,11 +49,14 @@ final class Generations {
   /** Takes a complete wave's tally of the generations before {@link #current}. */
   void observe(Tally tally, long ageNanos, long nowNanos) {
     long lifeNanos =
-        Math.clamp(ageNanos / AGE_PER_GENERATION, shortestNanos, LONGEST_TO_SHORTEST * shortestNanos);
+        Math.clamp(
+            ageNanos / AGE_PER_GENERATION, shortestNanos, LONGEST_TO_SHORTEST * shortestNanos);
     if (draining && older.observe(true, tally)) {
       drained = current - 1;
       draining = false;
-    } else if (!draining && nowNanos - announcedNanos >= lifeNanos && Generation.hasSuccessor(current)) {
+    } else if (!draining
+        && nowNanos - announcedNanos >= lifeNanos
+        && Generation.hasSuccessor(current)) {
       current++;
       draining = true;
       older = new Quiescence();

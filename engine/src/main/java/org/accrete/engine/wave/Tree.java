@@ -17,7 +17,9 @@ record Tree(Optional<NodeId> parent, List<NodeId> children) {
     int root = members.indexOf(orders.leader());
     int place = Math.floorMod(members.indexOf(self) - root, size);
     return new Tree(
-        place == 0 ? Optional.empty() : Optional.of(members.get(((place - 1) / FAN_OUT + root) % size)),
+        place == 0
+            ? Optional.empty()
+            : Optional.of(members.get(((place - 1) / FAN_OUT + root) % size)),
         IntStream.range(place * FAN_OUT + 1, Math.min(size, (place + 1) * FAN_OUT + 1))
             .mapToObj(child -> members.get((child + root) % size))
             .toList());

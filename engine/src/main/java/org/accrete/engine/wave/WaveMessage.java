@@ -25,7 +25,8 @@ public sealed interface WaveMessage {
    * @param drained the latest generation of which, with all before it, every batch is merged
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
    */
-  record Wave(Id id, Progress.Phase phase, int generation, int drained, long snapshot, Gather gather)
+  record Wave(
+      Id id, Progress.Phase phase, int generation, int drained, long snapshot, Gather gather)
       implements WaveMessage {
     public static final long NO_SNAPSHOT = -1;
   }

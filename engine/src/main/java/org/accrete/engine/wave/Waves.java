@@ -53,7 +53,9 @@ public final class Waves implements Agent {
   private @Nullable Orders orders;
   private Tree tree = new Tree(Optional.empty(), List.of());
 
-  /** Each of the {@code workers} must answer every wave that it is given, through {@link #offer}. */
+  /**
+   * Each of the {@code workers} must answer every wave that it is given, through {@link #offer}.
+   */
   public Waves(
       NodeId self,
       List<Consumer<Wave>> workers,

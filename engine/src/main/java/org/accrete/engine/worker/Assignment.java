@@ -18,8 +18,8 @@ import org.jspecify.annotations.Nullable;
  * One stage on one node under one set of orders: which worker has which partition, and where frames
  * for it go. Immutable, so that workers and the network's threads can share it.
  *
- * <p>A partition stays with its worker for as long as this node owns it. Each epoch has new inboxes,
- * which is how an old epoch's messages are dropped.
+ * <p>A partition stays with its worker for as long as this node owns it. Each epoch has new
+ * inboxes, which is how an old epoch's messages are dropped.
  */
 public final class Assignment {
   private static final int ELSEWHERE = -1;
@@ -31,7 +31,9 @@ public final class Assignment {
   final List<Inbox> inboxes;
   private final int[] workerOf;
 
-  /** {@code wakers} has one entry for each worker; {@code before} is this stage's last assignment. */
+  /**
+   * {@code wakers} has one entry for each worker; {@code before} is this stage's last assignment.
+   */
   public Assignment(
       NodeId self,
       Orders orders,
@@ -68,9 +70,10 @@ public final class Assignment {
     return IntStream.range(0, workerOf.length).filter(p -> workerOf[p] == worker).boxed().toList();
   }
 
-  /** Whether this epoch's rewind has been committed. */
+  /** Whether this epoch's rewind has been committed, and every partition has an owner in it. */
   boolean mayFire() {
-    return order.rewinds().getLast().epoch() == epoch();
+    return order.rewinds().getLast().epoch() == epoch()
+        && Arrays.stream(owners()).noneMatch(owner -> owner == ELSEWHERE);
   }
 
   /** Each partition's owner, by its place among the members. */

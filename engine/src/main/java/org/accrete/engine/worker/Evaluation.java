@@ -25,12 +25,12 @@ import org.accrete.engine.termination.Ledger;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's evaluation of one stage in one epoch: merge what arrived, join onward what is passing
- * through, fire the best pending facts, flush.
+ * One worker's evaluation of one stage in one epoch: merge what arrived, join onward what is
+ * passing through, fire the best pending facts, flush.
  *
- * <p>Invariant: every consequence of a fired fact is merged, or on its way in this epoch. A new epoch
- * throws this object away with all that was on its way, and makes the invariant true again by the
- * rewind with which its successor begins.
+ * <p>Invariant: every consequence of a fired fact is merged, or on its way in this epoch. A new
+ * epoch throws this object away with all that was on its way, and makes the invariant true again by
+ * the rewind with which its successor begins.
  */
 final class Evaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
@@ -76,7 +76,8 @@ final class Evaluation implements AutoCloseable {
     channels = assignment.blueprint.channels();
     inbox = assignment.inboxes.get(worker);
     outbox =
-        new Outbox(channels, routes(around, assignment, worker), tuning, memory, assignment.symbols);
+        new Outbox(
+            channels, routes(around, assignment, worker), tuning, memory, assignment.symbols);
     Function<Segment, Chain> chains =
         segment ->
             new Chain(

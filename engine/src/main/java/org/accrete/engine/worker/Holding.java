@@ -59,7 +59,8 @@ final class Holding implements AutoCloseable {
   static Optional<Holding> open(
       Surroundings around, Assignment assignment, int number, Scratch scratch) {
     return openAll(around, assignment, assignment.order.inputs(), number)
-        .map(files -> new Partition(number, assignment.blueprint, files, scratch, assignment.symbols))
+        .map(files ->
+            new Partition(number, assignment.blueprint, files, scratch, assignment.symbols))
         .map(partition -> new Holding(around, assignment, partition));
   }
 
@@ -114,8 +115,10 @@ final class Holding implements AutoCloseable {
     if (sealing == null) {
       StageOrder order = assignment.order;
       partition.drained(Generation.EVERYTHING);
+      streamer.holdOff(around.scheduler().nanos());
       sealing =
-          Sealing.ofFinal(order.plan().stores(), partition, order.firstTable(), sealer, publication);
+          Sealing.ofFinal(
+              order.plan().stores(), partition, order.firstTable(), sealer, publication);
     }
     return sealing;
   }
@@ -126,15 +129,14 @@ final class Holding implements AutoCloseable {
       snapshotTable = request.firstTable();
       snapshot =
           openAll(around, assignment, request.previous(), partition.number())
-              .map(
-                  previous ->
-                      Sealing.ofSnapshot(
-                          assignment.order.plan().stores(),
-                          partition,
-                          request.firstTable(),
-                          previous,
-                          sealer,
-                          publication))
+              .map(previous ->
+                  Sealing.ofSnapshot(
+                      assignment.order.plan().stores(),
+                      partition,
+                      request.firstTable(),
+                      previous,
+                      sealer,
+                      publication))
               .orElse(null);
     }
     return Optional.ofNullable(snapshot);

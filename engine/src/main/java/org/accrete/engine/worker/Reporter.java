@@ -63,7 +63,9 @@ final class Reporter {
             Roll.NONE,
             activity,
             load,
-            wave.gather() == Gather.NOTHING ? Map.of() : Map.of(around.self(), meter.usage(pending)),
+            wave.gather() == Gather.NOTHING
+                ? Map.of()
+                : Map.of(around.self(), meter.usage(pending)),
             Harvest.NONE,
             Optional.empty(),
             Optional.empty());
@@ -120,7 +122,11 @@ final class Reporter {
           : Report.refused(
               "partition " + holding.partition.number() + " of the last snapshot is missing");
     } else if (!snapshot.get().isDurable()) {
-      return snapshot.get().failure().map(e -> Report.refused(explain(e, assignment))).orElse(Report.NONE);
+      return snapshot
+          .get()
+          .failure()
+          .map(e -> Report.refused(explain(e, assignment)))
+          .orElse(Report.NONE);
     }
     boolean gathered = wave.gather() == Gather.SNAPSHOT;
     return Report.of(Roll.SNAPSHOTTED, gathered ? snapshot.get().harvest(Set.of()) : Harvest.NONE);
@@ -138,7 +144,8 @@ final class Reporter {
               .max(Comparator.comparing(rows::get))
               .map(store -> assignment.order.plan().stores().get(store).name())
               .orElse("");
-      return "relation %s outgrew node %s: %s".formatted(largest, around.self(), error.getMessage());
+      return "relation %s outgrew node %s: %s"
+          .formatted(largest, around.self(), error.getMessage());
     }
     LOG.log(Level.ERROR, "stage " + assignment.order.id() + " failed", error);
     return "internal error on node " + around.self() + ", described in its log: " + error;
@@ -146,11 +153,10 @@ final class Reporter {
 
   private List<Long> rowsByStore(Assignment assignment) {
     return IntStream.range(0, assignment.order.plan().stores().size())
-        .mapToObj(
-            store ->
-                holdings.stream()
-                    .mapToLong(holding -> holding.partition.stores().get(store).facts().size())
-                    .sum())
+        .mapToObj(store ->
+            holdings.stream()
+                .mapToLong(holding -> holding.partition.stores().get(store).facts().size())
+                .sum())
         .toList();
   }
 }

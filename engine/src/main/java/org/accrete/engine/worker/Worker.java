@@ -59,22 +59,20 @@ public final class Worker implements Agent {
   }
 
   public void offer(Wave wave) {
-    errands.add(
-        () -> {
-          Turn turn = byStage.get(wave.id().stage());
-          boolean current = turn != null && turn.share.assignment().epoch() == wave.id().epoch();
-          echoes.accept(new Echo(wave.id(), current ? turn.share.answer(wave) : Report.NONE));
-        });
+    errands.add(() -> {
+      Turn turn = byStage.get(wave.id().stage());
+      boolean current = turn != null && turn.share.assignment().epoch() == wave.id().epoch();
+      echoes.accept(new Echo(wave.id(), current ? turn.share.answer(wave) : Report.NONE));
+    });
   }
 
   public void offer(NodeId from, CheckpointMessage reply) {
-    errands.add(
-        () -> {
-          Turn turn = byStage.get(reply.stream().stage());
-          if (turn != null) {
-            turn.share.receive(from, reply);
-          }
-        });
+    errands.add(() -> {
+      Turn turn = byStage.get(reply.stream().stage());
+      if (turn != null) {
+        turn.share.receive(from, reply);
+      }
+    });
   }
 
   @Override
@@ -123,20 +121,18 @@ public final class Worker implements Agent {
       return;
     }
     applied = assignments;
-    byStage.forEach(
-        (stage, turn) -> {
-          if (!assignments.containsKey(stage)) {
-            turn.share.close();
-          }
-        });
+    byStage.forEach((stage, turn) -> {
+      if (!assignments.containsKey(stage)) {
+        turn.share.close();
+      }
+    });
     byStage.keySet().retainAll(assignments.keySet());
-    assignments.forEach(
-        (stage, assignment) ->
-            byStage
-                .computeIfAbsent(
-                    stage, _ -> new Turn(new Share(around, number, assignment, buffer), served))
-                .share
-                .update(assignment));
+    assignments.forEach((stage, assignment) ->
+        byStage
+            .computeIfAbsent(
+                stage, _ -> new Turn(new Share(around, number, assignment, buffer), served))
+            .share
+            .update(assignment));
     turns.clear();
     turns.addAll(byStage.values());
   }
