@@ -23,7 +23,7 @@ import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Parts;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.StageOrder;
-import org.accrete.engine.port.Tuning;
+import org.accrete.engine.port.Sizing;
 import org.accrete.engine.wave.WaveMessage;
 import org.accrete.engine.wave.Waves;
 import org.accrete.engine.worker.Assignment;
@@ -63,7 +63,7 @@ public final class Engine implements Network.Receiver {
   public Engine(
       NodeId self,
       int workerCount,
-      Tuning tuning,
+      Sizing sizing,
       Scheduler scheduler,
       Network network,
       Memory memory,
@@ -73,7 +73,7 @@ public final class Engine implements Network.Receiver {
     this.self = self;
     this.scheduler = scheduler;
     Surroundings around =
-        new Surroundings(self, workerCount, tuning, scheduler, network, memory, parts, checkpoints);
+        new Surroundings(self, workerCount, sizing, scheduler, network, memory, parts, checkpoints);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
     for (int number = 0; number < workerCount; number++) {
       Worker worker = new Worker(around, number, this::toWaves);
@@ -93,7 +93,7 @@ public final class Engine implements Network.Receiver {
                 network.send(to, Traffic.WAVES, Codec.encode(WaveMessage.class, message)),
             decisions,
             scheduler::nanos,
-            tuning.generationNanos());
+            sizing.generationNanos());
     wavesWaker = scheduler.start("waves", waves);
     keeper =
         new Keeper(

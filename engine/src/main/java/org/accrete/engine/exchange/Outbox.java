@@ -3,7 +3,7 @@ package org.accrete.engine.exchange;
 import java.util.List;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.memory.Memory;
-import org.accrete.engine.port.Tuning;
+import org.accrete.engine.port.Sizing;
 import org.accrete.engine.termination.Ledger;
 
 /**
@@ -13,7 +13,7 @@ import org.accrete.engine.termination.Ledger;
 public final class Outbox implements AutoCloseable {
   private final List<Channel> channels;
   private final int partitions;
-  private final Tuning tuning;
+  private final Sizing sizing;
   private final Memory memory;
   private final Ledger ledger = new Ledger();
   private final Credits credits;
@@ -22,14 +22,14 @@ public final class Outbox implements AutoCloseable {
   private int generation;
 
   public Outbox(
-      List<Channel> channels, Routes routes, Tuning tuning, Memory memory, Symbols symbols) {
+      List<Channel> channels, Routes routes, Sizing sizing, Memory memory, Symbols symbols) {
     this.channels = channels;
     this.partitions = routes.owners().length;
-    this.tuning = tuning;
+    this.sizing = sizing;
     this.memory = memory;
     int levels = channels.stream().mapToInt(Channel::level).max().orElse(0) + 1;
-    credits = new Credits(tuning.creditBytes(), routes.members(), levels, routes.workers());
-    shipper = new Shipper(routes, credits, ledger, symbols, tuning.vectorRows());
+    credits = new Credits(sizing.creditBytes(), routes.members(), levels, routes.workers());
+    shipper = new Shipper(routes, credits, ledger, symbols, sizing.vectorRows());
     senders = new Sender[channels.size()];
   }
 
@@ -51,7 +51,7 @@ public final class Outbox implements AutoCloseable {
   public void send(int channel, long[][] columns, int count, int cause, int from) {
     if (senders[channel] == null) {
       senders[channel] =
-          new Sender(channel, channels.get(channel), shipper, partitions, tuning, memory);
+          new Sender(channel, channels.get(channel), shipper, partitions, sizing, memory);
     }
     senders[channel].send(columns, count, Math.min(cause, generation), cause >= generation, from);
   }

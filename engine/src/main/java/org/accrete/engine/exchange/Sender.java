@@ -2,7 +2,7 @@ package org.accrete.engine.exchange;
 
 import java.util.Arrays;
 import org.accrete.base.memory.Memory;
-import org.accrete.engine.port.Tuning;
+import org.accrete.engine.port.Sizing;
 import org.accrete.language.plan.Route;
 import org.jspecify.annotations.Nullable;
 
@@ -33,17 +33,17 @@ final class Sender implements AutoCloseable {
   private boolean holdsRows;
 
   Sender(
-      int number, Channel channel, Shipper shipper, int partitions, Tuning tuning, Memory memory) {
+      int number, Channel channel, Shipper shipper, int partitions, Sizing sizing, Memory memory) {
     this.number = number;
     this.channel = channel;
     this.shipper = shipper;
-    int vectorRows = tuning.vectorRows();
+    int vectorRows = sizing.vectorRows();
     router = new Router(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
     cache =
         channel.route() instanceof Route.Anywhere
             ? null
-            : new SentCache(channel, vectorRows, tuning.cacheAfterRows(), memory);
+            : new SentCache(channel, vectorRows, sizing.cacheAfterRows(), memory);
     width = channel.types().size();
     batchRows =
         Math.clamp(

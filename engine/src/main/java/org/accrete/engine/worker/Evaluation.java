@@ -18,7 +18,7 @@ import org.accrete.engine.pipeline.Chain;
 import org.accrete.engine.pipeline.Segment;
 import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Rewind;
-import org.accrete.engine.port.Tuning;
+import org.accrete.engine.port.Sizing;
 import org.accrete.engine.store.Scratch;
 import org.accrete.engine.termination.Activity;
 import org.accrete.engine.termination.Ledger;
@@ -71,19 +71,19 @@ final class Evaluation implements AutoCloseable {
       Meter meter) {
     this.scratch = scratch;
     this.meter = meter;
-    Tuning tuning = around.tuning();
-    stepRows = tuning.stepRows();
+    Sizing sizing = around.sizing();
+    stepRows = sizing.stepRows();
     channels = assignment.blueprint.channels();
     inbox = assignment.inboxes.get(worker);
     outbox =
         new Outbox(
-            channels, routes(around, assignment, worker), tuning, memory, assignment.symbols);
+            channels, routes(around, assignment, worker), sizing, memory, assignment.symbols);
     Function<Segment, Chain> chains =
         segment ->
             new Chain(
-                segment, tuning.vectorRows(), outbox, assignment.symbols, meter.joinedByPipeline);
+                segment, sizing.vectorRows(), outbox, assignment.symbols, meter.joinedByPipeline);
     agenda =
-        new Agenda(assignment.blueprint, partitions, outbox, chains, tuning.vectorRows(), stepRows);
+        new Agenda(assignment.blueprint, partitions, outbox, chains, sizing.vectorRows(), stepRows);
     assignment
         .blueprint
         .onward()

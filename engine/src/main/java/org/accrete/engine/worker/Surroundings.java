@@ -6,13 +6,13 @@ import org.accrete.base.world.NodeId;
 import org.accrete.base.world.Scheduler;
 import org.accrete.engine.port.Checkpoints;
 import org.accrete.engine.port.Parts;
-import org.accrete.engine.port.Tuning;
+import org.accrete.engine.port.Sizing;
 
 /** Everything outside the engine that one node's workers use. */
 public record Surroundings(
     NodeId self,
     int workers,
-    Tuning tuning,
+    Sizing sizing,
     Scheduler scheduler,
     Network network,
     Memory memory,

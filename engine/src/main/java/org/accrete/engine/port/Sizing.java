@@ -12,7 +12,7 @@ package org.accrete.engine.port;
  * @param generationNanos the shortest generation; they lengthen as a stage ages
  * @param symbolBytes the most heap that one stage's symbols may take on one node
  */
-public record Tuning(
+public record Sizing(
     int vectorRows,
     int stepRows,
     int creditBytes,
@@ -21,8 +21,8 @@ public record Tuning(
     long generationNanos,
     long symbolBytes) {
 
-  public static Tuning standard() {
+  public static Sizing standard() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return new Tuning(1024, 16_384, 4 << 20, 4096, 256 << 10, 100_000_000, heapBytes / 3);
+    return new Sizing(1024, 16_384, 4 << 20, 4096, 256 << 10, 100_000_000, heapBytes / 3);
   }
 }
