@@ -82,6 +82,7 @@ public final class Node implements Network.Receiver {
         new Engine(
             self.id(),
             self.workers(),
+            settings.tuning().sizing(),
             scheduler,
             router,
             memory,
