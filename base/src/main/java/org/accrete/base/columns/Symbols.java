@@ -56,6 +56,6 @@ public final class Symbols {
     grown[size] = bytes;
     contents = grown;
     heapBytes += bytes.length + ENTRY_OVERHEAD_BYTES;
-    return Hashing.bytes(bytes) & CONTENT_BITS | size++;
+    return (Hashing.bytes(bytes) & CONTENT_BITS) | size++;
   }
 }

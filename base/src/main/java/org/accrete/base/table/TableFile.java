@@ -13,6 +13,7 @@ import org.accrete.base.columns.Type;
  * Reads one part of a table where it lies, touching only the columns and keys asked for. See {@link
  * Header} for the layout. For one thread at a time.
  */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after an exception.
 public final class TableFile {
   /** What {@link #find} gives for a key that is not there. */
   public static final int ABSENT = -1;

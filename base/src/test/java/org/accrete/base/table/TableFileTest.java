@@ -81,7 +81,7 @@ class TableFileTest {
       total = total.plus(TableWriter.segment(block, memory).statistics());
     }
     assertEquals(200_000, total.rows());
-    assertEquals(110_000, total.distinct(0), 20_000);
+    assertEquals(110_000, (double) total.distinct(0), 20_000);
     long hits = total.sample().stream().filter(row -> row.values()[1] == 7).count();
     assertTrue(Math.abs(hits * 4.0 / total.sample().size() - 1) < 0.15, hits + " hits");
   }

@@ -49,7 +49,7 @@ final class Holding implements AutoCloseable {
     publication = new Publication(around.parts(), around.scheduler()::compute);
     streamer =
         new Streamer(
-            stage, partition, around.tuning().pieceBytes(), around.scheduler().nanos(), this::post);
+            stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
     // A partition can have a past only if this epoch is not the stage's first.
     restorer = assignment.mayFire() ? null : new Restorer(around.checkpoints(), stage, partition);
     update(assignment);

@@ -44,7 +44,7 @@ final class Share implements AutoCloseable {
     this.buffer = buffer;
     assigned = assignment.partitionsOf(worker);
     memory = new Account(around.memory());
-    scratch = new Scratch(memory, assignment.symbols, around.tuning().vectorRows());
+    scratch = new Scratch(memory, assignment.symbols, around.sizing().vectorRows());
     meter = new Meter(assignment.order.plan().pipelines().size());
     reporter = new Reporter(around, holdings.values(), meter, memory);
   }
@@ -103,7 +103,7 @@ final class Share implements AutoCloseable {
       }
     }
     if (holdings.values().stream().anyMatch(Holding::restore)) {
-      return around.tuning().stepRows();
+      return around.sizing().stepRows();
     } else if (!isReady() || !assignment.mayFire()) {
       return 0;
     }
@@ -116,11 +116,11 @@ final class Share implements AutoCloseable {
     int work = 0;
     boolean lagging = false;
     for (Holding holding : holdings.values()) {
-      work += holding.checkpoint(buffer, nowNanos) ? around.tuning().stepRows() : 0;
+      work += holding.checkpoint(buffer, nowNanos) ? around.sizing().stepRows() : 0;
       lagging |= holding.streamer.lags(nowNanos);
     }
     work += current.step(!lagging);
-    if (work > 0 && assignment.symbols.heapBytes() > around.tuning().symbolBytes()) {
+    if (work > 0 && assignment.symbols.heapBytes() > around.sizing().symbolBytes()) {
       throw new MemoryExhausted("its symbols no longer fit in the node's heap");
     }
     return work;
