@@ -4,7 +4,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.accrete.engine.exchange.Channel;
@@ -80,7 +80,7 @@ public final class Blueprint {
   /** Works from the last step back, and returns the first segment. */
   private Segment cut(int number, Pipeline pipeline) {
     List<Step> steps = pipeline.steps();
-    List<SortedSet<Integer>> live = liveness(steps);
+    List<NavigableSet<Integer>> live = liveness(steps);
     int end = steps.size();
     int exit = -1;
     int level = 0;
@@ -115,9 +115,9 @@ public final class Blueprint {
   }
 
   /** For each step, the registers needed after it. An exchange also carries its key. */
-  private static List<SortedSet<Integer>> liveness(List<Step> steps) {
-    List<SortedSet<Integer>> after = new ArrayList<>();
-    SortedSet<Integer> live = new TreeSet<>();
+  private static List<NavigableSet<Integer>> liveness(List<Step> steps) {
+    List<NavigableSet<Integer>> after = new ArrayList<>();
+    NavigableSet<Integer> live = new TreeSet<>();
     for (Step step : steps.reversed()) {
       if (step instanceof Step.Exchange) {
         live.addAll(reads(step));

@@ -2,7 +2,7 @@ package org.accrete.engine.pipeline;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
@@ -98,9 +98,10 @@ public final class Chain {
     return work;
   }
 
-  private Operator operator(Step step, Vector input, Vector output, SortedSet<Integer> liveAfter) {
+  private Operator operator(
+      Step step, Vector input, Vector output, NavigableSet<Integer> liveAfter) {
     List<Type> types = segment.pipeline().registers();
-    SortedSet<Integer> carried = new TreeSet<>(liveAfter);
+    NavigableSet<Integer> carried = new TreeSet<>(liveAfter);
     Blueprint.writes(step).forEach(carried::remove);
     return switch (step) {
       case Step.Probe probe -> {
@@ -128,7 +129,7 @@ public final class Chain {
       Expression expression,
       long[] result,
       boolean isTest,
-      SortedSet<Integer> live) {
+      NavigableSet<Integer> live) {
     Evaluator evaluator = Evaluator.of(expression, symbols, vector.capacity);
     return new Calculation(vector, evaluator, result, isTest, segment.pipeline().rule(), live);
   }

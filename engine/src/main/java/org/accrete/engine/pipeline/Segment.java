@@ -1,7 +1,7 @@
 package org.accrete.engine.pipeline;
 
 import java.util.List;
-import java.util.SortedSet;
+import java.util.NavigableSet;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Pipeline;
 import org.accrete.language.plan.Step;
@@ -21,6 +21,6 @@ public record Segment(
     Pipeline pipeline,
     List<Binding> entry,
     List<Step> steps,
-    List<SortedSet<Integer>> liveAfter,
+    List<NavigableSet<Integer>> liveAfter,
     int exit,
     int exitLevel) {}

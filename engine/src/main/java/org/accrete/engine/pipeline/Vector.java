@@ -19,7 +19,7 @@ final class Vector {
 
   /** A register's values. It comes to life the first time that it is asked for. */
   long[] register(int register) {
-    if (registers[register] == DEAD) {
+    if (registers[register].length == 0) {
       registers[register] = new long[capacity];
     }
     return registers[register];

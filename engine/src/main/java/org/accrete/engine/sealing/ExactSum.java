@@ -76,7 +76,7 @@ final class ExactSum {
       return;
     }
     long significand =
-        bits & ((1L << FRACTION_BITS) - 1) | (exponent == 0 ? 0 : 1L << FRACTION_BITS);
+        (bits & ((1L << FRACTION_BITS) - 1)) | (exponent == 0 ? 0 : 1L << FRACTION_BITS);
     int shift = Math.max(0, exponent - 1);
     int limb = FIRST_DIGIT + shift / DIGIT_BITS;
     long sign = bits < 0 ? -1 : 1;

@@ -1,7 +1,6 @@
 package org.accrete.engine.sealing;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.ref.Reference;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -40,7 +39,6 @@ public record Publication(Parts parts, Executor compute) {
     return bytes.map(file ->
         parts
             .publish(before.part(), file)
-            .whenComplete((_, _) -> Reference.reachabilityFence(file))
             .thenApply(durable -> new Written(List.of(durable), written.statistics())));
   }
 }

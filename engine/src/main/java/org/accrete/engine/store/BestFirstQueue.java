@@ -173,7 +173,7 @@ final class BestFirstQueue implements AutoCloseable {
   private static long sampledPivot(Rows entries) {
     long[] sample = new long[7];
     for (int i = 0; i < sample.length; i++) {
-      sample[i] = entries.get((int) (entries.size() * (2L * i + 1) / (2 * sample.length)), RANK);
+      sample[i] = entries.get((int) (entries.size() * (2L * i + 1) / (2L * sample.length)), RANK);
     }
     Arrays.sort(sample);
     return sample[2];

@@ -1,6 +1,5 @@
 package org.accrete.engine.worker;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -57,11 +56,10 @@ final class Share implements AutoCloseable {
     if (latest.epoch() != assignment.epoch()) {
       endEvaluation();
       assigned = latest.partitionsOf(worker);
-      for (Integer number : new ArrayList<>(holdings.keySet())) {
-        if (!assigned.contains(number)) {
-          holdings.remove(number).close();
-        }
-      }
+      holdings.values().stream()
+          .filter(holding -> !assigned.contains(holding.partition.number()))
+          .forEach(Holding::close);
+      holdings.keySet().retainAll(assigned);
     }
     assignment = latest;
     holdings.values().forEach(holding -> holding.update(latest));
@@ -75,7 +73,9 @@ final class Share implements AutoCloseable {
   }
 
   Report answer(Wave wave) {
-    if (evaluation == null) {
+    if (wave.id().epoch() != assignment.epoch()) {
+      return Report.NONE;
+    } else if (evaluation == null) {
       step();
     }
     Report report =

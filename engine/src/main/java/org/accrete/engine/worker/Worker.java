@@ -61,8 +61,7 @@ public final class Worker implements Agent {
   public void offer(Wave wave) {
     errands.add(() -> {
       Turn turn = byStage.get(wave.id().stage());
-      boolean current = turn != null && turn.share.assignment().epoch() == wave.id().epoch();
-      echoes.accept(new Echo(wave.id(), current ? turn.share.answer(wave) : Report.NONE));
+      echoes.accept(new Echo(wave.id(), turn == null ? Report.NONE : turn.share.answer(wave)));
     });
   }
 
