@@ -2,6 +2,7 @@ package org.accrete.storage.local;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.MemoryExhausted;
@@ -10,30 +11,32 @@ import org.accrete.base.memory.MemoryExhausted;
  * A node's off-heap memory. What is in use, together with what is kept for reuse, stays within the
  * budget; past it, allocations are {@link Spills}.
  *
- * <p>Small blocks are never worth a file, so large ones leave them an eighth of the budget.
+ * <p>Blocks too small to be worth a file come from the C library and are never refused, so the
+ * others leave them a sixteenth of the budget.
  */
 public final class BudgetedMemory implements Memory {
-  private static final long LARGE_BYTES = 128 << 10;
-  private static final int SMALL_SHARE_DIVISOR = 8;
-  private static final int SPARE_SHARE_DIVISOR = 2;
+  private static final long SMALL_BYTES = 2 * Region.UNIT_BYTES;
+  private static final int SMALL_SHARE_DIVISOR = 16;
 
-  /** Sizes of large blocks are rounded up to three significant bits, so that they recur. */
-  private static final int SIZE_BITS = 3;
+  /** More addresses than memory, so that scattered blocks rarely leave no gap for a large one. */
+  private static final int ADDRESSES_PER_BYTE = 4;
 
   private final long budgetBytes;
+  private final Optional<Region> region;
   private final Spills spills;
-  private final SpareBlocks spares = new SpareBlocks();
-  private final AtomicLong usedBytes = new AtomicLong();
+  private final AtomicLong regionBytes = new AtomicLong();
+  private final AtomicLong libraryBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
 
   public BudgetedMemory(long budgetBytes, FileDisk disk) {
     this.budgetBytes = budgetBytes;
+    this.region = Region.reserve(ADDRESSES_PER_BYTE * budgetBytes);
     this.spills = new Spills(disk);
   }
 
   /** In use and in memory. */
   public long usedBytes() {
-    return usedBytes.get();
+    return regionBytes.get() + libraryBytes.get();
   }
 
   /** In use and backed by files. */
@@ -48,13 +51,10 @@ public final class BudgetedMemory implements Memory {
 
   @Override
   public MemorySegment allocate(long bytes) {
-    long size = blockSize(bytes);
-    long limit = size < LARGE_BYTES ? budgetBytes : budgetBytes - budgetBytes / SMALL_SHARE_DIVISOR;
     long address =
-        usedBytes.addAndGet(size) <= limit || size < Spills.LEAST_BYTES ? obtain(size, bytes) : 0;
-    if (address == 0) {
-      usedBytes.addAndGet(-size);
-    }
+        bytes >= SMALL_BYTES && region.isPresent()
+            ? fromRegion(region.get(), bytes)
+            : fromLibrary(bytes);
     MemorySegment segment = address == 0 ? spill(bytes) : Libc.segment(address, bytes);
     peakBytes.accumulateAndGet(usedBytes() + spilledBytes(), Math::max);
     return segment;
@@ -62,31 +62,27 @@ public final class BudgetedMemory implements Memory {
 
   @Override
   public void free(MemorySegment segment) {
-    if (spills.free(segment)) {
-      return;
-    }
-    long size = blockSize(segment.byteSize());
-    usedBytes.addAndGet(-size);
-    if (size < LARGE_BYTES) {
+    if (region.isPresent() && region.get().free(segment)) {
+      regionBytes.addAndGet(-segment.byteSize());
+    } else if (!spills.free(segment)) {
       Libc.free(segment.address());
-    } else {
-      spares.put(segment.address(), size);
-      trimSpares();
+      libraryBytes.addAndGet(-segment.byteSize());
     }
   }
 
-  private long obtain(long size, long bytesToClear) {
-    long spare = size < LARGE_BYTES ? 0 : spares.take(size);
-    if (spare != 0) {
-      Libc.segment(spare, bytesToClear).fill((byte) 0);
-      return spare;
-    }
-    trimSpares();
-    return size < LARGE_BYTES ? Libc.calloc(size) : Libc.map(size);
+  private long fromRegion(Region from, long bytes) {
+    long address =
+        from.allocate(
+            bytes, budgetBytes - Math.max(libraryBytes.get(), budgetBytes / SMALL_SHARE_DIVISOR));
+    regionBytes.addAndGet(address == 0 ? 0 : bytes);
+    return address;
   }
 
-  private void trimSpares() {
-    spares.shrinkTo(Math.min(budgetBytes / SPARE_SHARE_DIVISOR, budgetBytes - usedBytes()));
+  private long fromLibrary(long bytes) {
+    boolean fits = libraryBytes.addAndGet(bytes) <= budgetBytes;
+    long address = fits || bytes < SMALL_BYTES ? Libc.calloc(Math.max(1, bytes)) : 0;
+    libraryBytes.addAndGet(address == 0 ? -bytes : 0);
+    return address;
   }
 
   private MemorySegment spill(long bytes) {
@@ -99,13 +95,5 @@ public final class BudgetedMemory implements Memory {
               + " MiB of memory for data is in use, and it cannot spill: "
               + e.getMessage());
     }
-  }
-
-  private static long blockSize(long bytes) {
-    if (bytes < LARGE_BYTES) {
-      return Math.max(1, bytes);
-    }
-    long step = Long.highestOneBit(bytes) >> (SIZE_BITS - 1);
-    return Math.ceilDiv(bytes, step) * step;
   }
 }

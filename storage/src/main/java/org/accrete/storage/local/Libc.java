@@ -15,13 +15,14 @@ import java.lang.invoke.MethodHandle;
  */
 @SuppressWarnings("restricted")
 final class Libc {
-  private static final long HUGE_PAGE_BYTES = 2 << 20;
+  static final long HUGE_PAGE_BYTES = 2 << 20;
 
   /** The flags below are Linux's. */
-  private static final boolean MAPS_PAGES = System.getProperty("os.name", "").equals("Linux");
+  private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
 
   private static final int READ_WRITE = 0x3;
-  private static final int PRIVATE_ANONYMOUS = 0x22;
+  private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x4022;
+  private static final int ADVISE_NOT_NEEDED = 4;
   private static final int ADVISE_HUGE_PAGES = 14;
   private static final long MAP_FAILED = -1;
 
@@ -29,7 +30,6 @@ final class Libc {
   private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
   private static final MethodHandle MMAP =
       link("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
-  private static final MethodHandle MUNMAP = link("munmap", JAVA_INT, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle MADVISE =
       link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
 
@@ -47,32 +47,27 @@ final class Libc {
     });
   }
 
-  /** Zeroed whole pages, or 0 if there are none. They go straight back to the system. */
-  static long map(long bytes) {
-    if (!MAPS_PAGES) {
-      return calloc(bytes);
-    }
-    long slack = bytes >= HUGE_PAGE_BYTES ? HUGE_PAGE_BYTES : 0;
+  /** Zeroed huge pages that take no memory until they are touched, or 0 if there are none. */
+  static long reserve(long bytes) {
+    long padded = bytes + HUGE_PAGE_BYTES;
     long start =
-        call(() ->
-            (long) MMAP.invokeExact(0L, bytes + slack, READ_WRITE, PRIVATE_ANONYMOUS, -1, 0L));
+        LINUX
+            ? call(() ->
+                (long)
+                    MMAP.invokeExact(0L, padded, READ_WRITE, PRIVATE_ANONYMOUS_UNRESERVED, -1, 0L))
+            : MAP_FAILED;
     if (start == MAP_FAILED) {
       return 0;
-    } else if (slack == 0) {
-      return start;
     }
-    long aligned = Math.ceilDiv(start, slack) * slack;
-    unmap(start, aligned - start);
-    unmap(aligned + bytes, start + slack - aligned);
+    long aligned = Math.ceilDiv(start, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
     call(() -> (int) MADVISE.invokeExact(aligned, bytes, ADVISE_HUGE_PAGES));
     return aligned;
   }
 
-  static void unmap(long address, long bytes) {
-    if (!MAPS_PAGES) {
-      free(address);
-    } else if (bytes > 0) {
-      call(() -> (int) MUNMAP.invokeExact(address, bytes));
+  /** Gives reserved pages back to the system, after which they read as zeros. */
+  static void discard(long address, long bytes) {
+    if (call(() -> (int) MADVISE.invokeExact(address, bytes, ADVISE_NOT_NEEDED)) != 0) {
+      segment(address, bytes).fill((byte) 0);
     }
   }
 

@@ -13,10 +13,12 @@ import java.util.concurrent.atomic.AtomicLong;
  * A crash leaves nothing behind. Safe for any thread.
  */
 final class Spills {
-  /** Anything smaller stays in memory even past the budget: the kernel limits mappings. */
-  static final long LEAST_BYTES = 32 << 10;
 
   private static final String FOLDER = "spills";
+
+  /** Linux allows a process 65,530 mappings, and the JVM dies if it cannot have one. */
+  private static final int MAX_FILES = 32_768;
+
   private static final MemorySegment ZEROS = Arena.global().allocate(1 << 20);
 
   private final FileDisk disk;
@@ -35,6 +37,9 @@ final class Spills {
   @SuppressWarnings("MustBeClosedChecker") // The arena lives until the segment is freed.
   MemorySegment allocate(long size) throws IOException {
     String name = FOLDER + "/" + serial.incrementAndGet();
+    if (arenasByAddress.size() >= MAX_FILES) {
+      throw new IOException("it already has " + MAX_FILES + " spill files; raise --memory");
+    }
     disk.requireRoom(size);
     try (FileChannel file = disk.create(name)) {
       disk.delete(name);
