@@ -94,6 +94,10 @@ public final class LogReplica implements Consensus {
     return process.isRunning();
   }
 
+  boolean believesItLeads() {
+    return term > 0;
+  }
+
   void elect(long newTerm) {
     term = newTerm;
     inherited = log.entries().size();

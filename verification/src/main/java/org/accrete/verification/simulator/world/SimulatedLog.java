@@ -87,7 +87,7 @@ public final class SimulatedLog {
   }
 
   private void tick() {
-    if (leader != null && hasQuorum(leader)) {
+    if (leader != null && leader.believesItLeads() && hasQuorum(leader)) {
       patience = dice.between(3, 25);
     } else if (patience-- <= 0) {
       List<LogReplica> candidates = replicas.stream().filter(this::hasQuorum).toList();

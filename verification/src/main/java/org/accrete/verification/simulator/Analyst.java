@@ -1,0 +1,152 @@
+package org.accrete.verification.simulator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.language.program.Relation;
+import org.accrete.verification.programs.Dice;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Blocks;
+import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.promises.Observation;
+import org.accrete.verification.simulator.world.Timeline;
+
+/** One user, who loads one example's input and then runs its program, perhaps several times. */
+final class Analyst {
+  private static final int MOST_ROUNDS = 3;
+
+  private final Timeline timeline;
+  private final Client client;
+  private final Witness witness;
+  private final Dice dice;
+  private final Caller caller;
+  private final Example example;
+  private final Loader loader;
+  private final Map<String, List<byte[]>> supplied = new TreeMap<>();
+  private final List<Inquiry> inquiries = new ArrayList<>();
+
+  Analyst(
+      String name, Example example, Timeline timeline, Client client, Witness witness, Dice dice) {
+    this.timeline = timeline;
+    this.client = client;
+    this.witness = witness;
+    this.dice = dice;
+    this.caller = new Caller(name, false);
+    this.example = example;
+    this.loader = new Loader(client, dice, caller, name);
+  }
+
+  /**
+   * @param more whether faults are still to come, and need a query to fall on
+   */
+  CompletableFuture<Void> work(BooleanSupplier more) {
+    Map<Relation, List<List<Value>>> stored = new LinkedHashMap<>();
+    for (Relation input : example.program().inputs()) {
+      List<List<Value>> rows = example.inputs().getOrDefault(input.name(), List.of());
+      if (stored.isEmpty() || dice.chance(0.8)) {
+        stored.put(input, rows);
+      } else {
+        supplied.put(input.name(), List.of(Blocks.of(input.types(), rows).encode()));
+      }
+    }
+    return witness.follow(
+        caller.analyst() + "'s work",
+        loader
+            .load(stored)
+            .thenRun(() -> timeline.tell(caller.analyst() + "'s load is acknowledged"))
+            .thenCompose(_ -> round(1, more)));
+  }
+
+  /** Reads the data set and the results again. */
+  CompletableFuture<Void> audit() {
+    CompletableFuture<Void> audit =
+        loader.acknowledged().isEmpty() ? completedFuture(null) : readBack();
+    for (Inquiry inquiry : inquiries) {
+      audit = CompletableFuture.allOf(audit, inquiry.fetchResult());
+    }
+    return witness.follow(caller.analyst() + "'s audit", audit);
+  }
+
+  private CompletableFuture<Void> round(int number, BooleanSupplier more) {
+    // Two at once race to build the same indexes.
+    return (dice.chance(0.1) ? CompletableFuture.allOf(ask(), ask()) : ask())
+        .thenCompose(_ ->
+            number < MOST_ROUNDS && (more.getAsBoolean() || dice.chance(0.1))
+                ? round(number + 1, more)
+                : completedFuture(null));
+  }
+
+  private CompletableFuture<Void> ask() {
+    return submit(example.text(), supplied)
+        .thenCompose(status -> {
+          timeline.tell(caller.analyst() + " has submitted query " + status.id());
+          witness.see(new Observation.Submitted(status.id(), example));
+          inquiries.add(new Inquiry(timeline, client, witness, dice, status));
+          return inquiries.getLast().pursue(caller);
+        });
+  }
+
+  private CompletableFuture<Void> readBack() {
+    String program =
+        loader.acknowledged().keySet().stream()
+            .map(Analyst::echo)
+            .collect(Collectors.joining("\n"));
+    Map<String, List<List<Value>>> acknowledged = new TreeMap<>();
+    loader.acknowledged().forEach((relation, rows) -> acknowledged.put(relation.name(), rows));
+    return submit(program, Map.of())
+        .thenCompose(submitted ->
+            client.poll(
+                "the reading back of " + caller.analyst(),
+                service -> service.await(submitted.id(), Duration.ofSeconds(1)),
+                status -> status.state().ended()))
+        .thenCompose(
+            status -> client.call("the rows read back", service -> service.result(status.id())))
+        .thenCompose(answer -> Inquiry.read(client, answer))
+        .thenAccept(
+            found -> witness.see(new Observation.ReadBack(asSets(acknowledged), asSets(found))));
+  }
+
+  private CompletableFuture<QueryStatus> submit(String program, Map<String, List<byte[]>> facts) {
+    QueryRequest request =
+        new QueryRequest(
+            Long.toHexString(dice.bits()),
+            Example.FILE,
+            program,
+            Optional.of(caller.analyst()),
+            facts,
+            Optional.empty(),
+            0,
+            0);
+    return client.call("a submission", service -> service.submit(caller, request));
+  }
+
+  /** A program that outputs the relation as it is stored. */
+  private static String echo(Relation relation) {
+    String columns =
+        relation.columns().stream()
+            .map(column -> column.name() + ": " + column.type().name().toLowerCase(Locale.ROOT))
+            .collect(Collectors.joining(", "));
+    return ".decl %s(%s) .input %1$s .output %1$s".formatted(relation.name(), columns);
+  }
+
+  private static Map<String, Set<List<Value>>> asSets(Map<String, List<List<Value>>> relations) {
+    Map<String, Set<List<Value>>> sets = new TreeMap<>();
+    relations.forEach((name, rows) -> sets.put(name, new HashSet<>(rows)));
+    return sets;
+  }
+}

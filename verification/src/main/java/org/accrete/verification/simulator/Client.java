@@ -1,0 +1,91 @@
+package org.accrete.verification.simulator;
+
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Service;
+import org.accrete.verification.programs.Dice;
+
+/**
+ * Makes each request at one random node after another until it is answered. It gives up on silent
+ * nodes and loses some replies, so requests are repeated after, and while, they take effect.
+ */
+final class Client {
+  private static final long PATIENCE = 4 * SECOND;
+
+  private final Cluster cluster;
+  private final Dice dice;
+  private final List<String> waiting = new ArrayList<>();
+
+  Client(Cluster cluster, Dice dice) {
+    this.cluster = cluster;
+    this.dice = dice;
+  }
+
+  /** The future fails only with a {@link Refusal} that repeating would not help. */
+  <T> CompletableFuture<T> call(String name, Function<Service, CompletableFuture<T>> request) {
+    CompletableFuture<T> reply = new CompletableFuture<>();
+    waiting.add(name);
+    attempt(request, reply);
+    return reply.whenComplete((_, _) -> waiting.remove(name));
+  }
+
+  /** Repeats the request until the reply satisfies the condition. */
+  <T> CompletableFuture<T> poll(
+      String name, Function<Service, CompletableFuture<T>> request, Predicate<T> condition) {
+    waiting.add(name);
+    return call(name, request)
+        .thenCompose(reply ->
+            condition.test(reply)
+                ? CompletableFuture.completedFuture(reply)
+                : sleep(200 * MILLISECOND).thenCompose(_ -> poll(name, request, condition)))
+        .whenComplete((_, _) -> waiting.remove(name));
+  }
+
+  CompletableFuture<Void> sleep(long nanos) {
+    CompletableFuture<Void> woken = new CompletableFuture<>();
+    cluster.timeline.after(nanos, () -> woken.complete(null));
+    return woken;
+  }
+
+  List<String> waiting() {
+    return waiting.stream().distinct().toList();
+  }
+
+  private <T> void attempt(
+      Function<Service, CompletableFuture<T>> request, CompletableFuture<T> reply) {
+    if (reply.isDone()) {
+      return;
+    }
+    CompletableFuture<Void> again = new CompletableFuture<>();
+    var unused =
+        again.thenRun(
+            () -> cluster.timeline.after(50 * MILLISECOND, () -> attempt(request, reply)));
+    Machine machine = dice.pick(cluster.machines);
+    cluster.timeline.after(machine.life().isPresent() ? PATIENCE : 0, () -> again.complete(null));
+    machine.visit(node -> {
+      var ignored =
+          request
+              .apply(node.service())
+              .whenComplete((value, failure) ->
+                  cluster.timeline.after(
+                      MILLISECOND,
+                      () -> {
+                        if (failure != null
+                            && Refusal.of(failure).kind() != Refusal.Kind.UNAVAILABLE) {
+                          reply.completeExceptionally(Refusal.of(failure));
+                        } else if (failure != null || dice.chance(0.03)) {
+                          again.complete(null);
+                        } else {
+                          reply.complete(value);
+                        }
+                      }));
+    });
+  }
+}

@@ -1,0 +1,150 @@
+package org.accrete.verification.simulator;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.table.Part;
+import org.accrete.base.table.TableFile;
+import org.accrete.control.api.Answer;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.Service;
+import org.accrete.verification.programs.Dice;
+import org.accrete.verification.reference.Blocks;
+import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.promises.Observation;
+import org.accrete.verification.simulator.world.Timeline;
+
+/** Follows one submitted query: watches it, takes snapshots, perhaps cancels it, and fetches it. */
+final class Inquiry {
+  private final Timeline timeline;
+  private final Client client;
+  private final Witness witness;
+  private final Dice dice;
+  private final long id;
+  private QueryStatus last;
+
+  Inquiry(Timeline timeline, Client client, Witness witness, Dice dice, QueryStatus submitted) {
+    this.timeline = timeline;
+    this.client = client;
+    this.witness = witness;
+    this.dice = dice;
+    this.id = submitted.id();
+    this.last = submitted;
+  }
+
+  CompletableFuture<Void> pursue(Caller caller) {
+    List<CompletableFuture<?>> doings = new ArrayList<>();
+    for (int watchers = dice.oneOf(0, 0, 1, 1, 2); watchers > 0; watchers--) {
+      doings.add(takeSnapshots(dice.magnitude(20 * MILLISECOND, SECOND), 8));
+    }
+    if (dice.chance(0.06)) {
+      doings.add(
+          client.sleep(dice.magnitude(MILLISECOND, SECOND)).thenCompose(_ -> cancel(caller)));
+    }
+    doings.add(awaitEnd().thenCompose(_ -> conclude()));
+    return CompletableFuture.allOf(doings.toArray(CompletableFuture<?>[]::new));
+  }
+
+  /** Fetches the result, if there is one. */
+  CompletableFuture<Void> fetchResult() {
+    return last.state() != QueryStatus.State.COMPLETE
+        ? completedFuture(null)
+        : fetch("the result of query " + id, service -> service.result(id));
+  }
+
+  /** Every row of an answer, by relation. */
+  static CompletableFuture<Map<String, List<List<Value>>>> read(Client client, Answer answer) {
+    Map<String, List<List<Value>>> rows = new LinkedHashMap<>();
+    List<CompletableFuture<?>> reads = new ArrayList<>();
+    for (Answer.Relation relation : answer.relations()) {
+      List<List<Value>> found = new ArrayList<>();
+      rows.put(relation.heading().relation(), found);
+      for (Part part : relation.parts()) {
+        reads.add(
+            client
+                .call("a part of query " + answer.query(), service -> read(service, part))
+                .thenAccept(found::addAll));
+      }
+    }
+    return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> rows);
+  }
+
+  private static CompletableFuture<List<List<Value>>> read(Service service, Part part) {
+    return service
+        .read(part)
+        .thenApply(borrowed -> {
+          try (borrowed) {
+            TableFile file = TableFile.open(borrowed.bytes(), new Symbols());
+            return Blocks.rows(file.read(0, file.rows()));
+          }
+        });
+  }
+
+  private CompletableFuture<QueryStatus> awaitEnd() {
+    return client.poll(
+        "the end of query " + id,
+        service -> service.await(id, Duration.ofSeconds(1)),
+        status -> {
+          if (status.state() != last.state() || !status.reason().equals(last.reason())) {
+            timeline.tell("query %d is %s %s".formatted(id, status.state(), status.reason()));
+          }
+          last = status;
+          witness.see(new Observation.Reported(status));
+          return status.state().ended();
+        });
+  }
+
+  private CompletableFuture<Void> conclude() {
+    witness.count("queries " + last.state().name().toLowerCase(Locale.ROOT), 1);
+    witness.count("recoveries", last.recoveries().size());
+    witness.count("stages", last.stages().size());
+    return fetchResult();
+  }
+
+  private CompletableFuture<?> cancel(Caller caller) {
+    witness.see(new Observation.Cancelling(id));
+    return client.call("the cancelling of query " + id, service -> service.cancel(caller, id));
+  }
+
+  /** A snapshot may be refused; only those that are shown are judged. */
+  private CompletableFuture<Void> takeSnapshots(long interval, int count) {
+    if (count == 0 || last.state().ended()) {
+      return completedFuture(null);
+    }
+    return client
+        .sleep(interval)
+        .thenCompose(_ -> fetch("a snapshot of query " + id, service -> service.snapshot(id)))
+        .handle((_, failure) -> failure != null)
+        .thenAccept(refused -> witness.count("snapshots refused", refused ? 1 : 0))
+        .thenCompose(_ -> takeSnapshots(interval, count - 1));
+  }
+
+  private CompletableFuture<Void> fetch(
+      String name, Function<Service, CompletableFuture<Answer>> request) {
+    long askedAt = timeline.now();
+    return client
+        .call(name, request)
+        .thenCompose(answer -> {
+          long answeredAt = timeline.now();
+          return read(client, answer)
+              .thenAccept(rows -> {
+                int shown = rows.values().stream().mapToInt(List::size).sum();
+                timeline.tell("%s: sequence %d, %d rows".formatted(name, answer.sequence(), shown));
+                witness.count(
+                    "partial snapshots with rows", answer.complete() || shown == 0 ? 0 : 1);
+                witness.see(new Observation.Fetched(answer, rows, askedAt, answeredAt));
+              });
+        });
+  }
+}

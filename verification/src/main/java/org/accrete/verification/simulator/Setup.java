@@ -1,0 +1,24 @@
+package org.accrete.verification.simulator;
+
+/**
+ * Everything that decides a simulation.
+ *
+ * @param calm whether to inject no faults, and spend the time on more varied programs instead
+ * @param nodes 0 to let the seed choose a few
+ */
+public record Setup(long seed, boolean calm, int nodes) {
+  public static Setup withFaults(long seed) {
+    return new Setup(seed, false, 0);
+  }
+
+  public static Setup calm(long seed) {
+    return new Setup(seed, true, 0);
+  }
+
+  public String replayCommand() {
+    return "bin/simulate --seed "
+        + seed
+        + (calm ? " --calm" : "")
+        + (nodes > 0 ? " --nodes " + nodes : "");
+  }
+}

@@ -1,0 +1,62 @@
+package org.accrete.verification.simulator;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** What {@code bin/simulate} runs. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    description =
+        "Runs simulated clusters, and checks every promise. One seed also tells its story.",
+    footer = {"", "  bin/simulate --seeds 2000", "  bin/simulate --seed 17"})
+public final class Simulate implements Callable<Integer> {
+  @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
+  @Option(names = "--seeds", description = "How many seeds. Default: ${DEFAULT-VALUE}.")
+  private int seeds = 1;
+
+  @Option(names = "--calm", description = "No faults, and more programs instead.")
+  private boolean calm;
+
+  @Option(names = "--nodes", description = "The size of each cluster. Default: 1 to 6, by seed.")
+  private int nodes;
+
+  @Option(names = "--threads", description = "Seeds at once. Default: one for each core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new Simulate()).execute(arguments));
+  }
+
+  @Override
+  public Integer call() {
+    return (seeds == 1 ? tellStory() : runMany()) ? 0 : 1;
+  }
+
+  private boolean tellStory() {
+    Report report = Simulation.run(new Setup(seed, calm, nodes));
+    report.story().forEach(System.out::println);
+    report.failure().ifPresent(failure -> failure.printStackTrace(System.out));
+    System.out.println(report.tally());
+    System.out.println(report.verdict());
+    return report.failure().isEmpty();
+  }
+
+  private boolean runMany() {
+    List<Setup> setups =
+        LongStream.range(seed, seed + seeds)
+            .mapToObj(each -> new Setup(each, calm, nodes))
+            .toList();
+    Campaign campaign =
+        Campaign.run(setups, threads, report -> System.out.println(report.verdict()));
+    campaign.tally().forEach((what, count) -> System.out.printf("%,15d  %s%n", count, what));
+    System.out.printf("%,d of %,d seeds failed%n", campaign.failures().size(), seeds);
+    return campaign.failures().isEmpty();
+  }
+}

@@ -1,0 +1,42 @@
+package org.accrete.verification.simulator;
+
+import org.accrete.base.routing.Routing;
+import org.accrete.control.port.Timings;
+import org.accrete.control.port.Tuning;
+import org.accrete.engine.port.Sizing;
+import org.accrete.language.planner.Thresholds;
+import org.accrete.storage.Chunking;
+import org.accrete.verification.programs.Dice;
+
+/** Shrinks sizes at random, so that a few hundred rows meet the boundaries that billions would. */
+final class Tunings {
+  private Tunings() {}
+
+  static Tuning draw(Dice dice, Layout layout) {
+    Timings usual = Timings.DEFAULT;
+    Thresholds thresholds =
+        new Thresholds(
+            dice.oneOf(0, 0, 30, 300, 100_000),
+            dice.oneOf(2, 5, 20, 2_000),
+            dice.oneOf(0, 20, 100_000),
+            dice.oneOf(0, 100_000),
+            dice.oneOf(0, 100_000));
+    boolean small = !layout.isLarge();
+    return new Tuning(
+        new Timings(
+            usual.heartbeatNanos(),
+            usual.silenceNanos(),
+            small ? dice.oneOf(1, 2, 32) : usual.fanOut()),
+        thresholds,
+        new Chunking((int) dice.magnitude(200, 100_000)),
+        small && dice.chance(0.4) ? new Routing(0, 0, 0) : Routing.DEFAULT,
+        new Sizing(
+            (int) dice.magnitude(2, 1024),
+            (int) dice.magnitude(4, 16_384),
+            (int) dice.magnitude(200, 4 << 20),
+            (int) dice.magnitude(1, 100),
+            (int) dice.magnitude(64, 100_000),
+            small ? dice.magnitude(2_000_000, 100_000_000) : 100_000_000,
+            1 << 30));
+  }
+}

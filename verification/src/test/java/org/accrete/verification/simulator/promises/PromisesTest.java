@@ -1,0 +1,132 @@
+package org.accrete.verification.simulator.promises;
+
+import static org.accrete.control.api.QueryStatus.State.CANCELLED;
+import static org.accrete.control.api.QueryStatus.State.COMPLETE;
+import static org.accrete.control.api.QueryStatus.State.FAILED;
+import static org.accrete.control.api.QueryStatus.State.RUNNING;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.control.api.Answer;
+import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.promises.Observation.Harm;
+import org.junit.jupiter.api.Test;
+
+/** Every checker can fail: each accepts a story up to its doctored last line. */
+final class PromisesTest {
+  private static final Observation SUBMITTED =
+      new Observation.Submitted(
+          1, Example.of(".decl d(v: number, min n: number) .output d d(0, 3). d(1, 3).", Map.of()));
+
+  @Test
+  void aCompleteAnswerMustBeExact() {
+    breaksAtTheEnd(new MatchesFixpoint(), answer(true, 9, 0, 3, 3), answer(true, 9, 0, 3));
+    breaksAtTheEnd(new MatchesFixpoint(), answer(false, 1, 0, 3, 4), answer(true, 9, 0, 3, 4));
+    breaksAtTheEnd(new MatchesFixpoint(), reported(RUNNING, ""), reported(COMPLETE, ""));
+  }
+
+  @Test
+  void aSnapshotMustLieBetweenTheLastOneAndTheFixpoint() {
+    breaksAtTheEnd(new SnapshotsNeverRegress(), answer(false, 1, 0, 5), answer(false, 2, 1, 2));
+    breaksAtTheEnd(new SnapshotsNeverRegress(), answer(false, 1, 0, 5), answer(false, 2, 1, 6));
+    breaksAtTheEnd(new SnapshotsNeverRegress(), answer(false, 1, 0, 5, 5), answer(false, 2, 1, 4));
+    breaksAtTheEnd(new SnapshotsNeverRegress(), answer(false, 2, 0, 5), answer(false, 1, 1, 5));
+  }
+
+  @Test
+  void aFailureNeedsItsCause() {
+    Observation full = reported(FAILED, "No space left on device");
+    breaksAtTheEnd(new FailsOnlyWithCause(), new Observation.Struck(Harm.CRASH), full);
+    breaksAtTheEnd(
+        new FailsOnlyWithCause(),
+        new Observation.Struck(Harm.SHORTAGE),
+        full,
+        reported(FAILED, "oops"));
+    breaksAtTheEnd(
+        new FailsOnlyWithCause(), new Observation.Cancelling(2), reported(CANCELLED, ""));
+    breaksAtTheEnd(new FailsOnlyWithCause(), new Observation.Refused("a load", "oops"));
+  }
+
+  @Test
+  void aLoadMustBeReadBackWhole() {
+    Map<String, Set<List<Value>>> loaded = Map.of("a", Set.of(List.of(Value.of(1))));
+    breaksAtTheEnd(
+        new AcknowledgedLoadsSurvive(),
+        new Observation.ReadBack(loaded, loaded),
+        new Observation.ReadBack(loaded, Map.of("a", Set.of())));
+  }
+
+  @Test
+  void aCrashMustBeCheap() {
+    breaksAtTheEnd(
+        new CrashesCostUnderAMinute(),
+        new Observation.Struck(Harm.CRASH),
+        reported(RUNNING, "", new QueryStatus.Recovery("a crash", 1, 60)),
+        reported(RUNNING, "", new QueryStatus.Recovery("a crash", 1, 61)));
+  }
+
+  @Test
+  void theLesserPromisesCanFailToo() {
+    breaksAtTheEnd(
+        new EndingsAreFinal(), reported(RUNNING, ""), reported(FAILED, ""), reported(COMPLETE, ""));
+    QueryStatus listed = reported(RUNNING, "").status();
+    breaksAtTheEnd(
+        new RequestsTakeEffectOnce(),
+        new Observation.Listed(List.of(listed)),
+        new Observation.Listed(List.of(listed, listed)));
+    breaksAtTheEnd(
+        new FinishesOnceFaultsStop(),
+        new Observation.Struck(Harm.SHORTAGE),
+        new Observation.Overdue(List.of("a load")));
+    breaksAtTheEnd(
+        new RedundancyReturns(),
+        new Observation.Settled(new ClusterStatus(1, 4, 0, 0, true, List.of()), 0),
+        new Observation.Settled(new ClusterStatus(1, 4, 1, 0, true, List.of()), 0));
+    breaksAtTheEnd(
+        new NothingLeaks(),
+        new Observation.Emptied(0, List.of()),
+        new Observation.Emptied(8, List.of()));
+  }
+
+  private static void breaksAtTheEnd(Promise promise, Observation... story) {
+    promise.check(SUBMITTED);
+    Arrays.stream(story, 0, story.length - 1).forEach(promise::check);
+    assertThrows(Promise.Broken.class, () -> promise.check(story[story.length - 1]));
+  }
+
+  /** Vertex i has the i-th distance. */
+  private static Observation answer(boolean complete, long sequence, long time, long... distances) {
+    List<List<Value>> rows = new ArrayList<>();
+    Arrays.stream(distances)
+        .forEach(each -> rows.add(List.of(Value.of(rows.size()), Value.of(each))));
+    return new Observation.Fetched(
+        new Answer(1, complete, sequence, "", List.of()), Map.of("d", rows), time, time);
+  }
+
+  private static Observation.Reported reported(
+      QueryStatus.State state, String reason, QueryStatus.Recovery... recoveries) {
+    return new Observation.Reported(
+        new QueryStatus(
+            1,
+            "",
+            "",
+            Optional.empty(),
+            0,
+            state,
+            reason,
+            0,
+            0,
+            0,
+            List.of(recoveries),
+            List.of(),
+            List.of()));
+  }
+}
