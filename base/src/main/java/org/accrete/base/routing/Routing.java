@@ -8,7 +8,7 @@ package org.accrete.base.routing;
  * @param smallFrameBytes the longest frame that counts as small
  */
 public record Routing(int directNodes, int mixedNodes, int smallFrameBytes) {
-  public static final Routing DEFAULT = new Routing(64, 256, 4 << 10);
+  public static final Routing DEFAULT = new Routing(128, 256, 8 << 10);
 
   boolean relays(int nodes, int frameBytes) {
     return nodes > mixedNodes || (nodes > directNodes && frameBytes <= smallFrameBytes);

@@ -1,0 +1,52 @@
+# Keeping parts on two hosts
+
+**Problem.** Loads, indexes, sealed strata, snapshots and results must all be on two hosts, while followers change, frames
+are lost, and disks come back old, empty or corrupt. Every stage ends by sealing, so a tiny part must be quick too.
+
+## Decisions
+
+**A file's name is its contents.** It holds the table, partition, rows, length and CRC-32C that the catalogue commits.
+A file counts only after this process has checked it against that name and fsynced it. So there is no temporary file and
+no rename, and a torn write, a stale attempt and a rotten sector are one case. The fsync after a restart matters: a killed
+process can leave a whole, valid file that exists only in the page cache.
+
+**The receiver pulls.** Publishing, repair, fetching on demand and reading a result are one protocol: the receiver asks for
+256 KiB chunks, within one window for the whole node, and asks again elsewhere if they stop coming. We considered pushing
+with acknowledgements, but then 199 publishers each fill a window at one receiver, and repair needs a second protocol.
+A publisher only repeats an offer until it hears "stored"; a part of one chunk rides in the offer, so it takes one round trip.
+
+**Nobody records where files are.** A node asks the partition's replicas, and then everyone. The alternative, a list of
+holders in the catalogue, needs a commit for each repaired part and is wrong as soon as a disk is. A part is reported
+unavailable only when every live node has denied having it twice running; silence never counts.
+
+**Deleting is safe under any stale view.** Table ids only move from unissued to open to committed to dead, so a stale
+manifest can only keep too much. That argument does not cover a partition that moved: a restarted node may be told an old
+placement in which it holds nothing. So a spare copy goes only when the current keepers confirm their own, by a manifest
+at least as new. `RepairTest` has that case.
+
+**Repair yields.** It is held to 128 MiB/s a node (a guess at a tenth of a fast network, not tuned), takes the newest tables
+first, and shrinks to one chunk while a reader is waiting for a part. The folder is listed every five seconds and files are
+read again at 4 MiB/s, so a copy that vanishes or rots under a running node is replaced.
+
+**Space comes back through the collector.** The engine reads parts through mappings that stay valid while reachable.
+Truncating a dropped file would crash a late reader, and punching holes would feed it zeros. So the file is unlinked, and
+once 64 MiB is held that way the node asks for a collection.
+
+**A full disk keeps 256 MiB in reserve**, so that a coordinator's log on it can still record that the operation failed.
+
+## Measured
+
+From `publish` until fsynced in two folders of one disk, through real sockets; a throwaway driver, one run, on a shared
+machine. `dd` with an fsync wrote 1.9 GB/s to that disk.
+
+| parts at once | size | time | rate, counting one copy |
+| --- | --- | --- | --- |
+| 1 | 1 kB | 1.1 ms | |
+| 12 | 1 kB | 3.2 ms | |
+| 48 | 1 kB | 12 ms | |
+| 12 | 1 MiB | 13 ms | 970 MB/s |
+| 12 | 32 MiB | 336 ms | 1,200 MB/s (850 with TLS) |
+| 1 | 256 MiB | 700 ms | 380 MB/s |
+
+One large part is slow because its chunks are written in order and the fsync starts only after the last. A node seals
+about three parts for each of its threads at once, so we left that alone.
