@@ -24,6 +24,7 @@ public record ClusterStatus(
    *
    * @param id the {@code HOST:PORT} at which it also answers this API
    * @param partitions how many it owns
+   * @param held how many it keeps files of; a draining node may be stopped when this is 0
    */
   public record Member(
       String id,
@@ -35,7 +36,8 @@ public record ClusterStatus(
       boolean leader,
       boolean draining,
       int threads,
-      int partitions) {}
+      int partitions,
+      int held) {}
 
   /** Whether a node takes part in queries. */
   public enum State {

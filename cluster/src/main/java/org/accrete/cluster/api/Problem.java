@@ -36,5 +36,5 @@ public record Problem(Kind kind, String message, List<Diagnostic> diagnostics) {
   }
 
   /** One error in a program. Lines and columns count from 1. */
-  public record Diagnostic(int line, int column, String message) {}
+  public record Diagnostic(int line, int column, int length, String message, String remedy) {}
 }

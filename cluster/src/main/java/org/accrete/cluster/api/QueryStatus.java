@@ -11,6 +11,7 @@ import org.jspecify.annotations.Nullable;
  * @param outputs by relation; empty until the query is complete
  * @param sizes the rows of each {@code .printsize} relation, once complete
  * @param progress absent unless a stage is running
+ * @param stages left out of listings
  */
 public record QueryStatus(
     String id,
@@ -26,7 +27,8 @@ public record QueryStatus(
     String program,
     @Nullable String dataset,
     long submittedMillis,
-    @Nullable Running progress) {
+    @Nullable Running progress,
+    List<Stage> stages) {
 
   /** Where a query is in its life. */
   public enum State {
@@ -46,6 +48,10 @@ public record QueryStatus(
 
   /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
   public record Recovery(String cause, double lostSeconds, double atSeconds) {}
+
+  /** A stage that has sealed, or the one that is running. */
+  public record Stage(
+      String title, double atSeconds, double seconds, boolean sealed, List<RuleLoad> rules) {}
 
   /** The running stage, as the last wave saw it. */
   public record Running(

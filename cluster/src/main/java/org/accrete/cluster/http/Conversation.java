@@ -1,0 +1,115 @@
+package org.accrete.cluster.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.accrete.cluster.api.Problem;
+import org.accrete.cluster.api.Reply;
+
+/** One connection's requests, answered in turn. Anything malformed closes it, and nothing else. */
+final class Conversation {
+  private static final String BEARER = "Bearer ";
+  private static final long WRITE_PATIENCE_SECONDS = 60;
+
+  /** Netty copies what it writes into direct memory, of which a slow reader may hold this much. */
+  private static final int WRITE_BYTES = 256 << 10;
+
+  private final Channel channel;
+  private final Inbound inbound;
+  private final Handler handler;
+  private final BodyBudget budget;
+
+  Conversation(Channel channel, Inbound inbound, Handler handler, BodyBudget budget) {
+    this.channel = channel;
+    this.inbound = inbound;
+    this.handler = handler;
+    this.budget = budget;
+  }
+
+  void run() {
+    try {
+      boolean more = true;
+      while (more) {
+        more = exchange(inbound.request());
+      }
+    } catch (IOException | InterruptedException _) {
+      // The client has gone or the node is closing: there is nobody to tell.
+    } finally {
+      channel.close();
+    }
+  }
+
+  /** Answers one request, and says whether another may follow. */
+  private boolean exchange(HttpRequest request) throws IOException, InterruptedException {
+    long length = HttpUtil.getContentLength(request, 0L);
+    if (length > BodyBudget.MAX_BODY_BYTES || HttpUtil.isTransferEncodingChunked(request)) {
+      String limit = "a request needs a Content-Length of at most 64 MiB; send smaller blocks";
+      write(Reply.of(Problem.Kind.INVALID, limit));
+      return false;
+    }
+    if (HttpUtil.is100ContinueExpected(request)) {
+      send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
+    write(reply(new Handler.Head(request.method().name(), request.uri(), token), (int) length));
+    return HttpUtil.isKeepAlive(request);
+  }
+
+  private Reply reply(Handler.Head head, int length) throws IOException, InterruptedException {
+    Optional<Reply> refusal = handler.screen(head);
+    if (refusal.isPresent() || !budget.take(length)) {
+      inbound.body(new byte[0]);
+      return refusal.orElseGet(
+          () -> Reply.of(Problem.Kind.UNAVAILABLE, "this node is busy with other uploads"));
+    }
+    try {
+      byte[] body = new byte[length];
+      inbound.body(body);
+      return handler.answer(head, body);
+    } finally {
+      budget.give(length);
+    }
+  }
+
+  private void write(Reply reply) throws IOException, InterruptedException {
+    byte[] body = reply.body();
+    HttpResponse response =
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+        .set(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set("x-content-type-options", "nosniff")
+        .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY");
+    channel.write(response);
+    int at = 0;
+    for (; body.length - at > WRITE_BYTES; at += WRITE_BYTES) {
+      send(new DefaultHttpContent(Unpooled.wrappedBuffer(body, at, WRITE_BYTES)));
+    }
+    send(new DefaultLastHttpContent(Unpooled.wrappedBuffer(body, at, body.length - at)));
+  }
+
+  private void send(Object piece) throws IOException, InterruptedException {
+    ChannelFuture sent = channel.writeAndFlush(piece);
+    if (!sent.await(WRITE_PATIENCE_SECONDS, TimeUnit.SECONDS) || !sent.isSuccess()) {
+      throw new IOException("the client is not reading");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.accrete.cluster.routes;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.accrete.base.rows.InputError;
+import org.accrete.cluster.api.Problem;
+import org.accrete.cluster.api.Reply;
+import org.accrete.cluster.http.Handler;
+import org.accrete.cluster.security.Tokens;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Service;
+import org.accrete.language.program.ProgramError;
+
+/** The whole API: who may ask, which route answers, and what a failure looks like. */
+public final class Api implements Handler {
+  private static final Logger LOG = Logger.getLogger(Api.class.getName());
+
+  private final Router router = new Router();
+  private final Tokens tokens;
+  private final Site site;
+
+  public Api(Service service, RowReader reader, Tokens tokens, Site site) {
+    this.tokens = tokens;
+    this.site = site;
+    ClusterRoutes cluster = new ClusterRoutes(service, tokens, site);
+    Answers answers = new Answers(service);
+    cluster.addTo(router);
+    new LoadRoutes(service, cluster, site).addTo(router);
+    new QueryRoutes(service, cluster, answers).addTo(router);
+    new PageRoutes(answers, reader, site).addTo(router);
+    new Metrics(service).addTo(router);
+  }
+
+  @Override
+  public Optional<Reply> screen(Head head) {
+    if (!head.target().startsWith("/api/") && !head.target().startsWith("/metrics")) {
+      return Optional.of(OpenPages.answer(head, site.self()));
+    }
+    return caller(head).isPresent() ? Optional.empty() : Optional.of(stranger());
+  }
+
+  @Override
+  public Reply answer(Head head, byte[] body) {
+    return caller(head)
+        .map(caller -> answer(caller, head.method(), head.target(), body))
+        .orElseGet(Api::stranger);
+  }
+
+  /** Answers someone who is already known. */
+  public Reply answer(Caller caller, String method, String target, byte[] body) {
+    try {
+      return router.answer(caller, method, target, body);
+    } catch (Refusal refusal) {
+      return refused(refusal);
+    } catch (ProgramError error) {
+      return Reply.of(Views.problem(error));
+    } catch (InputError | IllegalArgumentException error) {
+      return Reply.of(Problem.Kind.INVALID, String.valueOf(error.getMessage()));
+    } catch (RuntimeException e) {
+      LOG.log(Level.WARNING, "failed to answer " + method + " " + target, e);
+      return Reply.of(
+          Problem.Kind.FAILED, "node " + site.self() + " failed to answer; its log says why");
+    }
+  }
+
+  List<String> signatures() {
+    return router.signatures();
+  }
+
+  private Optional<Caller> caller(Head head) {
+    return tokens.check(head.token(), Instant.now());
+  }
+
+  private Reply refused(Refusal refusal) {
+    String message = refusal.getMessage();
+    return switch (refusal.kind()) {
+      case BAD_REQUEST -> Reply.of(Problem.Kind.INVALID, message);
+      case NOT_FOUND -> Reply.of(Problem.Kind.NOT_FOUND, message);
+      case FORBIDDEN -> Reply.of(Problem.Kind.FORBIDDEN, message);
+      case FAILED -> Reply.of(Problem.Kind.FAILED, message);
+      case UNAVAILABLE ->
+          Reply.of(
+              Problem.Kind.UNAVAILABLE,
+              message + site.obstacle().get().map(why -> "; " + why).orElse(""));
+    };
+  }
+
+  private static Reply stranger() {
+    return Reply.of(
+        Problem.Kind.UNAUTHENTICATED,
+        "the token is missing, expired or another cluster's; ask the operator for one");
+  }
+}

@@ -1,0 +1,106 @@
+package org.accrete.cluster.routes;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.accrete.cluster.routes.Futures.await;
+
+import java.lang.management.GarbageCollectorMXBean;
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import org.accrete.cluster.api.Reply;
+import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Service;
+
+/** {@code /metrics}, in Prometheus's text format: this process, and the cluster if it answers. */
+final class Metrics {
+  private final Service service;
+
+  Metrics(Service service) {
+    this.service = service;
+  }
+
+  void addTo(Router router) {
+    router.add("GET", "/metrics", _ -> scrape());
+  }
+
+  private Reply scrape() {
+    Page page = new Page();
+    process(page);
+    boolean answers = true;
+    try {
+      cluster(page, await(service.cluster()));
+      queries(page, await(service.queries()));
+    } catch (Refusal _) {
+      answers = false;
+    }
+    page.one("cluster_answers", "1 if this node got an answer from a leader", answers ? 1 : 0);
+    return new Reply(200, "text/plain; version=0.0.4", page.text.toString().getBytes(UTF_8));
+  }
+
+  private static void process(Page page) {
+    Runtime runtime = Runtime.getRuntime();
+    Duration busy = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
+    long collectingMillis =
+        ManagementFactory.getGarbageCollectorMXBeans().stream()
+            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
+            .sum();
+    page.one("node_cpu_seconds_total", "Processor time of this node", busy.toMillis() / 1e3);
+    page.one("node_gc_seconds_total", "Time spent collecting garbage", collectingMillis / 1e3);
+    page.one("node_heap_bytes", "Heap in use", runtime.totalMemory() - runtime.freeMemory());
+  }
+
+  private static void cluster(Page page, ClusterStatus status) {
+    page.one("epoch", "Rises with every change of members or leader", status.epoch());
+    page.one("partitions", "Partitions of every table", status.partitions());
+    page.one("partitions_under_replicated", "Partitions that lack a copy", status.underReplicated());
+    page.one("partitions_moving", "Partitions being handed over", status.moving());
+    page.byState(
+        "nodes",
+        ClusterStatus.State.values(),
+        status.nodes().stream().map(ClusterStatus.NodeStatus::state).toList());
+  }
+
+  private static void queries(Page page, List<QueryStatus> queries) {
+    page.byState(
+        "queries", QueryStatus.State.values(), queries.stream().map(QueryStatus::state).toList());
+    page.one(
+        "query_tuples_joined",
+        "Tuples joined by the queries on record",
+        queries.stream().mapToLong(QueryStatus::tuplesJoined).sum());
+    page.one(
+        "query_bytes_sent",
+        "Bytes sent by the queries on record",
+        queries.stream().mapToLong(QueryStatus::bytesSent).sum());
+    page.one(
+        "query_recoveries",
+        "Faults that the queries on record lived through",
+        queries.stream().mapToLong(query -> query.recoveries().size()).sum());
+  }
+
+  private static final class Page {
+    private final StringBuilder text = new StringBuilder();
+
+    void one(String name, String help, Number value) {
+      describe(name, help);
+      text.append("accrete_%s %s\n".formatted(name, value));
+    }
+
+    <S extends Enum<S>> void byState(String name, S[] states, List<S> present) {
+      describe(name, "How many " + name + " are in each state");
+      for (S state : states) {
+        String label = state.name().toLowerCase(Locale.ROOT);
+        int count = Collections.frequency(present, state);
+        text.append("accrete_%s{state=\"%s\"} %s\n".formatted(name, label, count));
+      }
+    }
+
+    private void describe(String name, String help) {
+      String type = name.endsWith("_total") ? "counter" : "gauge";
+      text.append("# HELP accrete_%s %s.\n# TYPE accrete_%s %s\n".formatted(name, help, name, type));
+    }
+  }
+}

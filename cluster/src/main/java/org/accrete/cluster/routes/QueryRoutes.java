@@ -1,0 +1,141 @@
+package org.accrete.cluster.routes;
+
+import static org.accrete.cluster.routes.Futures.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.base.columns.Symbols;
+import org.accrete.cluster.api.ProgramText;
+import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cluster.api.Snapshot;
+import org.accrete.cluster.api.Submission;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Service;
+import org.accrete.language.Compiler;
+import org.accrete.language.program.Fact;
+import org.accrete.language.program.Program;
+import org.accrete.language.program.Relation;
+
+/** A query's life: checking, submitting, watching, cancelling and forgetting it. */
+final class QueryRoutes {
+  private static final double MAX_WAIT_SECONDS = 60;
+
+  private final Service service;
+  private final ClusterRoutes cluster;
+  private final Answers answers;
+
+  QueryRoutes(Service service, ClusterRoutes cluster, Answers answers) {
+    this.service = service;
+    this.cluster = cluster;
+    this.answers = answers;
+  }
+
+  void addTo(Router router) {
+    router.add("POST", "/api/v1/check", this::check);
+    router.add("POST", "/api/v1/explain", this::explain);
+    router.add("POST", "/api/v1/queries", this::submit);
+    router.add("GET", "/api/v1/queries", _ -> list());
+    router.add("GET", "/api/v1/queries/{query}", this::status);
+    router.add("DELETE", "/api/v1/queries/{query}", this::forget);
+    router.add("POST", "/api/v1/queries/{query}/cancel", this::cancel);
+    router.add("GET", "/api/v1/queries/{query}/program", this::program);
+    router.add("POST", "/api/v1/queries/{query}/snapshots", this::snapshot);
+  }
+
+  private Object check(Request request) {
+    ProgramText program = request.json(ProgramText.class);
+    Compiler.compile(program.name(), program.text());
+    return Router.DONE;
+  }
+
+  private Submission.Explanation explain(Request request) {
+    return new Submission.Explanation(await(service.explain(query(request))));
+  }
+
+  private QueryStatus submit(Request request) {
+    QueryRequest query = query(request);
+    cluster.mustHaveFormed();
+    return view(await(service.submit(request.caller(), query)));
+  }
+
+  private QueryStatus.Listing list() {
+    return new QueryStatus.Listing(
+        await(service.queries()).reversed().stream()
+            .map(status -> QueryViews.status(status, Optional.empty()))
+            .toList());
+  }
+
+  private QueryStatus status(Request request) {
+    double seconds = request.optional("wait").map(Double::parseDouble).orElse(0.0);
+    Duration patience = Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
+    long query = request.id("query");
+    return view(
+        await(patience.isPositive() ? service.await(query, patience) : service.status(query)));
+  }
+
+  private QueryStatus cancel(Request request) {
+    return view(await(service.cancel(request.caller(), request.id("query"))));
+  }
+
+  private Object forget(Request request) {
+    await(service.forget(request.caller(), request.id("query")));
+    return Router.DONE;
+  }
+
+  private ProgramText program(Request request) {
+    long query = request.id("query");
+    return new ProgramText(await(service.status(query)).programName(), await(service.program(query)));
+  }
+
+  private Snapshot snapshot(Request request) {
+    Answers.Compiled taken = answers.takeSnapshot(request.id("query"));
+    return new Snapshot(taken.answer().complete(), taken.answer().sequence(), taken.outputs());
+  }
+
+  private QueryStatus view(org.accrete.control.api.QueryStatus status) {
+    boolean complete = status.state() == org.accrete.control.api.QueryStatus.State.COMPLETE;
+    return QueryViews.status(
+        status, complete ? Optional.of(answers.result(status.id())) : Optional.empty());
+  }
+
+  /** Compiles here, so that a bad program is refused with its places and troubles no leader. */
+  private static QueryRequest query(Request request) {
+    Submission given = request.json(Submission.class);
+    Program program = Compiler.compile(given.program().name(), given.program().text());
+    return new QueryRequest(
+        Objects.requireNonNullElseGet(given.requestId(), () -> UUID.randomUUID().toString()),
+        given.program().name(),
+        given.program().text(),
+        Optional.ofNullable(given.dataset()),
+        facts(given, program),
+        Optional.ofNullable(given.saveAs()),
+        (long) Math.ceil(1000 * Objects.requireNonNullElse(given.timeLimitSeconds(), 0.0)),
+        Objects.requireNonNullElse(given.memoryLimitBytes(), 0L));
+  }
+
+  private static Map<String, List<byte[]>> facts(Submission given, Program program) {
+    Map<String, List<byte[]>> blocks = new TreeMap<>();
+    BiConsumer<String, byte[]> add =
+        (relation, rows) -> blocks.computeIfAbsent(relation, _ -> new ArrayList<>()).add(rows);
+    Stream.ofNullable(given.blocks())
+        .flatMap(List::stream)
+        .forEach(block -> add.accept(block.relation(), block.rows()));
+    Stream.ofNullable(given.facts())
+        .flatMap(List::stream)
+        .map(text -> Compiler.fact(program, text))
+        .collect(Collectors.groupingBy(Fact::relation))
+        .forEach(
+            (name, facts) ->
+                add.accept(name, Fact.block(program.relation(name), facts, new Symbols()).encode()));
+    return blocks;
+  }
+}

@@ -1,0 +1,31 @@
+package org.accrete.cluster.routes;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.accrete.base.world.NodeId;
+import org.accrete.cluster.security.AllowedFolders;
+
+/**
+ * What the routes need to know about the node that serves them.
+ *
+ * @param url where this node's console is
+ * @param expectedNodes how many must be up before the first table fixes the partitions
+ * @param heapBytes what bounds the rows being decoded at once
+ * @param obstacle why no leader can be elected, if this node knows
+ */
+public record Site(
+    NodeId self,
+    String url,
+    int threads,
+    long heapBytes,
+    int expectedNodes,
+    AllowedFolders allowedFolders,
+    Supplier<Optional<String>> obstacle) {
+
+  /** A decoded block, its encoding and the table made of it. */
+  private static final long BYTES_PER_BLOCK = 96 << 20;
+
+  int blocksAtOnce() {
+    return Math.clamp(heapBytes / BYTES_PER_BLOCK, 1, 2 * threads);
+  }
+}

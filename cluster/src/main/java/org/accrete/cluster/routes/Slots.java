@@ -1,0 +1,32 @@
+package org.accrete.cluster.routes;
+
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.accrete.control.api.Refusal;
+
+/** Bounds how many requests hold decoded rows at once. The rest wait, and then are told to retry. */
+final class Slots {
+  private static final long PATIENCE_SECONDS = 20;
+
+  private final Semaphore free;
+
+  Slots(int count) {
+    free = new Semaphore(count, true);
+  }
+
+  <T> T run(Supplier<T> work) {
+    try {
+      if (!free.tryAcquire(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+        throw Refusal.unavailable("this node is busy with other rows");
+      }
+    } catch (InterruptedException e) {
+      throw Futures.stopping();
+    }
+    try {
+      return work.get();
+    } finally {
+      free.release();
+    }
+  }
+}

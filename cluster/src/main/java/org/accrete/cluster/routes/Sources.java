@@ -1,0 +1,159 @@
+package org.accrete.cluster.routes;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.rows.RowSource;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.wire.MalformedMessage;
+import org.accrete.cluster.api.Load;
+import org.accrete.cluster.security.AllowedFolders;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Schema;
+import org.accrete.formats.Inputs;
+import org.accrete.language.Compiler;
+import org.accrete.language.program.Directive;
+import org.accrete.language.program.Relation;
+import org.accrete.workloads.Recipe;
+
+/**
+ * Cuts generators and server-side files into tasks. A task describes its rows completely, so any
+ * node can run it, or run it again after another was lost. It comes back from a client, so nothing
+ * in it is trusted.
+ */
+final class Sources {
+  static final int MAX_SPLITS = 1 << 20;
+
+  /** Where rows come from. */
+  sealed interface Origin {}
+
+  /** One of a recipe's relations. */
+  record Generator(Recipe recipe, int relation) implements Origin {}
+
+  /** One {@code .input} directive. {@code opening} keeps two loads from sharing a file listing. */
+  record Input(String folder, Heading heading, Map<String, String> options, String opening)
+      implements Origin {}
+
+  /** What a task says: split {@code index} of {@code splits}, and its number in its relation. */
+  record Ticket(Origin origin, int index, int splits, int number) {}
+
+  /** A task that is ready to be read. */
+  record Split(RowSource source, int index, int number) {
+    String relation() {
+      return source.heading().relation();
+    }
+
+    void read(Consumer<RowBlock> blocks) {
+      source.read(index, blocks);
+    }
+  }
+
+  private final AllowedFolders allowed;
+  private final Recent<Origin, Optional<RowSource>> opened = new Recent<>();
+
+  Sources(AllowedFolders allowed) {
+    this.allowed = allowed;
+  }
+
+  Load.Source cut(Recipe recipe) {
+    return cut(
+        IntStream.range(0, recipe.sources().size())
+            .<Origin>mapToObj(relation -> new Generator(recipe, relation))
+            .toList());
+  }
+
+  Load.Source cut(Load.ServerFiles files) {
+    String opening = UUID.randomUUID().toString();
+    List<Origin> origins = new ArrayList<>();
+    for (Relation input : Compiler.compile(files.schema().name(), files.schema().text()).inputs()) {
+      List<String> columns = input.columns().stream().map(Relation.Column::name).toList();
+      Heading heading = new Heading(input.name(), columns, input.types());
+      for (Directive directive : input.inputs()) {
+        origins.add(new Input(files.folder(), heading, directive.parameters(), opening));
+      }
+    }
+    Load.Source source = cut(origins);
+    if (source.relations().isEmpty()) {
+      throw Refusal.badRequest(files.folder() + " holds none of the program's .input relations");
+    }
+    return source;
+  }
+
+  private Load.Source cut(List<Origin> origins) {
+    Map<Heading, Integer> numbered = new LinkedHashMap<>();
+    List<Load.Task> tasks = new ArrayList<>();
+    for (Origin origin : origins) {
+      RowSource source = open(origin).orElse(null);
+      if (source != null) {
+        int splits = source.splits();
+        int first = numbered.merge(source.heading(), splits, Integer::sum) - splits;
+        if (first + splits > MAX_SPLITS) {
+          throw Refusal.badRequest("that is too much for one load; append it in pieces");
+        }
+        for (int index = 0; index < splits; index++) {
+          byte[] ticket = Codec.encode(Ticket.class, new Ticket(origin, index, splits, first + index));
+          tasks.add(new Load.Task(Base64.getEncoder().encodeToString(ticket)));
+        }
+      }
+    }
+    return new Load.Source(numbered.keySet().stream().map(Sources::schema).toList(), tasks);
+  }
+
+  Split open(Load.Task task) {
+    Ticket ticket = ticket(task);
+    RowSource source =
+        open(ticket.origin())
+            .filter(found -> found.splits() == ticket.splits())
+            .orElseThrow(
+                () ->
+                    Refusal.failed(
+                        "the files changed during the load, or differ between nodes; load from a"
+                            + " folder that all nodes share"));
+    return new Split(source, ticket.index(), ticket.number());
+  }
+
+  private Optional<RowSource> open(Origin origin) {
+    return opened.get(
+        origin,
+        () ->
+            switch (origin) {
+              case Generator(Recipe recipe, int relation) ->
+                  recipe.sources().stream().skip(relation).findFirst();
+              case Input input ->
+                  Inputs.open(
+                      allowed.check(Path.of(input.folder())),
+                      input.heading(),
+                      input.options(),
+                      allowed::check);
+            });
+  }
+
+  private static Ticket ticket(Load.Task task) {
+    try {
+      Ticket ticket = Codec.decode(Ticket.class, Base64.getDecoder().decode(task.task()));
+      Objects.checkIndex(ticket.index(), ticket.splits());
+      Objects.checkIndex(ticket.number(), MAX_SPLITS);
+      return ticket;
+    } catch (MalformedMessage | IndexOutOfBoundsException e) {
+      throw Refusal.badRequest("that is not a task that /api/v1/sources gave out");
+    }
+  }
+
+  private static Schema schema(Heading heading) {
+    return new Schema(
+        heading.relation(),
+        IntStream.range(0, heading.arity())
+            .mapToObj(i -> new Schema.Column(heading.columns().get(i), heading.types().get(i)))
+            .toList());
+  }
+}
