@@ -1,0 +1,165 @@
+package org.accrete.cluster.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.logging.Level;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.cluster.process.Logs;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A coordinator comes back with a disk that has forgotten what it acknowledged. */
+class BadDiskTest {
+  /** Long enough for several elections, were any possible. */
+  private static final Duration TEMPTATION = Duration.ofSeconds(3);
+
+  enum Fate {
+    EMPTIED,
+    ROLLED_BACK,
+    GARBLED
+  }
+
+  @TempDir Path root;
+
+  @BeforeAll
+  static void quiet() {
+    Logs.configure(Level.SEVERE);
+  }
+
+  /** Plain Raft loses the entry here: the two that lack it are a majority. */
+  @ParameterizedTest
+  @EnumSource(Fate.class)
+  void itElectsNobodyWhileTheOnlyOtherCopyIsAway(Fate fate) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.commit("early");
+      int keeper = group.leader();
+      int victim = (keeper + 1) % 3;
+      int laggard = (keeper + 2) % 3;
+      Path old = backUp(group, victim);
+      group.cutOff(laggard);
+      group.commit("precious");
+      group.stop(keeper);
+      befall(group, victim, fate, old);
+      group.heal();
+
+      Thread.sleep(TEMPTATION);
+      assertEquals(Optional.empty(), group.findLeader());
+      assertFalse(group.consensus(victim).caughtUp());
+
+      group.start(keeper);
+      for (int member = 0; member < 3; member++) {
+        assertEquals(List.of("early", "precious"), group.confirmed(member));
+      }
+    }
+  }
+
+  /** Plain Raft commits two histories here: the victim has forgotten the newer leader. */
+  @Test
+  void itDoesNotHelpADeposedLeaderToCommit() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.commit("early");
+      int deposed = group.leader();
+      int victim = (deposed + 1) % 3;
+      Path old = backUp(group, victim);
+      group.cutOff(deposed);
+      group.commit("precious");
+      group.stop((deposed + 2) % 3);
+      befall(group, victim, Fate.ROLLED_BACK, old);
+      group.heal();
+
+      assertFalse(Group.succeeds(group.consensus(deposed).propose("rival".getBytes(UTF_8))));
+      group.start((deposed + 2) % 3);
+      assertEquals(List.of("early", "precious"), group.confirmed(deposed));
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(Fate.class)
+  void itCatchesUpFromASnapshotAndThenCounts(Fate fate) throws Exception {
+    try (Group group = new Group(root, 3)) {
+      int victim = (group.leader() + 1) % 3;
+      Path old = backUp(group, victim);
+      List<String> entries =
+          IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
+              .mapToObj(i -> i + "x".repeat(4000))
+              .toList();
+      RaftConsensus leader = group.consensus(group.leader());
+      entries.stream()
+          .map(entry -> leader.propose(entry.getBytes(UTF_8)))
+          .toList()
+          .forEach(CompletableFuture::join);
+      befall(group, victim, fate, old);
+      group.awaitCaughtUp();
+
+      group.stop((victim + 2) % 3);
+      assertEquals(entries, group.confirmed(victim));
+    }
+  }
+
+  @Test
+  void aGroupThatLostEveryLogDoesNotStartAfresh() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.commit("gone");
+      group.close();
+      for (int member = 0; member < 3; member++) {
+        garble(group.folder(member));
+        group.start(member);
+      }
+      Thread.sleep(TEMPTATION);
+      assertEquals(Optional.empty(), group.findLeader());
+    }
+  }
+
+  private Path backUp(Group group, int member) throws IOException {
+    Path copy = root.resolve("backup");
+    group.stop(member);
+    try (Stream<Path> files = Files.walk(group.folder(member))) {
+      for (Path file : files.toList()) {
+        Files.copy(file, copy.resolve(group.folder(member).relativize(file)));
+      }
+    }
+    group.start(member);
+    group.awaitCaughtUp();
+    return copy;
+  }
+
+  private static void befall(Group group, int member, Fate fate, Path old) throws IOException {
+    group.stop(member);
+    Path folder = group.folder(member);
+    if (fate == Fate.GARBLED) {
+      garble(folder);
+    } else {
+      FileUtils.deleteFully(folder);
+    }
+    if (fate == Fate.ROLLED_BACK) {
+      Files.move(old, folder);
+    }
+    group.start(member);
+  }
+
+  private static void garble(Path folder) throws IOException {
+    Random random = new Random(1);
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        byte[] noise = new byte[(int) Files.size(file)];
+        random.nextBytes(noise);
+        Files.write(file, noise);
+      }
+    }
+  }
+}
