@@ -1,5 +1,6 @@
 package org.accrete.cluster.routes;
 
+import org.accrete.cluster.api.Schema;
 import static org.accrete.cluster.routes.Futures.await;
 
 import java.util.LinkedHashMap;
@@ -30,7 +31,7 @@ final class Answers {
         String digest = Digest.format(found.digest());
         outputs.put(
             declared.name(),
-            new Output(found.rows(), digest, found.schema().columns(), declared.outputs()));
+            new Output(found.rows(), digest, Schema.of(found.heading()).columns(), declared.outputs()));
       }
       return outputs;
     }
@@ -45,7 +46,7 @@ final class Answers {
 
     Answer.Relation relation(String name) {
       return answer.relations().stream()
-          .filter(relation -> relation.schema().name().equals(name))
+          .filter(relation -> relation.heading().relation().equals(name))
           .findFirst()
           .orElseThrow(
               () -> Refusal.notFound("query " + answer.query() + " has no output " + name));
@@ -67,7 +68,7 @@ final class Answers {
 
   Compiled snapshot(long query, long sequence) {
     return recent.get(
-        new Name(query, sequence), () -> Compiled.of(await(service.answer(query, sequence))));
+        new Name(query, sequence), () -> Compiled.of(await(service.snapshot(query, sequence))));
   }
 
   Compiled takeSnapshot(long query) {

@@ -1,5 +1,8 @@
 package org.accrete.cluster.routes;
 
+import java.util.List;
+import org.accrete.base.rows.Heading;
+import org.accrete.cluster.api.Schema;
 import static org.accrete.cluster.routes.Futures.await;
 
 import java.util.concurrent.atomic.AtomicInteger;
@@ -50,8 +53,9 @@ final class LoadRoutes {
   private Load begin(Request request) {
     Load.Begin begin = request.json(Load.Begin.class);
     cluster.mustHaveFormed();
+    List<Heading> headings = begin.relations().stream().map(Schema::heading).toList();
     LoadRequest load =
-        new LoadRequest(begin.requestId(), begin.dataset(), begin.relations(), begin.append());
+        new LoadRequest(begin.requestId(), begin.dataset(), headings, begin.append());
     return new Load(Long.toString(await(service.beginLoad(request.caller(), load))));
   }
 

@@ -53,7 +53,7 @@ final class PageRoutes {
   }
 
   private RowBlock rows(Answer.Relation relation, long from, long limit) {
-    List<Type> types = relation.schema().types();
+    List<Type> types = relation.heading().types();
     int count = Math.clamp(relation.rows() - from, 0, (int) limit);
     if ((long) count * types.size() > RowBlock.MAX_VALUES) {
       throw Refusal.badRequest("rows this wide need a limit below " + RowBlock.MAX_VALUES / types.size());
@@ -73,7 +73,7 @@ final class PageRoutes {
       skip = Math.max(0, skip - part.rows());
     }
     if (filled != count) {
-      throw new IllegalStateException(relation.schema() + " has fewer rows than it claims");
+      throw new IllegalStateException(relation.heading() + " has fewer rows than it claims");
     }
     return page;
   }

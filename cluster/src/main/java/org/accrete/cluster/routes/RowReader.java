@@ -1,5 +1,6 @@
 package org.accrete.cluster.routes;
 
+import org.accrete.storage.Borrowed;
 import static org.accrete.cluster.routes.Futures.await;
 
 import java.io.IOException;
@@ -66,11 +67,8 @@ public final class RowReader {
   }
 
   private RowBlock readHere(Range range, Symbols symbols) {
-    MemorySegment file = await(service.read(range.part()));
-    try {
-      return TableFile.open(file, symbols).read(range.from(), range.count());
-    } finally {
-      Reference.reachabilityFence(file);
+    try (Borrowed file = await(service.read(range.part()))) {
+      return TableFile.open(file.bytes(), symbols).read(range.from(), range.count());
     }
   }
 }

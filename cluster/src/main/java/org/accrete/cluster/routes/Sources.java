@@ -19,7 +19,7 @@ import org.accrete.base.wire.MalformedMessage;
 import org.accrete.cluster.api.Load;
 import org.accrete.cluster.security.AllowedFolders;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.api.Schema;
+import org.accrete.cluster.api.Schema;
 import org.accrete.formats.Inputs;
 import org.accrete.language.Compiler;
 import org.accrete.language.program.Directive;
@@ -58,8 +58,10 @@ final class Sources {
     }
   }
 
+  private record Opened(Optional<RowSource> source, List<Path> files) {}
+
   private final AllowedFolders allowed;
-  private final Recent<Origin, Optional<RowSource>> opened = new Recent<>();
+  private final Recent<Origin, Opened> opened = new Recent<>();
 
   Sources(AllowedFolders allowed) {
     this.allowed = allowed;
@@ -106,7 +108,7 @@ final class Sources {
         }
       }
     }
-    return new Load.Source(numbered.keySet().stream().map(Sources::schema).toList(), tasks);
+    return new Load.Source(numbered.keySet().stream().map(Schema::of).toList(), tasks);
   }
 
   Split open(Load.Task task) {
@@ -123,19 +125,30 @@ final class Sources {
   }
 
   private Optional<RowSource> open(Origin origin) {
-    return opened.get(
-        origin,
-        () ->
-            switch (origin) {
-              case Generator(Recipe recipe, int relation) ->
-                  recipe.sources().stream().skip(relation).findFirst();
-              case Input input ->
-                  Inputs.open(
-                      allowed.check(Path.of(input.folder())),
-                      input.heading(),
-                      input.options(),
-                      allowed::check);
-            });
+    Opened found =
+        opened.get(
+            origin,
+            () ->
+                switch (origin) {
+                  case Generator(Recipe recipe, int relation) ->
+                      new Opened(recipe.sources().stream().skip(relation).findFirst(), List.of());
+                  case Input input -> openFiles(input);
+                });
+    // A file may have been swapped for a link since it was listed.
+    found.files().forEach(allowed::check);
+    return found.source();
+  }
+
+  private Opened openFiles(Input input) {
+    Path folder = allowed.check(Path.of(input.folder()));
+    allowed.checkPattern(folder.resolve(input.options().getOrDefault("filename", "")));
+    List<Path> files =
+        Inputs.files(folder, input.heading(), input.options()).stream().map(allowed::check).toList();
+    return new Opened(
+        files.isEmpty()
+            ? Optional.empty()
+            : Optional.of(Inputs.open(files, input.heading(), input.options())),
+        files);
   }
 
   private static Ticket ticket(Load.Task task) {
@@ -147,13 +160,5 @@ final class Sources {
     } catch (MalformedMessage | IndexOutOfBoundsException e) {
       throw Refusal.badRequest("that is not a task that /api/v1/sources gave out");
     }
-  }
-
-  private static Schema schema(Heading heading) {
-    return new Schema(
-        heading.relation(),
-        IntStream.range(0, heading.arity())
-            .mapToObj(i -> new Schema.Column(heading.columns().get(i), heading.types().get(i)))
-            .toList());
   }
 }

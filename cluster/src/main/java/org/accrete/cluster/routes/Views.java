@@ -6,7 +6,7 @@ import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Problem;
 import org.accrete.control.api.ClusterStatus.NodeStatus;
 import org.accrete.control.api.DatasetStatus;
-import org.accrete.control.api.Schema;
+import org.accrete.cluster.api.Schema;
 import org.accrete.language.program.Diagnostic;
 import org.accrete.language.program.Position;
 import org.accrete.language.program.ProgramError;
@@ -47,7 +47,7 @@ final class Views {
   }
 
   private static Dataset.Stored stored(DatasetStatus.Relation relation) {
-    Schema schema = relation.schema();
+    Schema schema = Schema.of(relation.heading());
     return new Dataset.Stored(schema.name(), schema.columns(), relation.rows(), relation.bytes());
   }
 

@@ -30,7 +30,18 @@ public record AllowedFolders(List<Path> realFolders) {
     } catch (IOException _) {
       // Refused below.
     }
-    throw new Refusal(
+    throw outside(path);
+  }
+
+  /** Refuses a glob that would have other folders listed. What it matches must still be checked. */
+  public void checkPattern(Path pattern) {
+    if (pattern.toString().contains("../") || realFolders.stream().noneMatch(pattern::startsWith)) {
+      throw outside(pattern);
+    }
+  }
+
+  private Refusal outside(Path path) {
+    return new Refusal(
         Refusal.Kind.FORBIDDEN,
         "%s is not in a folder that the nodes may read %s; the operator names them with --allow"
             .formatted(path, realFolders));
