@@ -41,12 +41,10 @@ final class RatisSettings {
     return properties;
   }
 
-  /** {@link Watch} notices a lost leader first; these timeouts are the fallback. */
+  /** {@link Watch} calls elections first; these timeouts are the fallback. */
   private static void timing(RaftProperties properties) {
     Rpc.setTimeoutMin(properties, millis(1500));
     Rpc.setTimeoutMax(properties, millis(2000));
-    Rpc.setFirstElectionTimeoutMin(properties, millis(50));
-    Rpc.setFirstElectionTimeoutMax(properties, millis(250));
     LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
     // By default a server shuts down for good after a pause of one minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));

@@ -84,7 +84,7 @@ final class Replica implements AutoCloseable {
   Standing standing(boolean leaderless) {
     TermIndex last = lastEntry();
     return new Standing(
-        probation.life(), probation.proven(), term(), last.getTerm(), last.getIndex(), leaderless);
+        probation.life(), probation.witnessed(), probation.proven(), term(), last.getTerm(), last.getIndex(), leaderless);
   }
 
   CompletableFuture<Void> append(Message entry) {
@@ -95,18 +95,21 @@ final class Replica implements AutoCloseable {
     return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
   }
 
-  /** Stands for election now, as Ratis does when a leader hands over. */
-  void standForElection(NodeId lostLeader) throws IOException {
+  /**
+   * Stands for election now, as if the last leader had handed over. Ratis declines if an election
+   * has been held since the last entry, and then its own timeouts take over.
+   */
+  boolean standForElection() throws IOException {
     RaftRpcRequestProto.Builder header =
         RaftRpcRequestProto.newBuilder()
-            .setRequestorId(Peers.id(lostLeader).toByteString())
+            .setRequestorId(leader().map(Peers::id).orElse(server.getId()).toByteString())
             .setReplyId(server.getId().toByteString())
             .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Peers.GROUP.toByteString()));
-    server.startLeaderElection(
+    return server.startLeaderElection(
         StartLeaderElectionRequestProto.newBuilder()
             .setServerRequest(header)
             .setLeaderLastEntry(lastEntry().toProto())
-            .build());
+            .build()).getServerReply().getSuccess();
   }
 
   byte[] vote(byte[] message) throws IOException {

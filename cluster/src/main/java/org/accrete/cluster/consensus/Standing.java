@@ -6,11 +6,12 @@ import java.util.Comparator;
  * What a coordinator says of itself when another asks, several times a second.
  *
  * @param life drawn at random each time that it opens its log
+ * @param witnessed whether it has heard enough terms to follow anyone
  * @param proven see {@link Quorums}
- * @param leaderless whether it finds its leader dead or silent
+ * @param leaderless whether it knows no leader, or finds it dead or silent
  */
 record Standing(
-    long life, boolean proven, long term, long lastTerm, long lastIndex, boolean leaderless) {
+    long life, boolean witnessed, boolean proven, long term, long lastTerm, long lastIndex, boolean leaderless) {
 
   static final Comparator<Standing> BY_LOG =
       Comparator.comparingLong(Standing::lastTerm).thenComparingLong(Standing::lastIndex);

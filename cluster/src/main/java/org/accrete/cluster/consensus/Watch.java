@@ -18,11 +18,11 @@ import org.accrete.base.world.NodeId;
 
 /**
  * Asks the other coordinators how they stand, ten times a second, and acts on the answers: as
- * leader it admits the unproven, and as follower it replaces a lost leader without waiting for
+ * leader it admits the unproven, and as follower it calls an election without waiting for
  * Ratis's timeout.
  *
- * <p>Only speed depends on the suspicions here. An election is called only if a majority has lost
- * the leader, so one bad link deposes nobody, and only by the best placed, so votes do not split.
+ * <p>Only speed depends on the suspicions here. An election is called only if a quorum lacks
+ * a leader, so one bad link deposes nobody, and only by the best placed, so votes do not split.
  */
 final class Watch {
   private static final Logger LOG = Logger.getLogger(Watch.class.getName());
@@ -53,7 +53,7 @@ final class Watch {
   }
 
   Standing standing() {
-    return replica.standing(replica.leader().filter(this::isLost).isPresent());
+    return replica.standing(replica.leader().map(this::isLost).orElse(true));
   }
 
   /** The other coordinators that do not answer. */
@@ -83,11 +83,11 @@ final class Watch {
     if (replica.leads()) {
       admit(fellows.self(), own);
       fresh().forEach(this::admit);
-    } else if (leader.isPresent() && shouldStand(own)) {
-      LOG.info("the leader " + leader.get() + " is lost; calling an election");
-      replica.standForElection(leader.get());
+    } else if (shouldStand(own) && replica.standForElection()) {
+      LOG.info(leader.map(lost -> lost + " is lost").orElse("no leader") + ": calling an election");
     }
-    boolean settling = own.leaderless() || (!own.proven() && missing().isEmpty());
+    boolean settling = 
+        (own.leaderless() || !own.proven()) && missing().size() < fellows.quorums().majority();
     return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
   }
 
@@ -111,8 +111,12 @@ final class Watch {
   private boolean shouldStand(Standing own) {
     Map<NodeId, Standing> willing = new TreeMap<>(fresh());
     willing.put(fellows.self(), own);
-    willing.values().removeIf(each -> !each.proven() || !each.leaderless());
+    willing.values().removeIf(each -> !each.leaderless());
+    if (willing.size() < fellows.quorums().unprovenVotes()) {
+      willing.values().removeIf(each -> !each.proven());
+    }
     return willing.size() >= fellows.quorums().majority()
+        && willing.values().stream().allMatch(Standing::witnessed)
         && Collections.max(willing.entrySet(), Map.Entry.comparingByValue(Standing.BY_LOG))
             .getKey()
             .equals(fellows.self());

@@ -1,5 +1,7 @@
 package org.accrete.cluster.consensus;
 
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
@@ -24,6 +26,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /** A coordinator comes back with a disk that has forgotten what it acknowledged. */
+@Execution(ExecutionMode.CONCURRENT)
 class BadDiskTest {
   /** Long enough for several elections, were any possible. */
   private static final Duration TEMPTATION = Duration.ofSeconds(3);
