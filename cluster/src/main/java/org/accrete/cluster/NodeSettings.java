@@ -1,5 +1,6 @@
 package org.accrete.cluster;
 
+import org.accrete.base.world.NodeId;
 import java.nio.file.Path;
 import java.util.List;
 
@@ -29,6 +30,18 @@ public record NodeSettings(
     Path credentials,
     Encryption encryption,
     List<Path> allowedFolders) {
+
+  /** The only node of a cluster that lives inside one process. */
+  static NodeSettings alone(Path data, int threads, long memoryBytes) {
+    String name = "local";
+    return new NodeSettings(
+        data, name, name, List.of(name), name, threads, memoryBytes, 1, threads, data, Encryption.OFF_LOOPBACK, List.of());
+  }
+
+  /** In the same order on every node, however the operator listed them. */
+  List<NodeId> coordinatorIds() {
+    return coordinators.stream().map(NodeId::new).sorted().toList();
+  }
 
   /** When connections use TLS. */
   public enum Encryption {

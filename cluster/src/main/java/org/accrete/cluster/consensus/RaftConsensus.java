@@ -41,7 +41,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private volatile @Nullable Watch watch;
   private volatile boolean caughtUp;
   private volatile boolean closed;
-  private String complaint = "";
+  private volatile String complaint = "";
 
   public RaftConsensus(Path folder, NodeId self, List<NodeId> coordinators, Network network) {
     this.folder = new LogFolder(folder);
@@ -78,10 +78,20 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return caughtUp;
   }
 
-  /** The other coordinators that do not answer. */
-  public List<NodeId> missing() {
+  /** What this coordinator can see that may keep the group from having a leader. */
+  public Optional<String> obstacle() {
     Watch current = watch;
-    return current == null ? List.of() : current.missing();
+    if (current == null) {
+      return Optional.of(complaint).filter(text -> !text.isEmpty());
+    }
+    List<NodeId> missing = current.missing();
+    String remedy =
+        caughtUp()
+            ? ""
+            : ", and %s cannot vote until they do; restart them, if need be with empty disks"
+                .formatted(fellows.self());
+    return Optional.of("the coordinators " + missing + " do not answer" + remedy)
+        .filter(_ -> !missing.isEmpty());
   }
 
   @Override

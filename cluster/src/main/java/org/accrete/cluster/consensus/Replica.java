@@ -158,7 +158,7 @@ final class Replica implements AutoCloseable {
     SnapshotInfo snapshot = reader.getLatestSnapshot();
     return last != null
         ? last
-        : snapshot != null ? snapshot.getTermIndex() : TermIndex.INITIAL_VALUE;
+        : snapshot != null ? snapshot.getTermIndex() : TermIndex.PROTO_DEFAULT;
   }
 
   private CompletableFuture<Void> submit(RaftClientRequest.Type type, Message message) {

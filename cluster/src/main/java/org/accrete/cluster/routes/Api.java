@@ -32,7 +32,7 @@ public final class Api implements Handler {
     new LoadRoutes(service, cluster, site).addTo(router);
     new QueryRoutes(service, cluster, answers).addTo(router);
     new PageRoutes(answers, reader, site).addTo(router);
-    new Metrics(service).addTo(router);
+    new Metrics(service, site.memory()).addTo(router);
   }
 
   @Override

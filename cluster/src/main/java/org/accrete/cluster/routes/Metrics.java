@@ -1,5 +1,6 @@
 package org.accrete.cluster.routes;
 
+import org.accrete.storage.local.BudgetedMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.cluster.routes.Futures.await;
 
@@ -18,8 +19,10 @@ import org.accrete.control.api.Service;
 /** {@code /metrics}, in Prometheus's text format: this process, and the cluster if it answers. */
 final class Metrics {
   private final Service service;
+  private final BudgetedMemory memory;
 
-  Metrics(Service service) {
+  Metrics(Service service, BudgetedMemory memory) {
+    this.memory = memory;
     this.service = service;
   }
 
@@ -41,7 +44,7 @@ final class Metrics {
     return new Reply(200, "text/plain; version=0.0.4", page.text.toString().getBytes(UTF_8));
   }
 
-  private static void process(Page page) {
+  private void process(Page page) {
     Runtime runtime = Runtime.getRuntime();
     Duration busy = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
     long collectingMillis =
@@ -50,6 +53,9 @@ final class Metrics {
             .sum();
     page.one("node_cpu_seconds_total", "Processor time of this node", busy.toMillis() / 1e3);
     page.one("node_gc_seconds_total", "Time spent collecting garbage", collectingMillis / 1e3);
+    page.one("node_memory_bytes", "Facts and tables being built, in memory", memory.usedBytes());
+    page.one("node_spilled_bytes", "The same, spilled to disk", memory.spilledBytes());
+    page.one("node_peak_bytes", "The most of both that was ever held", memory.peakBytes());
     page.one("node_heap_bytes", "Heap in use", runtime.totalMemory() - runtime.freeMemory());
   }
 

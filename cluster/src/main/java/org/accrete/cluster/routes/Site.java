@@ -1,5 +1,6 @@
 package org.accrete.cluster.routes;
 
+import org.accrete.storage.local.BudgetedMemory;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.accrete.base.world.NodeId;
@@ -10,14 +11,13 @@ import org.accrete.cluster.security.AllowedFolders;
  *
  * @param url where this node's console is
  * @param expectedNodes how many must be up before the first table fixes the partitions
- * @param heapBytes what bounds the rows being decoded at once
  * @param obstacle why no leader can be elected, if this node knows
  */
 public record Site(
     NodeId self,
     String url,
     int threads,
-    long heapBytes,
+    BudgetedMemory memory,
     int expectedNodes,
     AllowedFolders allowedFolders,
     Supplier<Optional<String>> obstacle) {
@@ -26,6 +26,6 @@ public record Site(
   private static final long BYTES_PER_BLOCK = 96 << 20;
 
   int blocksAtOnce() {
-    return Math.clamp(heapBytes / BYTES_PER_BLOCK, 1, 2 * threads);
+    return Math.clamp(Runtime.getRuntime().maxMemory() / BYTES_PER_BLOCK, 1, 2 * threads);
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.cluster.security;
 
+import java.nio.file.FileAlreadyExistsException;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -13,17 +14,16 @@ import java.util.HexFormat;
  * where TLS is on, the {@linkplain #certificate certificate}.
  */
 public record Credentials(Path folder) {
-  private static final int SECRET_BYTES = 32;
 
   /** Makes the secret and the operator's token, unless they exist. Enough for loopback. */
   public static Credentials create(Path folder) throws IOException {
     Credentials credentials = new Credentials(folder);
     Files.createDirectories(folder);
     if (!credentials.exist()) {
-      byte[] secret = new byte[SECRET_BYTES];
-      new SecureRandom().nextBytes(secret);
-      writePrivately(credentials.operatorTokenFile(), new Tokens(secret).operator() + "\n");
-      writePrivately(credentials.secretFile(), HexFormat.of().formatHex(secret) + "\n");
+      writeOnce(credentials.secretFile(), HexFormat.of().formatHex(Tokens.newSecret()));
+    }
+    if (!Files.exists(credentials.operatorTokenFile())) {
+      writeOnce(credentials.operatorTokenFile(), credentials.tokens().operator());
     }
     return credentials;
   }
@@ -70,9 +70,16 @@ public record Credentials(Path folder) {
     return folder.resolve("operator.token");
   }
 
-  private static void writePrivately(Path file, String text) throws IOException {
+  /** Only the owner may read the file. Of several nodes that start together, the first wins. */
+  private static void writeOnce(Path file, String text) throws IOException {
     Path draft = Files.createTempFile(file.toAbsolutePath().getParent(), "draft", null);
-    Files.writeString(draft, text, StandardOpenOption.WRITE, StandardOpenOption.SYNC);
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Files.writeString(draft, text + "\n", StandardOpenOption.WRITE, StandardOpenOption.SYNC);
+    try {
+      Files.createLink(file, draft);
+    } catch (FileAlreadyExistsException _) {
+      // Theirs stands.
+    } finally {
+      Files.delete(draft);
+    }
   }
 }

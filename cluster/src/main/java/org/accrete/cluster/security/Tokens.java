@@ -1,5 +1,6 @@
 package org.accrete.cluster.security;
 
+import java.security.SecureRandom;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.security.GeneralSecurityException;
@@ -21,12 +22,24 @@ public final class Tokens {
   private static final String ALGORITHM = "HmacSHA256";
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_@.-]{1,64}");
   private static final Pattern TOKEN = Pattern.compile("(.{1,64})\\.([0-9]{1,18})\\.([\\w-]+)");
+  private static final int SECRET_BYTES = 32;
   private static final long NEVER = 0;
 
   private final SecretKeySpec key;
 
   Tokens(byte[] secret) {
     key = new SecretKeySpec(secret, ALGORITHM);
+  }
+
+  /** For a node that nobody else talks to. */
+  public static Tokens random() {
+    return new Tokens(newSecret());
+  }
+
+  static byte[] newSecret() {
+    byte[] secret = new byte[SECRET_BYTES];
+    new SecureRandom().nextBytes(secret);
+    return secret;
   }
 
   public String operator() {

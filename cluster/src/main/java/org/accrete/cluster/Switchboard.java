@@ -1,0 +1,58 @@
+package org.accrete.cluster;
+
+import org.accrete.control.Node;
+import java.util.Optional;
+import org.accrete.base.world.Network;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.accrete.cluster.calls.Calls;
+import org.accrete.cluster.consensus.RaftConsensus;
+import org.accrete.cluster.transport.LinkWatcher;
+
+/**
+ * Stands between the transport and the parts of a node, and gives each its own traffic.
+ *
+ * <p>It keeps a coordinator out of the cluster until it has caught up with the log. A node that is
+ * shown as up can therefore vote, and an operator may safely stop the next one.
+ */
+final class Switchboard implements Network.Receiver, LinkWatcher {
+  private final Node node;
+  private final Calls requests;
+  private final Optional<RaftConsensus> consensus;
+
+  Switchboard(Node node, Calls requests, Optional<RaftConsensus> consensus) {
+    this.node = node;
+    this.requests = requests;
+    this.consensus = consensus;
+  }
+
+  /** The network as the node sees it. */
+  static Network gated(Network network, Optional<RaftConsensus> consensus) {
+    return (to, traffic, frame) -> {
+      if (traffic != Traffic.CONTROL || consensus.isEmpty() || consensus.get().caughtUp()) {
+        network.send(to, traffic, frame);
+      }
+    };
+  }
+
+  @Override
+  public void receive(NodeId from, Traffic traffic, byte[] frame) {
+    switch (traffic) {
+      case CONSENSUS -> consensus.ifPresent(coordinator -> coordinator.receive(from, frame));
+      case REQUESTS -> requests.receive(from, frame);
+      default -> node.receive(from, traffic, frame);
+    }
+  }
+
+  @Override
+  public void linkBroken(NodeId peer) {
+    node.linkBroken(peer);
+    requests.unreachable(peer);
+    consensus.ifPresent(coordinator -> coordinator.unreachable(peer));
+  }
+
+  @Override
+  public void peerRefused(NodeId peer) {
+    node.peerRefused(peer);
+  }
+}
