@@ -1,0 +1,326 @@
+openapi: 3.1.0
+info:
+  title: Accrete
+  version: "1"
+  description: >-
+    Any node answers any request. After a 503 or a broken connection, repeat the request at another
+    node: it takes effect once. Fact values in JSON are strings, since they may pass 2^53.
+security: [{token: []}]
+
+paths:
+  /health:
+    get:
+      summary: Whether this process answers
+      security: []
+      responses: {"200": {description: The node's name}}
+  /metrics:
+    get:
+      summary: This node and the cluster, in Prometheus's text format
+      responses: {"200": {description: Metrics}, default: {$ref: "#/components/responses/Problem"}}
+  /api/v1/cluster:
+    get:
+      summary: The nodes and their health
+      responses: &cluster
+        "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
+        default: &problem {$ref: "#/components/responses/Problem"}
+  /api/v1/nodes/{node}/drain:
+    parameters: [{name: node, in: path, required: true, schema: &string {type: string}}]
+    post:
+      summary: Move a node's partitions to the others (operator only)
+      responses: *cluster
+    delete:
+      summary: Give a drained node its share again (operator only)
+      responses: *cluster
+  /api/v1/tokens:
+    post:
+      summary: Make a token for an analyst (operator only)
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [analyst], properties: {analyst: *string, days: &integer {type: integer}}}
+      responses:
+        "200": {description: The token, content: {application/json: {schema: {type: object, properties: {analyst: *string, token: *string}}}}}
+        default: *problem
+
+  /api/v1/datasets:
+    get:
+      summary: Every data set
+      responses:
+        "200":
+          description: The data sets
+          content: {application/json: {schema: {type: object, properties: {datasets: {type: array, items: {$ref: "#/components/schemas/Dataset"}}}}}}
+        default: *problem
+  /api/v1/datasets/{dataset}:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}]
+    get:
+      summary: One data set
+      responses: &dataset
+        "200": {description: The data set, content: {application/json: {schema: {$ref: "#/components/schemas/Dataset"}}}}
+        default: *problem
+    delete:
+      summary: Drop a data set (its owner or the operator)
+      parameters: [{name: request_id, in: query, schema: *string}]
+      responses: &done
+        "200": {description: Done}
+        default: *problem
+
+  /api/v1/loads:
+    post:
+      summary: Begin a load, of which nothing shows until it is committed
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [request_id, dataset, relations]
+              properties:
+                request_id: *string
+                dataset: *string
+                append: &boolean {type: boolean}
+                relations: &schemas {type: array, items: {$ref: "#/components/schemas/Schema"}}
+      responses:
+        "200": {description: The load, content: {application/json: {schema: {type: object, properties: {id: *string}}}}}
+        default: *problem
+  /api/v1/loads/{load}:
+    parameters: [&load {name: load, in: path, required: true, schema: *string}]
+    delete:
+      summary: Abandon a load
+      responses: *done
+  /api/v1/loads/{load}/relations/{relation}/blocks/{block}:
+    parameters:
+      - *load
+      - &relation {name: relation, in: path, required: true, schema: *string}
+      - {name: block, in: path, required: true, description: Unique within the relation, schema: *integer}
+    post:
+      summary: Store a block of rows on two hosts
+      requestBody: {description: A row block of at most 64 MiB, content: {application/octet-stream: {}}}
+      responses: &receipt
+        "200": {description: What was stored, content: {application/json: {schema: {type: object, properties: {blocks: *integer, rows: *integer}}}}}
+        default: *problem
+  /api/v1/loads/{load}/tasks:
+    parameters: [*load]
+    post:
+      summary: Have this node read or generate one task's rows, and store them
+      requestBody: {content: {application/json: {schema: &task {type: object, required: [task], properties: {task: *string}}}}}
+      responses: *receipt
+  /api/v1/loads/{load}/commit:
+    parameters: [*load]
+    post:
+      summary: Make the whole load visible; success is the acknowledgement
+      requestBody:
+        description: The sum of the receipts' blocks
+        content: {application/json: {schema: {type: object, properties: {blocks: *integer}}}}
+      responses: *dataset
+  /api/v1/sources/generated:
+    post:
+      summary: Cut a generator's rows into tasks
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [kind, rows, options]
+              properties: {kind: *string, seed: *integer, rows: *integer, options: &strings {type: object, additionalProperties: *string}}
+      responses: &source
+        "200":
+          description: The relations to begin a load with, and its tasks
+          content: {application/json: {schema: {type: object, properties: {relations: *schemas, tasks: {type: array, items: *task}}}}}
+        default: *problem
+  /api/v1/sources/files:
+    post:
+      summary: Cut a program's input files, in a folder that the nodes may read, into tasks
+      requestBody:
+        content:
+          application/json:
+            schema: {type: object, required: [schema, folder], properties: {schema: &program {$ref: "#/components/schemas/Program"}, folder: *string}}
+      responses: *source
+
+  /api/v1/check:
+    post:
+      summary: Check a program
+      requestBody: {content: {application/json: {schema: *program}}}
+      responses: *done
+  /api/v1/explain:
+    post:
+      summary: The plan that a query would get now
+      requestBody: &submission {content: {application/json: {schema: {$ref: "#/components/schemas/Submission"}}}}
+      responses:
+        "200": {description: The plan, content: {application/json: {schema: {type: object, properties: {plan: *string}}}}}
+        default: *problem
+  /api/v1/queries:
+    get:
+      summary: Every query on record, newest first, in brief
+      responses:
+        "200":
+          description: The queries
+          content: {application/json: {schema: {type: object, properties: {queries: {type: array, items: {$ref: "#/components/schemas/QueryStatus"}}}}}}
+        default: *problem
+    post:
+      summary: Submit a query, which outlives its client
+      requestBody: *submission
+      responses: &status
+        "200": {description: The query, content: {application/json: {schema: {$ref: "#/components/schemas/QueryStatus"}}}}
+        default: *problem
+  /api/v1/queries/{query}:
+    parameters: [&query {name: query, in: path, required: true, schema: *string}]
+    get:
+      summary: A query's status
+      parameters:
+        - {name: wait, in: query, description: "Seconds to wait for it to end, 60 at most", schema: &number {type: number}}
+      responses: *status
+    delete:
+      summary: Forget an ended query and its result (its owner or the operator)
+      responses: *done
+  /api/v1/queries/{query}/cancel:
+    parameters: [*query]
+    post:
+      summary: Cancel a query (its owner or the operator)
+      responses: *status
+  /api/v1/queries/{query}/program:
+    parameters: [*query]
+    get:
+      summary: A query's program
+      responses:
+        "200": {description: The program, content: {application/json: {schema: *program}}}
+        default: *problem
+  /api/v1/queries/{query}/snapshots:
+    parameters: [*query]
+    post:
+      summary: Take a snapshot of the outputs so far
+      responses:
+        "200":
+          description: The snapshot
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  complete: *boolean
+                  sequence: *integer
+                  outputs: &outputs {type: object, additionalProperties: {$ref: "#/components/schemas/Output"}}
+        default: *problem
+  /api/v1/queries/{query}/outputs/{relation}:
+    parameters: [*query, *relation]
+    get:
+      summary: A page of a complete query's output, or of a snapshot's
+      parameters:
+        - {name: from, in: query, schema: {type: integer, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, default: 65536, maximum: 65536}}
+        - {name: format, in: query, schema: {enum: [json, text, block], default: json}}
+        - {name: snapshot, in: query, description: A snapshot's sequence, schema: *integer}
+      responses:
+        "200":
+          description: The rows; fewer than the limit only at the end
+          content:
+            application/json: {schema: {type: object, properties: {complete: *boolean, rows: {type: array, items: {type: array, items: *string}}}}}
+            text/tab-separated-values: {}
+            application/octet-stream: {}
+        default: *problem
+
+components:
+  securitySchemes:
+    token: {type: http, scheme: bearer}
+  responses:
+    Problem:
+      description: Why not. Only 503 (unavailable) is worth repeating.
+      content:
+        application/json:
+          schema:
+            type: object
+            properties:
+              kind: {enum: [invalid, unauthenticated, forbidden, not_found, failed, unavailable]}
+              message: *string
+              diagnostics:
+                type: array
+                items: {type: object, properties: {line: *integer, column: *integer, length: *integer, message: *string, remedy: *string}}
+  schemas:
+    Program: {type: object, required: [name, text], properties: {name: *string, text: *string}}
+    Schema:
+      type: object
+      required: [name, columns]
+      properties:
+        name: *string
+        columns: &columns {type: array, items: {type: object, properties: {name: *string, type: {enum: [number, unsigned, float, symbol]}}}}
+    Dataset:
+      type: object
+      properties:
+        name: *string
+        owner: *string
+        relations: {type: array, items: {type: object, properties: {name: *string, columns: *columns, rows: *integer, bytes: *integer}}}
+    ClusterStatus:
+      type: object
+      properties:
+        url: *string
+        epoch: *integer
+        ready: *boolean
+        partitions: *integer
+        under_replicated: *integer
+        redundant: *boolean
+        nodes:
+          type: array
+          items:
+            type: object
+            properties:
+              id: *string
+              host: *string
+              pid: *integer
+              data_dir: *string
+              state: {enum: [up, joining, down]}
+              coordinator: *boolean
+              leader: *boolean
+              draining: *boolean
+              threads: *integer
+              partitions: *integer
+              held: *integer
+    Submission:
+      type: object
+      required: [program]
+      properties:
+        request_id: *string
+        program: *program
+        dataset: *string
+        facts: {type: array, items: {type: string, examples: [galaxy(42)]}}
+        blocks: {type: array, items: {type: object, properties: {relation: *string, rows: {type: string, contentEncoding: base64}}}}
+        save_as: *string
+        time_limit_seconds: *number
+        memory_limit_bytes: *integer
+    Output:
+      type: object
+      properties:
+        rows: *integer
+        digest: *string
+        columns: *columns
+        directives:
+          type: array
+          items: {type: object, properties: {filename: *string, delimiter: *string, headers: *boolean, parameters: *strings}}
+    QueryStatus:
+      type: object
+      properties:
+        id: *string
+        state: {enum: [queued, running, recovering, stalled, complete, failed, cancelled]}
+        reason: {type: [string, "null"]}
+        seconds: *number
+        tuples_joined: *integer
+        bytes_sent: *integer
+        recoveries: {type: array, items: {type: object, properties: {cause: *string, lost_seconds: *number, at_seconds: *number}}}
+        outputs: *outputs
+        sizes: {type: object, additionalProperties: *integer}
+        owner: *string
+        program: *string
+        dataset: {type: [string, "null"]}
+        submitted_millis: *integer
+        progress:
+          type: [object, "null"]
+          properties:
+            stage: *string
+            stages_done: *integer
+            facts: *integer
+            pending: *integer
+            memory_bytes: *integer
+            rules: &rules {type: array, items: {type: object, properties: {rule: *string, joined: *integer}}}
+            nodes:
+              type: array
+              items: {type: object, properties: {node: *string, joined: *integer, merged: *integer, busy_seconds: *number, pending: *integer}}
+        stages:
+          type: array
+          items: {type: object, properties: {title: *string, at_seconds: *number, seconds: *number, sealed: *boolean, rules: *rules}}
