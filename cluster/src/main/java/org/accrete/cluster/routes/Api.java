@@ -67,10 +67,6 @@ public final class Api implements Handler {
     }
   }
 
-  List<String> signatures() {
-    return router.signatures();
-  }
-
   private Optional<Caller> caller(Head head) {
     return tokens.check(head.token(), Instant.now());
   }

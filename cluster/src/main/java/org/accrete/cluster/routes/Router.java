@@ -27,11 +27,6 @@ final class Router {
     routes.add(new Route(method, path, action));
   }
 
-  /** Each route as {@code METHOD PATH}. */
-  List<String> signatures() {
-    return routes.stream().map(route -> route.method() + " " + route.path()).toList();
-  }
-
   Reply answer(Caller caller, String method, String target, byte[] body) {
     QueryStringDecoder url = new QueryStringDecoder(target);
     String[] segments = url.rawPath().split("/");

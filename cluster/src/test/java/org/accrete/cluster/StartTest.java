@@ -1,0 +1,60 @@
+package org.accrete.cluster;
+
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Path;
+import java.util.List;
+import org.accrete.cluster.NodeSettings.Encryption;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A node that cannot start says why, and what to do. */
+class StartTest {
+  @TempDir Path root;
+
+  private String refusal(String address, List<String> coordinators) {
+    NodeSettings settings = Nodes.settings(root, address, coordinators, 1, Encryption.OFF_LOOPBACK);
+    return String.valueOf(assertThrows(StartFailure.class, () -> NodeProcess.start(settings)).getMessage());
+  }
+
+  private static void assertSays(String expected, String message) {
+    assertTrue(message.contains(expected), message);
+  }
+
+  @Test
+  void offLoopbackWithoutCredentials() {
+    assertSays("accrete credentials", refusal("192.0.2.1:7400", List.of("192.0.2.1:7400")));
+  }
+
+  @Test
+  void aPortInUse() throws IOException {
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      String address = "127.0.0.1:" + taken.getLocalPort();
+      assertSays("cannot listen on " + address, refusal(address, List.of(address)));
+    }
+  }
+
+  @Test
+  void twoCoordinators() {
+    assertSays("1, 3 or 5", refusal("127.0.0.1:1", List.of("127.0.0.1:1", "127.0.0.1:2")));
+  }
+
+  @Test
+  void aCoordinatorUnderAnotherName() {
+    assertSays("--advertise localhost:1", refusal("127.0.0.1:1", List.of("localhost:1")));
+  }
+
+  @Test
+  void aFolderInUseOrOfAnotherCluster() throws Exception {
+    String address = Nodes.freeAddresses(1).getFirst();
+    List<String> own = List.of(address);
+    try (var _ = NodeProcess.start(Nodes.settings(root, address, own, 1, Encryption.OFF_LOOPBACK))) {
+      assertSays("another node is using it", refusal(address, own));
+    }
+    assertSays("belongs to the cluster", refusal(address, List.of("127.0.0.1:1")));
+  }
+}
