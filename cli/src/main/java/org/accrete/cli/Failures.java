@@ -73,7 +73,7 @@ final class Failures {
 
   private static int exitCode(ClusterError refusal) {
     return switch (refusal.kind()) {
-      case INVALID, NOT_FOUND, UNAUTHENTICATED, FORBIDDEN, CONFLICT -> BAD_INPUT;
+      case INVALID, NOT_FOUND, UNAUTHENTICATED, FORBIDDEN -> BAD_INPUT;
       case FAILED -> FAILED;
       case UNAVAILABLE -> UNAVAILABLE;
     };

@@ -1,6 +1,5 @@
 package org.accrete.cluster;
 
-import org.accrete.control.Node;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -13,12 +12,14 @@ import org.accrete.cluster.process.DataFolder;
 import org.accrete.cluster.process.Halt;
 import org.accrete.cluster.process.Threads;
 import org.accrete.cluster.routes.RowReader;
+import org.accrete.control.Node;
 import org.accrete.control.port.Consensus;
 import org.accrete.storage.local.BudgetedMemory;
 import org.accrete.storage.local.FileDisk;
 
 /** The deterministic node on real threads, a real disk and real memory. */
-record Core(Node node, Threads threads, BudgetedMemory memory, RowReader reader, ExecutorService readers)
+record Core(
+    Node node, Threads threads, BudgetedMemory memory, RowReader reader, ExecutorService readers)
     implements AutoCloseable {
 
   /** Nothing runs until the threads are released. */

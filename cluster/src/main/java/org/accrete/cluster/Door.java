@@ -36,7 +36,8 @@ record Door(InetSocketAddress address, Tokens tokens, Optional<SSLContext> tls) 
             """
             listening on %s needs credentials, and %s has none.
             Run 'accrete credentials FOLDER' once, copy FOLDER to every machine, and start each \
-            node with --credentials FOLDER."""
+            node with --credentials FOLDER.\
+            """
                 .formatted(settings.listen(), credentials.folder()));
       }
       return new Door(
@@ -61,7 +62,8 @@ record Door(InetSocketAddress address, Tokens tokens, Optional<SSLContext> tls) 
     }
     if (!Set.of(1, 3, 5).contains(coordinators.size())
         || Set.copyOf(coordinators).size() < coordinators.size()) {
-      throw new StartFailure("--coordinators needs 1, 3 or 5 different addresses, not " + coordinators);
+      throw new StartFailure(
+          "--coordinators needs 1, 3 or 5 different addresses, not " + coordinators);
     }
     InetSocketAddress advertised = resolved(settings.advertise());
     if (advertised.getAddress().isAnyLocalAddress()) {

@@ -97,7 +97,9 @@ public final class NodeProcess implements AutoCloseable {
     Optional<RaftConsensus> consensus =
         settings.coordinatorIds().contains(self)
             ? Optional.of(
-                own(new RaftConsensus(folder.consensus(), self, settings.coordinatorIds(), transport)))
+                own(
+                    new RaftConsensus(
+                        folder.consensus(), self, settings.coordinatorIds(), transport)))
             : Optional.empty();
     folder.claimFor(settings.coordinators());
     Network network = Switchboard.gated(transport, consensus);

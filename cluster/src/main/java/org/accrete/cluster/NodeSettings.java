@@ -1,8 +1,8 @@
 package org.accrete.cluster;
 
-import org.accrete.base.world.NodeId;
 import java.nio.file.Path;
 import java.util.List;
+import org.accrete.base.world.NodeId;
 
 /**
  * Everything that an operator chooses about one node.
@@ -35,7 +35,18 @@ public record NodeSettings(
   static NodeSettings alone(Path data, int threads, long memoryBytes) {
     String name = "local";
     return new NodeSettings(
-        data, name, name, List.of(name), name, threads, memoryBytes, 1, threads, data, Encryption.OFF_LOOPBACK, List.of());
+        data,
+        name,
+        name,
+        List.of(name),
+        name,
+        threads,
+        memoryBytes,
+        1,
+        threads,
+        data,
+        Encryption.OFF_LOOPBACK,
+        List.of());
   }
 
   /** In the same order on every node, however the operator listed them. */

@@ -1,6 +1,5 @@
 package org.accrete.cluster;
 
-import org.accrete.control.Node;
 import java.util.Optional;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.Network.Traffic;
@@ -8,6 +7,7 @@ import org.accrete.base.world.NodeId;
 import org.accrete.cluster.calls.Calls;
 import org.accrete.cluster.consensus.RaftConsensus;
 import org.accrete.cluster.transport.LinkWatcher;
+import org.accrete.control.Node;
 
 /**
  * Stands between the transport and the parts of a node, and gives each its own traffic.

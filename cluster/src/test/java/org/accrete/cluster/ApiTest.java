@@ -18,7 +18,6 @@ import org.accrete.cluster.api.Load;
 import org.accrete.cluster.api.Output;
 import org.accrete.cluster.api.ProgramText;
 import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.api.Reply;
 import org.accrete.cluster.api.Schema;
 import org.accrete.cluster.api.Submission;
 import org.junit.jupiter.api.Test;
@@ -46,7 +45,8 @@ class ApiTest {
   void anAnswerOutlivesTheLeaderAndIsReadInPages() throws Exception {
     try (Nodes nodes = new Nodes(root, 4, NodeSettings.Encryption.ALWAYS)) {
       loadChain(nodes);
-      Submission submission = new Submission("once", CLOSURE, "chain", null, null, null, null, null);
+      Submission submission =
+          new Submission("once", CLOSURE, "chain", null, null, null, null, null);
       String id = nodes.post(1, "/api/v1/queries", submission, QueryStatus.class).id();
       assertEquals(id, nodes.post(2, "/api/v1/queries", submission, QueryStatus.class).id());
       QueryStatus status = nodes.get(3, "/api/v1/queries/" + id + "?wait=60", QueryStatus.class);

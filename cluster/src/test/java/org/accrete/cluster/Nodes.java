@@ -49,7 +49,8 @@ final class Nodes implements AutoCloseable {
     List<String> addresses = freeAddresses(count);
     Files.createDirectories(root.resolve("allowed"));
     for (String address : addresses) {
-      settings.add(settings(root, address, addresses.subList(0, count < 3 ? 1 : 3), count, encryption));
+      settings.add(
+          settings(root, address, addresses.subList(0, count < 3 ? 1 : 3), count, encryption));
       running.put(running.size(), NodeProcess.start(settings.getLast()));
       Logs.configure(Level.SEVERE);
     }
@@ -61,7 +62,11 @@ final class Nodes implements AutoCloseable {
   }
 
   static NodeSettings settings(
-      Path root, String address, List<String> coordinators, int count, NodeSettings.Encryption encryption) {
+      Path root,
+      String address,
+      List<String> coordinators,
+      int count,
+      NodeSettings.Encryption encryption) {
     return new NodeSettings(
         root.resolve(address.replace(':', '-')),
         address,

@@ -27,7 +27,6 @@ import org.accrete.cluster.security.Tokens;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestInstance;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,7 +63,8 @@ class SafetyTest {
     "/../junit-platform.properties, 404"
   })
   void aStrangerSeesOnlyOpenPages(String target, int status) throws Exception {
-    assertEquals(status, nodes.send(0, Tokens.random().operator(), "GET", target, NOTHING).status());
+    assertEquals(
+        status, nodes.send(0, Tokens.random().operator(), "GET", target, NOTHING).status());
   }
 
   @Test
@@ -121,9 +121,12 @@ class SafetyTest {
     assertEquals(2, problem.diagnostics().getFirst().line());
   }
 
-  /** Also holds the description to the routes: a path that only it has would give a 404 of its own. */
+  /**
+   * Also holds the description to the routes: a path that only it has would give a 404 of its own.
+   */
   @ParameterizedTest
-  @ValueSource(strings = {"", "null", "{}", "[1]", "{\"program\": {}}", "{\"facts\": [null]}", "\0\0\0"})
+  @ValueSource(
+      strings = {"", "null", "{}", "[1]", "{\"program\": {}}", "{\"facts\": [null]}", "\0\0\0"})
   void everyDescribedRouteSurvivesANonsenseBody(String body) throws Exception {
     String description = Nodes.text(nodes.send(0, "", "GET", "/openapi.yaml", NOTHING));
     String path = "";

@@ -18,7 +18,8 @@ class StartTest {
 
   private String refusal(String address, List<String> coordinators) {
     NodeSettings settings = Nodes.settings(root, address, coordinators, 1, Encryption.OFF_LOOPBACK);
-    return String.valueOf(assertThrows(StartFailure.class, () -> NodeProcess.start(settings)).getMessage());
+    return String.valueOf(
+        assertThrows(StartFailure.class, () -> NodeProcess.start(settings)).getMessage());
   }
 
   private static void assertSays(String expected, String message) {
@@ -52,7 +53,8 @@ class StartTest {
   void aFolderInUseOrOfAnotherCluster() throws Exception {
     String address = Nodes.freeAddresses(1).getFirst();
     List<String> own = List.of(address);
-    try (var _ = NodeProcess.start(Nodes.settings(root, address, own, 1, Encryption.OFF_LOOPBACK))) {
+    try (var _ =
+        NodeProcess.start(Nodes.settings(root, address, own, 1, Encryption.OFF_LOOPBACK))) {
       assertSays("another node is using it", refusal(address, own));
     }
     assertSays("belongs to the cluster", refusal(address, List.of("127.0.0.1:1")));

@@ -8,7 +8,9 @@ import com.fasterxml.jackson.databind.introspect.JacksonAnnotationIntrospector;
 import java.lang.reflect.Executable;
 import org.jspecify.annotations.Nullable;
 
-/** Makes a missing or null field an error, unless it is {@link Nullable} or has a primitive type. */
+/**
+ * Makes a missing or null field an error, unless it is {@link Nullable} or has a primitive type.
+ */
 final class NullOnlyIfNullable extends JacksonAnnotationIntrospector {
   private static final long serialVersionUID = 1L;
 

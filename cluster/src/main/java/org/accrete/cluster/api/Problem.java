@@ -17,8 +17,6 @@ public record Problem(Kind kind, String message, List<Diagnostic> diagnostics) {
     UNAUTHENTICATED(401),
     FORBIDDEN(403),
     NOT_FOUND(404),
-    /** The request does not fit the present state, such as fetching an unfinished query. */
-    CONFLICT(409),
     /** The operation was tried and failed, for instance on a full disk. */
     FAILED(500),
     /** No answer now: try again, here or at another node. */

@@ -1,6 +1,7 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
+
 /** An HTTP answer. Unless the status is 200, the body is a {@link Problem}. */
 @SuppressWarnings("ArrayRecordComponent")
 public record Reply(int status, String contentType, byte[] body) {

@@ -84,7 +84,13 @@ final class Replica implements AutoCloseable {
   Standing standing(boolean leaderless) {
     TermIndex last = lastEntry();
     return new Standing(
-        probation.life(), probation.witnessed(), probation.proven(), term(), last.getTerm(), last.getIndex(), leaderless);
+        probation.life(),
+        probation.witnessed(),
+        probation.proven(),
+        term(),
+        last.getTerm(),
+        last.getIndex(),
+        leaderless);
   }
 
   CompletableFuture<Void> append(Message entry) {
@@ -105,11 +111,14 @@ final class Replica implements AutoCloseable {
             .setRequestorId(leader().map(Peers::id).orElse(server.getId()).toByteString())
             .setReplyId(server.getId().toByteString())
             .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Peers.GROUP.toByteString()));
-    return server.startLeaderElection(
-        StartLeaderElectionRequestProto.newBuilder()
-            .setServerRequest(header)
-            .setLeaderLastEntry(lastEntry().toProto())
-            .build()).getServerReply().getSuccess();
+    return server
+        .startLeaderElection(
+            StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(header)
+                .setLeaderLastEntry(lastEntry().toProto())
+                .build())
+        .getServerReply()
+        .getSuccess();
   }
 
   byte[] vote(byte[] message) throws IOException {

@@ -11,7 +11,13 @@ import java.util.Comparator;
  * @param leaderless whether it knows no leader, or finds it dead or silent
  */
 record Standing(
-    long life, boolean witnessed, boolean proven, long term, long lastTerm, long lastIndex, boolean leaderless) {
+    long life,
+    boolean witnessed,
+    boolean proven,
+    long term,
+    long lastTerm,
+    long lastIndex,
+    boolean leaderless) {
 
   static final Comparator<Standing> BY_LOG =
       Comparator.comparingLong(Standing::lastTerm).thenComparingLong(Standing::lastIndex);

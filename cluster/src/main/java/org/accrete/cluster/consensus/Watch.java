@@ -18,11 +18,11 @@ import org.accrete.base.world.NodeId;
 
 /**
  * Asks the other coordinators how they stand, ten times a second, and acts on the answers: as
- * leader it admits the unproven, and as follower it calls an election without waiting for
- * Ratis's timeout.
+ * leader it admits the unproven, and as follower it calls an election without waiting for Ratis's
+ * timeout.
  *
- * <p>Only speed depends on the suspicions here. An election is called only if a quorum lacks
- * a leader, so one bad link deposes nobody, and only by the best placed, so votes do not split.
+ * <p>Only speed depends on the suspicions here. An election is called only if a quorum lacks a
+ * leader, so one bad link deposes nobody, and only by the best placed, so votes do not split.
  */
 final class Watch {
   private static final Logger LOG = Logger.getLogger(Watch.class.getName());
@@ -86,7 +86,7 @@ final class Watch {
     } else if (shouldStand(own) && replica.standForElection()) {
       LOG.info(leader.map(lost -> lost + " is lost").orElse("no leader") + ": calling an election");
     }
-    boolean settling = 
+    boolean settling =
         (own.leaderless() || !own.proven()) && missing().size() < fellows.quorums().majority();
     return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
   }

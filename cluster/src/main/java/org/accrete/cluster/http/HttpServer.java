@@ -34,15 +34,15 @@ public final class HttpServer implements AutoCloseable {
       return;
     }
     Inbound inbound = new Inbound(pipeline.channel());
-    pipeline.addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 20)), inbound);
-    threads.execute(
-        () -> {
-          try {
-            new Conversation(pipeline.channel(), inbound, handler, budget).run();
-          } finally {
-            connections.release();
-          }
-        });
+    pipeline.addLast(
+        new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 20)), inbound);
+    threads.execute(() -> {
+      try {
+        new Conversation(pipeline.channel(), inbound, handler, budget).run();
+      } finally {
+        connections.release();
+      }
+    });
   }
 
   @Override

@@ -20,7 +20,8 @@ public final class DataFolder implements AutoCloseable {
 
   public DataFolder(Path root) throws IOException {
     this.root = Files.createDirectories(root).toAbsolutePath().normalize();
-    lock = FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
+    lock =
+        FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!tryLock()) {
       lock.close();
       throw new IOException("another node is using it");
@@ -48,7 +49,9 @@ public final class DataFolder implements AutoCloseable {
     String wanted = COORDINATORS + String.join(",", new TreeSet<>(coordinators));
     String note = wanted + "\n" + wanted.hashCode() + "\n";
     List<String> found =
-        Files.exists(file) ? new String(Files.readAllBytes(file), UTF_8).lines().toList() : List.of();
+        Files.exists(file)
+            ? new String(Files.readAllBytes(file), UTF_8).lines().toList()
+            : List.of();
     boolean intact = found.size() == 2 && found.getLast().equals("" + found.getFirst().hashCode());
     if (intact && !found.getFirst().equals(wanted)) {
       throw new IOException("it belongs to the cluster with the " + found.getFirst());

@@ -1,12 +1,12 @@
 package org.accrete.cluster.routes;
 
-import org.accrete.cluster.api.Schema;
 import static org.accrete.cluster.routes.Futures.await;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.accrete.base.columns.Digest;
 import org.accrete.cluster.api.Output;
+import org.accrete.cluster.api.Schema;
 import org.accrete.control.api.Answer;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Service;
@@ -31,7 +31,8 @@ final class Answers {
         String digest = Digest.format(found.digest());
         outputs.put(
             declared.name(),
-            new Output(found.rows(), digest, Schema.of(found.heading()).columns(), declared.outputs()));
+            new Output(
+                found.rows(), digest, Schema.of(found.heading()).columns(), declared.outputs()));
       }
       return outputs;
     }

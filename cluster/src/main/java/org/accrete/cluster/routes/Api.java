@@ -1,7 +1,6 @@
 package org.accrete.cluster.routes;
 
 import java.time.Instant;
-import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
 import java.util.logging.Logger;

@@ -1,16 +1,16 @@
 package org.accrete.cluster.routes;
 
-import java.util.List;
-import org.accrete.base.rows.Heading;
-import org.accrete.cluster.api.Schema;
 import static org.accrete.cluster.routes.Futures.await;
 
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
+import org.accrete.base.rows.Heading;
 import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Load;
+import org.accrete.cluster.api.Schema;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Service;
@@ -70,16 +70,15 @@ final class LoadRoutes {
     Sources.Split split = sources.open(request.json(Load.Task.class));
     AtomicInteger blocks = new AtomicInteger();
     AtomicLong rows = new AtomicLong();
-    split.read(
-        block -> {
-          if (blocks.get() == BLOCKS_PER_SPLIT) {
-            throw Refusal.badRequest(
-                "a file of " + split.relation() + " is too large to read in one piece; split it");
-          }
-          int number = split.number() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
-          store(request, split.relation(), number, block);
-          rows.addAndGet(block.rows());
-        });
+    split.read(block -> {
+      if (blocks.get() == BLOCKS_PER_SPLIT) {
+        throw Refusal.badRequest(
+            "a file of " + split.relation() + " is too large to read in one piece; split it");
+      }
+      int number = split.number() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
+      store(request, split.relation(), number, block);
+      rows.addAndGet(block.rows());
+    });
     return new Load.Receipt(blocks.get(), rows.get());
   }
 

@@ -1,6 +1,5 @@
 package org.accrete.cluster.routes;
 
-import org.accrete.storage.local.BudgetedMemory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.cluster.routes.Futures.await;
 
@@ -15,6 +14,7 @@ import org.accrete.control.api.ClusterStatus;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Service;
+import org.accrete.storage.local.BudgetedMemory;
 
 /** {@code /metrics}, in Prometheus's text format: this process, and the cluster if it answers. */
 final class Metrics {
@@ -62,7 +62,8 @@ final class Metrics {
   private static void cluster(Page page, ClusterStatus status) {
     page.one("epoch", "Rises with every change of members or leader", status.epoch());
     page.one("partitions", "Partitions of every table", status.partitions());
-    page.one("partitions_under_replicated", "Partitions that lack a copy", status.underReplicated());
+    page.one(
+        "partitions_under_replicated", "Partitions that lack a copy", status.underReplicated());
     page.one("partitions_moving", "Partitions being handed over", status.moving());
     page.byState(
         "nodes",
@@ -106,7 +107,8 @@ final class Metrics {
 
     private void describe(String name, String help) {
       String type = name.endsWith("_total") ? "counter" : "gauge";
-      text.append("# HELP accrete_%s %s.\n# TYPE accrete_%s %s\n".formatted(name, help, name, type));
+      text.append(
+          "# HELP accrete_%s %s.\n# TYPE accrete_%s %s\n".formatted(name, help, name, type));
     }
   }
 }

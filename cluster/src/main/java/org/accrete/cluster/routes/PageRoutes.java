@@ -56,7 +56,8 @@ final class PageRoutes {
     List<Type> types = relation.heading().types();
     int count = Math.clamp(relation.rows() - from, 0, (int) limit);
     if ((long) count * types.size() > RowBlock.MAX_VALUES) {
-      throw Refusal.badRequest("rows this wide need a limit below " + RowBlock.MAX_VALUES / types.size());
+      throw Refusal.badRequest(
+          "rows this wide need a limit below " + RowBlock.MAX_VALUES / types.size());
     }
     RowBlock page = new RowBlock(types, new long[types.size()][count], count, new Symbols());
     int filled = 0;

@@ -23,7 +23,6 @@ import org.accrete.control.api.Service;
 import org.accrete.language.Compiler;
 import org.accrete.language.program.Fact;
 import org.accrete.language.program.Program;
-import org.accrete.language.program.Relation;
 
 /** A query's life: checking, submitting, watching, cancelling and forgetting it. */
 final class QueryRoutes {
@@ -93,7 +92,8 @@ final class QueryRoutes {
 
   private ProgramText program(Request request) {
     long query = request.id("query");
-    return new ProgramText(await(service.status(query)).programName(), await(service.program(query)));
+    return new ProgramText(
+        await(service.status(query)).programName(), await(service.program(query)));
   }
 
   private Snapshot snapshot(Request request) {
@@ -133,9 +133,8 @@ final class QueryRoutes {
         .flatMap(List::stream)
         .map(text -> Compiler.fact(program, text))
         .collect(Collectors.groupingBy(Fact::relation))
-        .forEach(
-            (name, facts) ->
-                add.accept(name, Fact.block(program.relation(name), facts, new Symbols()).encode()));
+        .forEach((name, facts) ->
+            add.accept(name, Fact.block(program.relation(name), facts, new Symbols()).encode()));
     return blocks;
   }
 }

@@ -31,7 +31,8 @@ final class QueryViews {
         status.tuplesJoined(),
         status.bytesSent(),
         status.recoveries().stream()
-            .map(each -> new QueryStatus.Recovery(each.cause(), each.lostSeconds(), each.atSeconds()))
+            .map(each ->
+                new QueryStatus.Recovery(each.cause(), each.lostSeconds(), each.atSeconds()))
             .toList(),
         result.map(Answers.Compiled::outputs).orElse(brief),
         result.map(Answers.Compiled::sizes).orElse(Map.of()),
@@ -72,6 +73,10 @@ final class QueryViews {
 
   private static QueryStatus.NodeLoad node(Progress.NodeLoad load) {
     return new QueryStatus.NodeLoad(
-        load.node().address(), load.joined(), load.merged(), load.busyNanos() / 1e9, load.pending());
+        load.node().address(),
+        load.joined(),
+        load.merged(),
+        load.busyNanos() / 1e9,
+        load.pending());
   }
 }

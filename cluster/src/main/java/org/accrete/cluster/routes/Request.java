@@ -1,6 +1,5 @@
 package org.accrete.cluster.routes;
 
-import io.netty.handler.codec.http.QueryStringDecoder;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.cluster.api.Json;

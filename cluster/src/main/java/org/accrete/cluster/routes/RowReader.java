@@ -1,11 +1,8 @@
 package org.accrete.cluster.routes;
 
-import org.accrete.storage.Borrowed;
 import static org.accrete.cluster.routes.Futures.await;
 
 import java.io.IOException;
-import java.lang.foreign.MemorySegment;
-import java.lang.ref.Reference;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -19,6 +16,7 @@ import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.calls.Calls;
 import org.accrete.control.api.Service;
+import org.accrete.storage.Borrowed;
 
 /**
  * Reads rows of a part where the part is. A client spreads its pages over the nodes, and each would

@@ -1,10 +1,10 @@
 package org.accrete.cluster.routes;
 
-import org.accrete.storage.local.BudgetedMemory;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.security.AllowedFolders;
+import org.accrete.storage.local.BudgetedMemory;
 
 /**
  * What the routes need to know about the node that serves them.

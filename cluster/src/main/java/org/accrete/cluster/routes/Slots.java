@@ -5,7 +5,9 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.accrete.control.api.Refusal;
 
-/** Bounds how many requests hold decoded rows at once. The rest wait, and then are told to retry. */
+/**
+ * Bounds how many requests hold decoded rows at once. The rest wait, and then are told to retry.
+ */
 final class Slots {
   private static final long PATIENCE_SECONDS = 20;
 

@@ -17,9 +17,9 @@ import org.accrete.base.rows.RowSource;
 import org.accrete.base.wire.Codec;
 import org.accrete.base.wire.MalformedMessage;
 import org.accrete.cluster.api.Load;
+import org.accrete.cluster.api.Schema;
 import org.accrete.cluster.security.AllowedFolders;
 import org.accrete.control.api.Refusal;
-import org.accrete.cluster.api.Schema;
 import org.accrete.formats.Inputs;
 import org.accrete.language.Compiler;
 import org.accrete.language.program.Directive;
@@ -103,7 +103,8 @@ final class Sources {
           throw Refusal.badRequest("that is too much for one load; append it in pieces");
         }
         for (int index = 0; index < splits; index++) {
-          byte[] ticket = Codec.encode(Ticket.class, new Ticket(origin, index, splits, first + index));
+          byte[] ticket =
+              Codec.encode(Ticket.class, new Ticket(origin, index, splits, first + index));
           tasks.add(new Load.Task(Base64.getEncoder().encodeToString(ticket)));
         }
       }
@@ -116,11 +117,10 @@ final class Sources {
     RowSource source =
         open(ticket.origin())
             .filter(found -> found.splits() == ticket.splits())
-            .orElseThrow(
-                () ->
-                    Refusal.failed(
-                        "the files changed during the load, or differ between nodes; load from a"
-                            + " folder that all nodes share"));
+            .orElseThrow(() ->
+                Refusal.failed(
+                    "the files changed during the load, or differ between nodes; load from a"
+                        + " folder that all nodes share"));
     return new Split(source, ticket.index(), ticket.number());
   }
 
@@ -143,7 +143,9 @@ final class Sources {
     Path folder = allowed.check(Path.of(input.folder()));
     allowed.checkPattern(folder.resolve(input.options().getOrDefault("filename", "")));
     List<Path> files =
-        Inputs.files(folder, input.heading(), input.options()).stream().map(allowed::check).toList();
+        Inputs.files(folder, input.heading(), input.options()).stream()
+            .map(allowed::check)
+            .toList();
     return new Opened(
         files.isEmpty()
             ? Optional.empty()

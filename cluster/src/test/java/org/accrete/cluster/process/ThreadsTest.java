@@ -70,10 +70,9 @@ class ThreadsTest {
             throw new IllegalStateException("broken");
           });
       assertEquals("worker: broken", defects.poll(1, TimeUnit.MINUTES));
-      threads.blocking(
-          () -> {
-            throw new IllegalStateException("also");
-          });
+      threads.blocking(() -> {
+        throw new IllegalStateException("also");
+      });
       assertEquals("disk-0: also", defects.poll(1, TimeUnit.MINUTES));
     }
   }
