@@ -20,6 +20,7 @@ import org.accrete.cluster.api.Problem;
 import org.accrete.cluster.api.Reply;
 
 /** One connection's requests, answered in turn. Anything malformed closes it, and nothing else. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class Conversation {
   private static final String BEARER = "Bearer ";
   private static final long WRITE_PATIENCE_SECONDS = 60;

@@ -11,6 +11,7 @@ import java.util.concurrent.Semaphore;
  * Serves each connection on a thread of its own. They are platform threads because handlers also
  * parse and generate rows, which would hold up every virtual thread behind them.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 public final class HttpServer implements AutoCloseable {
   /** Any more are closed at once. */
   private static final int MAX_CONNECTIONS = 1024;

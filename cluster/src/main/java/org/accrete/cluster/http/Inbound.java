@@ -17,6 +17,7 @@ import java.util.concurrent.TimeUnit;
  * Lets a thread read a connection as if it blocked. The socket is read only when the queue is
  * empty, so the queue never holds more than one read brought.
  */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class Inbound extends SimpleChannelInboundHandler<HttpObject> {
   private static final long SILENCE_SECONDS = 60;
 

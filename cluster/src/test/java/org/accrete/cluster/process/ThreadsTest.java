@@ -54,7 +54,7 @@ class ThreadsTest {
         Instant deadline = Instant.now().plusSeconds(60);
         while (answered.get() != round) {
           assertTrue(Instant.now().isBefore(deadline), "wake-up " + round + " was lost");
-          Thread.yield();
+          Thread.onSpinWait();
         }
       }
     }
