@@ -6,6 +6,9 @@ import java.util.List;
 import java.util.Locale;
 import org.accrete.formats.common.Directive;
 import org.accrete.formats.common.Split;
+import org.accrete.formats.hdf5.Hdf5Splits;
+import org.accrete.formats.hdf5.Preset;
+import org.accrete.formats.parquet.ParquetSplits;
 import org.accrete.formats.text.Dialect;
 import org.accrete.formats.text.TextSplits;
 
@@ -13,11 +16,15 @@ import org.accrete.formats.text.TextSplits;
 enum Format {
   FACTS,
   CSV,
-  CONSISTENT_TREES;
+  CONSISTENT_TREES,
+  HDF5,
+  SUBLINK,
+  GALACTICUS,
+  PARQUET;
 
   /** Text is Soufflé's unless the directive says otherwise, even in a file named {@code .csv}. */
   static Format of(Path file, Directive directive) {
-    String label = directive.option("format").orElse("facts");
+    String label = directive.option("format").orElseGet(() -> suggestedBy(file).label());
     return Arrays.stream(values())
         .filter(format -> format.label().equals(label))
         .findFirst()
@@ -37,6 +44,18 @@ enum Format {
       case CSV -> TextSplits.of(file, directive, Dialect.csv(directive), inputBytes);
       case CONSISTENT_TREES ->
           TextSplits.of(file, directive, Dialect.consistentTrees(), inputBytes);
+      case HDF5 -> Hdf5Splits.of(file, directive, Preset.NONE);
+      case SUBLINK -> Hdf5Splits.of(file, directive, Preset.SUBLINK);
+      case GALACTICUS -> Hdf5Splits.of(file, directive, Preset.GALACTICUS);
+      case PARQUET -> ParquetSplits.of(file, directive);
     };
+  }
+
+  private static Format suggestedBy(Path file) {
+    String name = file.toString().toLowerCase(Locale.ROOT);
+    if (name.endsWith(".parquet")) {
+      return PARQUET;
+    }
+    return name.endsWith(".hdf5") || name.endsWith(".h5") ? HDF5 : FACTS;
   }
 }

@@ -8,6 +8,7 @@ import java.nio.file.InvalidPathException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.regex.PatternSyntaxException;
 import org.accrete.base.rows.InputError;
 import org.accrete.formats.common.Problems;
@@ -55,7 +56,7 @@ final class Glob {
     } catch (IOException e) {
       throw Problems.unreadable(parent, e);
     } catch (DirectoryIteratorException e) {
-      throw Problems.unreadable(parent, e.getCause());
+      throw Problems.unreadable(parent, Objects.requireNonNull(e.getCause()));
     }
     return matches;
   }

@@ -7,6 +7,7 @@ import java.util.Map;
 import org.accrete.base.rows.Heading;
 import org.accrete.formats.common.Directive;
 import org.accrete.formats.common.Encoder;
+import org.accrete.formats.parquet.ParquetEncoder;
 import org.accrete.formats.text.Dialect;
 import org.accrete.formats.text.TextEncoder;
 
@@ -36,6 +37,7 @@ public final class Outputs {
     return switch (format) {
       case FACTS -> new TextEncoder(out, heading.columns(), Dialect.facts(directive), gzipped);
       case CSV -> new TextEncoder(out, heading.columns(), Dialect.csv(directive), gzipped);
+      case PARQUET -> new ParquetEncoder(out, directive);
       default ->
           throw directive.error(
               "results cannot be written as " + format.label(), "Choose facts, csv or parquet.");

@@ -95,7 +95,8 @@ final class MergerHistory {
     int[] firsts = IntStream.range(0, cells).filter(cell -> mergesAt[cell] == snapshots).toArray();
     long[] bySize = new long[firsts.length];
     for (int i = 0; i < firsts.length; i++) {
-      long size = (i + 1 < firsts.length ? firsts[i + 1] : cells) - firsts[i];
+      long end = i + 1 < firsts.length ? firsts[i + 1] : cells;
+      long size = end - firsts[i];
       bySize[i] = -size << Integer.SIZE | firsts[i];
     }
     Arrays.sort(bySize);

@@ -3,12 +3,21 @@ package org.accrete.formats.common;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.base.rows.InputError;
 
-/** The names that a file gives its columns. */
-public record ColumnNames(Path file, List<String> names) {
+/**
+ * The names that a file gives its columns.
+ *
+ * @param synonyms groups of names, any of which finds the others
+ */
+public record ColumnNames(Path file, List<String> names, List<List<String>> synonyms) {
   private static final int MOST_LISTED = 60;
+
+  public ColumnNames(Path file, List<String> names) {
+    this(file, names, List.of());
+  }
 
   /**
    * The position of a column. Tools disagree on spelling, so failing an exact match, the only name
@@ -24,6 +33,13 @@ public record ColumnNames(Path file, List<String> names) {
             .toArray();
     if (alike.length == 1) {
       return alike[0];
+    }
+    for (List<String> group : synonyms) {
+      Optional<String> present = group.stream().filter(names::contains).findFirst();
+      if (present.isPresent()
+          && group.stream().map(ColumnNames::plain).anyMatch(plain(wanted)::equals)) {
+        return names.indexOf(present.get());
+      }
     }
     throw new InputError(
         file.toString(),

@@ -14,6 +14,14 @@ import org.accrete.formats.common.Directive;
  * @param exact whether more fields than that are a fault
  */
 record Layout(Heading heading, List<Integer> fieldOf, int width, boolean exact) {
+  private static final List<List<String>> CONSISTENT_TREES_NAMES =
+      List.of(
+          List.of("halo", "id"),
+          List.of("descendant", "desc_id"),
+          List.of("host", "upid"),
+          List.of("mass", "mvir", "Mvir"),
+          List.of("snapshot", "Snap_num", "Snap_idx"));
+
   static Layout of(Path file, Directive directive, Dialect dialect, List<String> names) {
     Heading heading = directive.heading();
     boolean byName =
@@ -23,6 +31,8 @@ record Layout(Heading heading, List<Integer> fieldOf, int width, boolean exact) 
       List<Integer> inOrder = IntStream.range(0, heading.arity()).boxed().toList();
       return new Layout(heading, inOrder, heading.arity(), true);
     }
+    List<List<String>> synonyms =
+        dialect.header() == Dialect.Header.CONSISTENT_TREES ? CONSISTENT_TREES_NAMES : List.of();
     List<String> wanted = directive.wantedColumns();
     if (dialect.header() == Dialect.Header.NONE
         && !wanted.stream().allMatch(ColumnNames::isPosition)) {
@@ -30,7 +40,8 @@ record Layout(Heading heading, List<Integer> fieldOf, int width, boolean exact) 
           "columns are chosen by name, but no header is expected",
           "Add headers=true, or give positions counted from 0, as in columns=\"2:0\".");
     }
-    List<Integer> fieldOf = wanted.stream().map(new ColumnNames(file, names)::findOrCount).toList();
+    List<Integer> fieldOf =
+        wanted.stream().map(new ColumnNames(file, names, synonyms)::findOrCount).toList();
     int width = fieldOf.stream().mapToInt(field -> field + 1).max().orElse(0);
     // A row that disagrees with its header has been cut short, or has its fields out of place.
     return new Layout(heading, fieldOf, byName ? Math.max(width, names.size()) : width, byName);

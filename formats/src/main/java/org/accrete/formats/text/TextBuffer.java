@@ -84,9 +84,9 @@ final class TextBuffer {
   /** One digit a byte, the first lowest: halves the number three times, dividing by multiplying. */
   private static long digits(long value) {
     long fours = value / 10000 | (value % 10000) << 32;
-    long hundreds = (fours * 10486 >>> 20) & 0x0000007F0000007FL;
+    long hundreds = ((fours * 10486) >>> 20) & 0x0000007F0000007FL;
     long pairs = hundreds | (fours - hundreds * 100) << 16;
-    long tens = (pairs * 103 >>> 10) & 0x000F000F000F000FL;
+    long tens = ((pairs * 103) >>> 10) & 0x000F000F000F000FL;
     return tens | (pairs - tens * 10) << 8;
   }
 

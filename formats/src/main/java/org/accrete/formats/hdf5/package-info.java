@@ -1,0 +1,5 @@
+/** HDF5 datasets as columns, read in slices with jHDF. */
+@NullMarked
+package org.accrete.formats.hdf5;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,157 @@
+package org.accrete.formats.parquet;
+
+import dev.hardwood.HardwoodContext;
+import dev.hardwood.InputFile;
+import dev.hardwood.metadata.ColumnChunk;
+import dev.hardwood.metadata.RowGroup;
+import dev.hardwood.reader.ColumnReaders;
+import dev.hardwood.reader.ParquetFileReader;
+import dev.hardwood.reader.RowGroupPredicate;
+import dev.hardwood.schema.ColumnProjection;
+import dev.hardwood.schema.ColumnSchema;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.rows.RowSource;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.Directive;
+import org.accrete.formats.common.Library;
+import org.accrete.formats.common.Problems;
+import org.accrete.formats.common.Split;
+
+/** Cuts a Parquet file into runs of row groups. Only the chosen columns are read. */
+public final class ParquetSplits {
+  private static final int FEWEST_ROWS = 8192;
+
+  /** Splits are read side by side, so one need not spread over more threads. */
+  private static final int DECODING_THREADS = 1;
+
+  /** Consecutive row groups, which end before an offset. */
+  private record Run(
+      List<RowGroup> groups, long toByte, long firstRow, long rows, long blockRows) {}
+
+  private final Library library;
+  private final Directive directive;
+
+  private ParquetSplits(Path file, Directive directive) {
+    this.directive = directive;
+    library =
+        new Library(file, "Parquet", "Check that it was written whole. " + Problems.COPY_AGAIN);
+  }
+
+  public static List<Split> of(Path file, Directive directive) {
+    ParquetSplits parquet = new ParquetSplits(file, directive);
+    return parquet.library.call("the file", parquet::runs).stream().map(parquet::split).toList();
+  }
+
+  private Split split(Run run) {
+    return library.split(
+        "rows " + run.firstRow + " to " + (run.firstRow + run.rows), blocks -> read(run, blocks));
+  }
+
+  private List<Run> runs() throws IOException {
+    Audit.footer(library.file());
+    try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
+        ParquetFileReader file = ParquetFileReader.open(InputFile.of(library.file()), context)) {
+      long blockRows =
+          RowSource.splitSize(
+              file.getFileMetaData().numRows(),
+              FEWEST_ROWS,
+              RowSource.blockRows(columns(file).size()));
+      List<RowGroup> groups =
+          file.getFileMetaData().rowGroups().stream()
+              .filter(group -> group.numRows() != 0)
+              .toList();
+      List<Run> runs = new ArrayList<>();
+      int first = 0;
+      long firstRow = 0;
+      long rows = 0;
+      for (int next = 1; next <= groups.size(); next++) {
+        rows += groups.get(next - 1).numRows();
+        if (next == groups.size() || rows + groups.get(next).numRows() > blockRows) {
+          long toByte = next == groups.size() ? Long.MAX_VALUE : start(groups.get(next));
+          runs.add(new Run(groups.subList(first, next), toByte, firstRow, rows, blockRows));
+          first = next;
+          firstRow += rows;
+          rows = 0;
+        }
+      }
+      expectRows(firstRow, file.getFileMetaData().numRows());
+      return runs;
+    }
+  }
+
+  private void read(Run run, Consumer<RowBlock> blocks) throws IOException {
+    try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
+        ParquetFileReader file = ParquetFileReader.open(InputFile.of(library.file()), context)) {
+      List<ParquetColumn> columns = columns(file);
+      for (RowGroup group : run.groups) {
+        for (ParquetColumn column : columns) {
+          Audit.pages(library.file(), group.columns().get(column.position()), group.numRows());
+        }
+      }
+      String[] names = columns.stream().map(ParquetColumn::name).distinct().toArray(String[]::new);
+      try (ColumnReaders batch =
+          file.buildColumnReaders(ColumnProjection.columns(names))
+              .filter(RowGroupPredicate.byteRange(start(run.groups.getFirst()), run.toByte))
+              .build()) {
+        expectRows(copy(batch, columns, run, blocks), run.rows);
+      }
+    }
+  }
+
+  private long copy(
+      ColumnReaders batch, List<ParquetColumn> columns, Run run, Consumer<RowBlock> blocks) {
+    BlockBuilder rows = new BlockBuilder(directive.heading().types(), blocks);
+    long copied = 0;
+    long sinceFlush = 0;
+    while (batch.nextBatch()) {
+      for (ParquetColumn column : columns) {
+        column.load(batch.getColumnReader(column.name()), run.firstRow + copied);
+      }
+      int count = batch.getRecordCount();
+      for (int row = 0; row < count; row++) {
+        for (int column = 0; column < columns.size(); column++) {
+          columns.get(column).copy(row, rows, column);
+        }
+        rows.endRow();
+        if (++sinceFlush == run.blockRows) {
+          rows.flush();
+          sinceFlush = 0;
+        }
+      }
+      copied += count;
+    }
+    rows.flush();
+    return copied;
+  }
+
+  private List<ParquetColumn> columns(ParquetFileReader file) {
+    List<ColumnSchema> stored = file.getFileSchema().getColumns();
+    ColumnNames names =
+        new ColumnNames(
+            library.file(), stored.stream().map(column -> column.fieldPath().toString()).toList());
+    List<String> wanted = directive.wantedColumns();
+    ParquetEncoder.requireColumns(directive);
+    return IntStream.range(0, wanted.size())
+        .mapToObj(i ->
+            new ParquetColumn(
+                library.file(),
+                stored.get(names.findOrCount(wanted.get(i))),
+                directive.heading().types().get(i)))
+        .toList();
+  }
+
+  private static long start(RowGroup group) {
+    return group.columns().stream().mapToLong(ColumnChunk::chunkStartOffset).min().orElseThrow();
+  }
+
+  private static void expectRows(long found, long promised) throws IOException {
+    Audit.require(found == promised, "it has " + found + " rows where its footer says " + promised);
+  }
+}

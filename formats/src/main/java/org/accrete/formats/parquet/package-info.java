@@ -1,0 +1,5 @@
+/** Parquet, read with Hardwood and written with Apache's metadata structures, without Hadoop. */
+@NullMarked
+package org.accrete.formats.parquet;
+
+import org.jspecify.annotations.NullMarked;

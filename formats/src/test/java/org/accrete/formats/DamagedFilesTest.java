@@ -1,0 +1,95 @@
+package org.accrete.formats;
+
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import org.accrete.base.rows.InputError;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/**
+ * Fuzzes the readers with damaged copies of good files. Each must be read, or refused with an
+ * {@link InputError} that names it. Set the property {@code mutants} for a longer run.
+ */
+class DamagedFilesTest {
+  private static final int MUTANTS = Integer.getInteger("mutants", 400);
+  private static final byte[] TELLING_BYTES = {
+    0, -1, 127, -128, '\n', '\r', '\t', ',', '"', '#', '-'
+  };
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @CsvSource({
+    "r.facts, headers=false",
+    "r.csv, format=csv",
+    "r.csv.gz, format=csv",
+    "r.parquet, format=parquet"
+  })
+  void ourOwnOutput(String name, String option) throws IOException {
+    Path file =
+        OutputTest.write(
+            folder.resolve(name),
+            Reading.heading(OutputTest.COLUMNS),
+            Reading.options(option),
+            OutputTest.varied(8));
+    fuzz(file, OutputTest.COLUMNS, option);
+  }
+
+  @Test
+  void plainNumbers() throws IOException {
+    String rows = "#a(0) b(1)\n1\n-9223372036854775807 0.5\n12 18446744.0737\n";
+    fuzz(Files.writeString(folder.resolve("r.dat"), rows), "a b:float", "format=consistent-trees");
+  }
+
+  @ParameterizedTest
+  @CsvSource({"tree.0.hdf5", "tree_extended.0.hdf5"})
+  void hdf5(String name) throws Exception {
+    fuzz(
+        Files.copy(Reading.sample(name), folder.resolve(name)),
+        "halo mass:float",
+        "format=sublink");
+  }
+
+  private static void fuzz(Path file, String columns, String option) throws IOException {
+    Reading reading = Reading.of(file, columns, option);
+    assertTrue(reading.rows().size() > 1);
+    byte[] original = Files.readAllBytes(file);
+    int refused = 0;
+    for (int seed = 0; seed < MUTANTS; seed++) {
+      Files.write(file, mutate(original, new Random(seed)));
+      try {
+        reading.rows();
+      } catch (InputError error) {
+        assertTrue(error.file().equals(file.toString()), error::getMessage);
+        refused++;
+      } catch (RuntimeException | Error escaped) {
+        throw new AssertionError("mutant " + seed + " of " + file, escaped);
+      }
+    }
+    assertTrue(refused > MUTANTS / 20, "the damage should often show");
+  }
+
+  private static byte[] mutate(byte[] original, Random random) {
+    byte[] bytes = original.clone();
+    for (int edits = random.nextInt(1, 6); edits > 0; edits--) {
+      int at = random.nextInt(bytes.length);
+      int from = random.nextInt(bytes.length);
+      switch (random.nextInt(4)) {
+        case 0 -> bytes[at] ^= (byte) (1 << random.nextInt(8));
+        case 1 -> bytes[at] = (byte) random.nextInt();
+        case 2 -> bytes[at] = TELLING_BYTES[random.nextInt(TELLING_BYTES.length)];
+        default ->
+            System.arraycopy(
+                original, from, bytes, at, Math.min(8, bytes.length - Math.max(at, from)));
+      }
+    }
+    return random.nextInt(10) == 0 ? Arrays.copyOf(bytes, random.nextInt(bytes.length)) : bytes;
+  }
+}

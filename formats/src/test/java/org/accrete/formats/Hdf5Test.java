@@ -1,0 +1,96 @@
+package org.accrete.formats;
+
+import static org.accrete.formats.Reading.sample;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class Hdf5Test {
+  private static Reading shapes(String columns, String... options) throws Exception {
+    return Reading.of(sample("shapes.hdf5"), columns, options);
+  }
+
+  @Test
+  void slicesCompressedChunks() throws Exception {
+    Reading reading =
+        shapes(
+            "a:unsigned b c:float d:float",
+            "group=long",
+            "columns=id:small:position[0]:position[2]");
+    assertTrue(reading.source().splits() > 1);
+    assertEquals(
+        IntStream.range(0, 20_000)
+            .mapToObj(i ->
+                Long.toUnsignedString(-1L - i)
+                    + "|"
+                    + (i % 100 - 50)
+                    + "|"
+                    + i % 8
+                    + "|"
+                    + -(i % 2))
+            .toList(),
+        reading.rows());
+  }
+
+  @Test
+  void readsEveryKindOfElement() throws Exception {
+    assertEquals(
+        List.of("0|-128|a|M31|7", "1|0|bc|ω Cen|8", "4294967295|127|||9"),
+        shapes("u32 i8 fixed:symbol text:symbol compact", "group=/short").rows());
+    assertEquals(
+        List.of("0|1", "1|3", "4294967295|5"),
+        shapes("a b", "columns=alias:/short/grid[1]").rows());
+  }
+
+  @Test
+  void neverInventsValuesForUnwrittenChunks() throws Exception {
+    shapes("unwritten").fails("/unwritten", "never written");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tree_extended.*.hdf5", "tree.0.hdf5"})
+  void readsBothOfSubLinksLayouts(String files) throws Exception {
+    assertEquals(
+        List.of(
+            "50000000000673577|-1|99|2.5",
+            "50000000000673578|50000000000673577|98|1.5",
+            "50000000000673579|50000000000673577|97|0.5"),
+        Reading.of(sample(files), "halo descendant snapshot mass:float", "format=sublink").rows());
+  }
+
+  @Test
+  void saysWhatIsWrongWithAColumn() throws Exception {
+    shapes("id", "group=long").fails("/long/id[0]: 18446744073709551615", "unsigned");
+    shapes("nan:float", "group=short").fails("/short/nan[1]: NaN");
+    shapes("nan", "group=short").fails("/short/nan holds float values");
+    shapes("grid", "group=short").fails("[3, 2]", "Position[0]");
+    shapes("a", "columns=short/grid[2]").fails("[3, 2]");
+    shapes("a b", "columns=long/small:short/i8").fails("has 20000 rows but /short/i8 has 3");
+    shapes("mass", "group=long").fails("no column is named mass", "id, position, small");
+    shapes("short").fails("not a dataset");
+  }
+
+  @Test
+  void followsNoLinkOutOfTheFile() throws Exception {
+    shapes("outside").fails("links to another file");
+    shapes("circle").fails("circle");
+  }
+
+  @Test
+  void refusesWhatIsCutShortOrNotHdf5(@TempDir Path folder) throws Exception {
+    byte[] whole = Files.readAllBytes(sample("tree_extended.0.hdf5"));
+    Path file = Files.write(folder.resolve("r.h5"), Arrays.copyOf(whole, whole.length - 1));
+    Reading.of(file, "SubhaloID").fails("r.h5", "cut short");
+    Files.writeString(file, "1\t2\n");
+    Reading.of(file, "SubhaloID").fails("r.h5: cannot read the file as HDF5");
+  }
+}

@@ -1,0 +1,95 @@
+package org.accrete.formats;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.rows.Heading;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class OutputTest {
+  static final String COLUMNS = "a b:unsigned c:float d:symbol";
+
+  @TempDir Path folder;
+
+  /** Values of every length, beginning with the extremes. */
+  static RowBlock varied(int rows) {
+    Random random = new Random(rows);
+    Symbols symbols = new Symbols();
+    long[] extremes = {0, -1, Long.MIN_VALUE, Long.MAX_VALUE, 100_000_000, 10_000_000_000_000_000L};
+    long[][] columns = new long[4][rows];
+    for (int row = 0; row < rows; row++) {
+      long integer =
+          row < extremes.length ? extremes[row] : random.nextLong() >> random.nextInt(64);
+      columns[0][row] = integer;
+      columns[1][row] = integer;
+      columns[2][row] =
+          Double.doubleToRawLongBits(Math.scalb(random.nextGaussian(), row % 200 - 100));
+      columns[3][row] = symbols.intern("ω \"" + row % 100 + "\", and so on");
+    }
+    return new RowBlock(Reading.heading(COLUMNS).types(), columns, rows, symbols);
+  }
+
+  static Path write(Path file, Heading heading, Map<String, String> options, RowBlock... blocks)
+      throws IOException {
+    try (RowWriter writer = Outputs.create(file, heading, options)) {
+      for (RowBlock block : blocks) {
+        writer.write(block);
+      }
+      writer.commit();
+    }
+    return file;
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "r.csv, headers=false",
+    "r.csv, headers=true",
+    "r.csv, delimiter=;",
+    "r.csv, rfc4180=true",
+    "r.csv, format=csv",
+    "r.csv.gz, format=csv",
+    "r.parquet, format=parquet"
+  })
+  void whatIsWrittenReadsBackTheSame(String name, String option) throws IOException {
+    RowBlock[] blocks = {varied(20_000), varied(0), varied(7)};
+    Path file =
+        write(folder.resolve(name), Reading.heading(COLUMNS), Reading.options(option), blocks);
+    assertEquals(
+        Stream.of(blocks).flatMap(block -> Reading.print(block).stream()).toList(),
+        Reading.of(file, COLUMNS, option).rows());
+  }
+
+  @Test
+  void writesAsSouffleDoes() throws IOException {
+    Heading pairs = Reading.heading("a b");
+    RowBlock two = new RowBlock(pairs.types(), new long[][] {{1, -20}, {0, 300}}, 2, new Symbols());
+    Path file = folder.resolve("r.csv");
+    assertEquals("1\t0\n-20\t300\n", Files.readString(write(file, pairs, Map.of(), two)));
+    RowBlock truth = new RowBlock(List.of(), new long[0][], 1, new Symbols());
+    assertEquals("()\n", Files.readString(write(file, Reading.heading(""), Map.of(), truth)));
+  }
+
+  @Test
+  void anUncommittedFileNeverAppears() throws IOException {
+    Path file = folder.resolve("r.csv");
+    try (RowWriter writer = Outputs.create(file, Reading.heading(COLUMNS), Map.of())) {
+      writer.write(varied(10));
+      assertFalse(Files.exists(file));
+    }
+    try (Stream<Path> left = Files.list(folder)) {
+      assertEquals(List.of(), left.toList());
+    }
+  }
+}

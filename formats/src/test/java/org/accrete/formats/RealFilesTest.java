@@ -1,0 +1,68 @@
+package org.accrete.formats;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.Test;
+
+/** Files that others wrote, against figures that were worked out with Python. */
+class RealFilesTest {
+  private static Reading real(String file, String columns, String... options) {
+    String folder = System.getenv().getOrDefault("ACCRETE_TEST_DATA", "");
+    assumeTrue(
+        !folder.isEmpty(), "skipped: ACCRETE_TEST_DATA does not name the real data's folder");
+    return Reading.of(Path.of(folder, file), columns, options);
+  }
+
+  @Test
+  void millenniumCsv() {
+    List<String> rows =
+        real("merger-trees/millenniumTestTrees.csv", "descendant_id tree_id x:float", "format=csv")
+            .rows();
+    assertEquals(12_920, rows.size());
+    assertEquals("79000017|79000000|16.078884", rows.getFirst());
+    assertEquals(166, rows.stream().filter(row -> row.startsWith("-1|")).count());
+  }
+
+  @Test
+  void galacticusHdf5() {
+    String file = "merger-trees/splitForests-milliMillennium-tree1000019000000.hdf5";
+    List<String> haloes = real(file, "halo", "format=galacticus").rows();
+    assertEquals(14_869, haloes.size());
+    assertEquals(14869282621536146L, haloes.stream().mapToLong(Long::parseLong).sum());
+    List<String> links =
+        real(file, "descendant host particles mass:float", "format=galacticus").rows();
+    assertEquals(177, links.stream().filter(row -> row.startsWith("-1|")).count());
+  }
+
+  @Test
+  void aGroupWithARegionReferenceGetsAClearError() {
+    String file = "merger-trees/splitForests-milliMillennium-tree4000027000000.hdf5";
+    real(file, "halo", "format=galacticus")
+        .fails("tree4000027000000.hdf5", "group /forestHalos", "Region references", "h5copy");
+  }
+
+  @Test
+  void bolshoiConsistentTrees() {
+    String file = "merger-trees/bolshoiTestTrees.dat";
+    List<String> links =
+        real(file, "id desc_id snapshot mass:float", "format=consistent-trees").rows();
+    assertEquals(20, links.size());
+    assertEquals("3060152439|-1|180|954100000", links.getFirst());
+    assertTrue(links.get(1).startsWith("3046705931|3060152439|179|"));
+  }
+
+  @Test
+  void snapEdgeList() {
+    List<String> edges =
+        real("snap/as20graph.txt", "a b", "comment=#", "delimiter=whitespace").rows();
+    Set<String> tails =
+        edges.stream().map(edge -> edge.replaceFirst("\\|.*", "")).collect(Collectors.toSet());
+    assertEquals(List.of(26_467, 6_474), List.of(edges.size(), tails.size()));
+  }
+}

@@ -1,0 +1,220 @@
+package org.accrete.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPOutputStream;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.columns.Values;
+import org.accrete.base.rows.InputError;
+import org.accrete.base.rows.RowSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class TextInputTest {
+  @TempDir Path folder;
+
+  private Reading text(String content, String columns, String... options) throws IOException {
+    return Reading.of(Files.writeString(folder.resolve("r.facts"), content), columns, options);
+  }
+
+  @Test
+  void readsEveryTypeToItsExtremes() throws IOException {
+    String content =
+        "-9223372036854775808\t18446744073709551615\t-0.0\t a \"b\" \r\n"
+            + "9223372036854775807\t0\t1e-320\t\n\n"
+            + " +7 \t0x10\t-inf\tω";
+    assertEquals(
+        List.of(
+            "-9223372036854775808|18446744073709551615|-0| a \"b\" ",
+            "9223372036854775807|0|" + Values.print(Type.FLOAT, 2024, new Symbols()) + "|",
+            "7|16|-inf|ω"),
+        text(content, "a b:unsigned c:float d:symbol").rows());
+  }
+
+  @Test
+  void theQuickNumberReaderAgreesWithThePlainOne() throws IOException {
+    Random random = new Random(1);
+    StringBuilder content = new StringBuilder();
+    List<String> expected = new ArrayList<>();
+    for (int row = 0; row < 50_000; row++) {
+      long signed = random.nextLong() >> random.nextInt(64);
+      String unsigned = Long.toUnsignedString(random.nextLong() >>> random.nextInt(64));
+      String decimal =
+          (random.nextLong() >> random.nextInt(20, 64))
+              + "."
+              + "0".repeat(random.nextInt(3))
+              + (random.nextLong() >>> random.nextInt(10, 64));
+      content.append(signed + "\t" + unsigned + "\t" + decimal + "\n");
+      long bits = Double.doubleToRawLongBits(Double.parseDouble(decimal));
+      expected.add(signed + "|" + unsigned + "|" + Values.print(Type.FLOAT, bits, new Symbols()));
+    }
+    assertEquals(expected, text(content.toString(), "a b:unsigned c:float").rows());
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "number, 9223372036854775808, out of range",
+    "number, -9223372036854775809, out of range",
+    "number, 18446744073709551617, out of range",
+    "number, 100000000000000000000000001, out of range",
+    "number, 1.5, not a number",
+    "number, 12a, not a number",
+    "number, -, not a number",
+    "number, '', not a number",
+    "unsigned, 18446744073709551616, out of range",
+    "unsigned, -1, out of range",
+    "float, NaN, not a float",
+    "float, 1.2.3, not a float"
+  })
+  void namesTheLineAndColumnOfABadValue(String type, String value, String problem)
+      throws IOException {
+    text("1\t2\n\n3\t" + value + "\n", "a b:" + type).fails("r.facts:3:2: ", problem, "Column b");
+  }
+
+  @Test
+  void refusesRowsOfTheWrongWidthAndGuessesWhy() throws IOException {
+    text("1\t2\n3\n", "a b").fails(":2:2: expected 2 fields for r but found 1");
+    text("1\t2\n3\t4\t5\n", "a b").fails(":2:3: expected 2 fields for r but found 3");
+    text("1,2\n", "a b").fails("delimiter=\",\"");
+    text("1 2\n", "a b").fails("delimiter=\"whitespace\"");
+    assertEquals(List.of("1|2"), text("1\t2\t\n", "a b").rows());
+  }
+
+  @Test
+  void aRelationWithNoColumnsIsTrueIfItsFileHasALine() throws IOException {
+    assertEquals(List.of(""), text("()\n", "").rows());
+    assertEquals(List.of(""), text("\n", "").rows());
+    assertEquals(List.of(), text("", "").rows());
+    text("1\n", "").fails(":1:1:");
+  }
+
+  @Test
+  void anEmptyLineIsTheEmptySymbol() throws IOException {
+    assertEquals(List.of("a", "", " "), text("a\n\n \n", "s:symbol").rows());
+  }
+
+  /** Lines of eight bytes begin exactly on the borders of splits; those of others straddle them. */
+  @ParameterizedTest
+  @ValueSource(strings = {"\n", "\r\n", "000\n"})
+  void everyLineBelongsToExactlyOneSplit(String ending) throws IOException {
+    List<String> lines = IntStream.range(1_000_000, 1_100_000).mapToObj(i -> i + ending).toList();
+    Reading reading = text(String.join("", lines).strip(), "a");
+    assertTrue(reading.source().splits() > 10);
+    assertEquals(lines.stream().map(String::strip).toList(), reading.rows());
+  }
+
+  @Test
+  void aLineMaySpanManySplits() throws IOException {
+    String wide = "x".repeat(1_000_000);
+    assertEquals(List.of("a", wide, "b"), text("a\n" + wide + "\nb\n", "s:symbol").rows());
+    text("a\n" + wide.repeat(20), "s:symbol").fails(":2:1: a row is longer than 16 MB");
+  }
+
+  @Test
+  void aLateSplitKnowsItsTrueLineNumber() throws IOException {
+    RowSource source =
+        text("a\tb\n" + "10\t20\n".repeat(100_000) + "10\tx\n", "a b", "headers=true").source();
+    InputError error =
+        assertThrows(InputError.class, () -> source.read(source.splits() - 1, _ -> {}));
+    assertEquals(List.of(100_002L, 2L), List.of(error.line(), (long) error.column()));
+  }
+
+  @Test
+  void noticesAFileThatShrinksWhileItIsRead() throws IOException {
+    RowSource source = text("1\n".repeat(1000), "a").source();
+    Files.writeString(folder.resolve("r.facts"), "1\n".repeat(500));
+    assertThrows(InputError.class, () -> source.readAll(_ -> {}));
+  }
+
+  @Test
+  void followsSoufflesOptions() throws IOException {
+    assertEquals(List.of("1|a:b"), text("1::a:b\n", "a b:symbol", "delimiter=::").rows());
+    assertEquals(List.of("3|1"), text("1\t2\t3\t4\n", "a b", "columns=2:0").rows());
+    assertEquals(List.of("1|2"), text("b\ta\n1\t2\n", "a b", "headers=true").rows());
+    assertEquals(List.of("1|x,y"), text("\"1\",\"x,y\"\n", "a b:symbol", "rfc4180=true").rows());
+    text("", "a", "headers=maybe").fails("true or false");
+    text("", "a", "format=xml").fails("consistent-trees");
+    text("", "a b", "columns=0").fails("lists 1");
+    text("", "a", "columns=name").fails("headers=true");
+  }
+
+  @Test
+  void readsCsvByName() throws IOException {
+    String content =
+        "\uFEFF# made by hand\nName,unused,haloId\r\n\"a \"\"b\"\",\nc\",x,1\r\n# more\nplain,,2\n";
+    assertEquals(
+        List.of("1|a \"b\",\nc", "2|plain"),
+        text(content, "halo_id name:symbol", "format=csv").rows());
+    assertEquals(List.of("1", "2"), text(content, "x", "format=csv", "columns=haloId").rows());
+    text(content, "mass", "format=csv").fails("no column is named mass", "Name, unused, haloId");
+    text(content + "cut,short", "name:symbol", "format=csv").fails(":7:3: expected 3 fields");
+    text(content + "\"open,,3\n", "name:symbol", "format=csv")
+        .fails(":7:1: a quote is never closed");
+  }
+
+  @Test
+  void readsConsistentTrees() throws IOException {
+    String content =
+        """
+        #scale(0) id(1) desc_id(2) Snap_idx(3) A[x](500c)
+        #Omega_M = 0.27
+        2
+        #tree 10
+         1.0  10 -1  99 0.5
+         0.9  11 10  98 0.5
+        #tree 20
+         1.0  20 -1  99 0.5
+        """;
+    assertEquals(
+        List.of("10|-1|99|1", "11|10|98|0.9", "20|-1|99|1"),
+        text(content, "halo descendant snap_num scale:float", "format=consistent-trees").rows());
+    text("1 2\n", "id", "format=consistent-trees").fails(":1:1:", "names the columns");
+  }
+
+  @Test
+  void readsGzipAndNoticesWhenItIsCutShort() throws IOException {
+    Path file = folder.resolve("r.facts.gz");
+    try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
+      out.write("1\t2\n".repeat(100_000).getBytes(UTF_8));
+    }
+    Reading reading = new Reading(folder, Reading.heading("a b"), Map.of());
+    assertEquals(100_000, reading.rows().size());
+    byte[] whole = Files.readAllBytes(file);
+    Files.write(file, Arrays.copyOf(whole, whole.length - 3));
+    reading.fails("r.facts.gz: the file is cut short");
+  }
+
+  @Test
+  void findsFilesByPattern() throws IOException {
+    for (String name : List.of("s2/b.tsv", "s1/a.tsv", "s1/.hidden.tsv", "s1/c.txt")) {
+      Files.createDirectories(folder.resolve(name.substring(0, 2)));
+      Files.writeString(folder.resolve(name), name);
+    }
+    var heading = Reading.heading("s:symbol");
+    assertEquals(
+        List.of("s1/a.tsv", "s2/b.tsv"),
+        new Reading(folder, heading, Map.of("filename", "s[0-9]/*.tsv")).rows());
+    assertEquals(Optional.empty(), Inputs.open(folder, heading, Map.of("filename", "*/*.dat")));
+    assertEquals(Optional.empty(), Inputs.open(folder, heading, Map.of()));
+    new Reading(folder, heading, Map.of("filename", "s1")).fails("not an ordinary file");
+    new Reading(folder, heading, Map.of("filename", "s[1")).fails("pattern");
+  }
+}

@@ -1,0 +1,108 @@
+package org.accrete.workloads;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.base.columns.Digest;
+import org.accrete.base.rows.InputError;
+import org.accrete.base.rows.RowSource;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class GeneratorTest {
+  private static Map<Long, Long> counts(List<List<Long>> rows, int column) {
+    return rows.stream().collect(groupingBy(row -> row.get(column), counting()));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void anyMachineMakesTheSameSplitOfTwoBillionRows(Kind kind) {
+    RowSource here = Sample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
+    RowSource there = Sample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
+    int split = here.splits() / 2;
+    assertTrue(here.splits() > 900);
+    here.read(0, _ -> {});
+    here.read(
+        split,
+        mine -> there.read(split, theirs -> assertEquals(Digest.of(mine), Digest.of(theirs))));
+  }
+
+  @ParameterizedTest
+  @EnumSource(Kind.class)
+  void makesAboutTheRowsAskedForWithSparseIdsThatFollowTheSeed(Kind kind) {
+    Sample sample = Sample.of(kind.label(), 1, 400_000, Map.of());
+    long rows =
+        sample.sources().stream().mapToLong(s -> sample.rows(s.heading().relation()).size()).sum();
+    assertEquals(400_000, (double) rows, 40_000);
+    List<List<Long>> first = Sample.split(sample.sources().getFirst(), 0);
+    assertTrue(first.stream().allMatch(row -> Math.abs((double) row.getFirst()) > 1e9));
+    assertNotEquals(
+        first, Sample.split(Sample.of(kind.label(), 2, 400_000, Map.of()).sources().getFirst(), 0));
+    assertTrue(Sample.of(kind.label(), 1, 1, Map.of()).sources().getFirst().splits() > 0);
+  }
+
+  @Test
+  void aUniverseHasMergersGapsAndHaloesOfAllSizes() {
+    List<List<Long>> members =
+        Sample.of("universe", 3, 600_000, Map.of("snapshots", "30")).rows("member");
+    assertEquals(30, counts(members, 1).size());
+    Map<Long, Long> first = counts(members.stream().filter(row -> row.get(1) == 0).toList(), 2);
+    Map<Long, Long> last = counts(members.stream().filter(row -> row.get(1) == 29).toList(), 2);
+    assertTrue(first.size() > 3 * last.size());
+    List<Long> sizes = last.values().stream().sorted().toList();
+    assertTrue(sizes.getLast() > 10 * sizes.get(sizes.size() / 2));
+    Map<Long, Long> lastSeen = new HashMap<>();
+    long gaps = 0;
+    for (List<Long> row : members) {
+      Long before = lastSeen.put(row.get(0), row.get(1));
+      assertNotEquals(row.get(1), before, "a particle is in one halo at a time");
+      gaps += before != null && row.get(1) - before == 2 ? 1 : 0;
+    }
+    assertTrue(gaps > 1000);
+  }
+
+  @Test
+  void aHubHasDistinctNeighboursOnTheChosenSide() {
+    for (int side = 0; side < 2; side++) {
+      Map<String, String> options =
+          Map.of("hub", "30000", "hub-direction", side == 0 ? "out" : "in");
+      List<List<Long>> edges = Sample.of("graph", 1, 100_000, options).rows("edge");
+      assertTrue(Collections.max(counts(edges, side).values()) >= 30_000);
+      assertTrue(counts(edges, 1 - side).size() >= 30_000);
+    }
+    List<List<Long>> spread =
+        Sample.of("graph", 1, 100_000, Map.of("hub", "30000", "hub-direction", "spread"))
+            .rows("edge");
+    assertEquals(
+        2800, (double) Collections.max(counts(spread, 0).values()), 500, "0.76^13 of them");
+  }
+
+  @Test
+  void pathsRiseAndFall() {
+    assertTrue(
+        Sample.of("path", 1, 9000, Map.of("order", "rising")).rows("edge").stream()
+            .allMatch(edge -> edge.get(0) < edge.get(1)));
+    assertTrue(
+        Sample.of("path", 1, 9000, Map.of("order", "falling")).rows("edge").stream()
+            .allMatch(edge -> edge.get(0) > edge.get(1)));
+  }
+
+  @Test
+  void nonsenseIsRefused() {
+    assertThrows(InputError.class, () -> Sample.of("galaxy", 1, 10, Map.of()));
+    assertThrows(InputError.class, () -> Sample.of("graph", 1, 0, Map.of()));
+    assertThrows(InputError.class, () -> Sample.of("graph", 1, 10, Map.of("hub", "11")));
+    assertThrows(InputError.class, () -> Sample.of("graph", 1, 10, Map.of("hub", "many")));
+    assertThrows(InputError.class, () -> Sample.of("graph", 1, 10, Map.of("order", "rising")));
+    assertThrows(InputError.class, () -> Sample.of("path", 1, 10, Map.of("order", "sideways")));
+  }
+}
