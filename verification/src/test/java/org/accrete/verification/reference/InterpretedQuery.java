@@ -1,0 +1,134 @@
+package org.accrete.verification.reference;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNull;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Table;
+import org.accrete.language.planner.Next;
+import org.accrete.language.planner.Planner;
+import org.accrete.language.planner.Situation;
+import org.accrete.language.planner.Thresholds;
+import org.accrete.language.program.Program;
+
+/** Plays the part of a cluster: asks the planner for stages, and has them interpreted. */
+final class InterpretedQuery {
+  private static final int MOST_STAGES = 5_000;
+
+  private final int partitions;
+  private final Thresholds thresholds;
+  private final Random random;
+  private final Map<Long, InterpretedTable> tables = new HashMap<>();
+  private final Map<String, List<Table>> stored = new HashMap<>();
+  private final Map<String, List<RowBlock>> supplied = new HashMap<>();
+  private final Map<String, Table> sealed = new TreeMap<>();
+  private final Set<Fault> faults = new HashSet<>();
+  int stages;
+  long joined;
+
+  InterpretedQuery(int partitions, Thresholds thresholds, Random random) {
+    this.partitions = partitions;
+    this.thresholds = thresholds;
+    this.random = random;
+  }
+
+  /** Adds a loaded table, in which some rows come twice. */
+  void load(String relation, List<Type> types, List<List<Value>> rows) {
+    List<List<List<Value>>> parts =
+        Stream.<List<List<Value>>>generate(ArrayList::new).limit(partitions).toList();
+    for (List<Value> row : rows) {
+      do {
+        parts.get(random.nextInt(partitions)).add(row);
+      } while (random.nextInt(20) == 0);
+    }
+    Table table =
+        register(InterpretedTable.of(tables.size(), types, new Route.Anywhere(), List.of(), parts));
+    stored.computeIfAbsent(relation, _ -> new ArrayList<>()).add(table);
+  }
+
+  void supply(String relation, List<Type> types, List<List<Value>> rows) {
+    supplied.put(relation, List.of(Blocks.of(types, rows)));
+  }
+
+  Situation situation() {
+    return new Situation(partitions, 1, stored, supplied, sealed, faults, thresholds);
+  }
+
+  /** Runs the query to its end, losing so many derived tables along the way. */
+  Next run(Program program, int losses) {
+    int lost = 0;
+    for (stages = 0; stages < MOST_STAGES; stages++) {
+      Next next = Planner.next(program, situation());
+      if (!(next instanceof Next.Run(StagePlan stage, List<String> spent))) {
+        return next;
+      }
+      spent.forEach(sealed::remove);
+      interpret(stage);
+      if (lost < losses && random.nextBoolean()) {
+        sealed.remove(List.copyOf(sealed.keySet()).get(random.nextInt(sealed.size())));
+        lost++;
+      }
+    }
+    throw new AssertionError("the planner never finishes");
+  }
+
+  /** Ends the query, leaving the data set and what was kept for later queries. */
+  void forget() {
+    sealed.keySet().removeIf(name -> !name.startsWith("kept:"));
+    faults.clear();
+    joined = 0;
+  }
+
+  Map<String, Set<List<Value>>> rows(Next.Done done) {
+    Map<String, Set<List<Value>>> answers = new TreeMap<>();
+    done.answers()
+        .forEach(
+            (relation, table) -> {
+              List<List<Value>> rows = Objects.requireNonNull(tables.get(table.id())).rows();
+              assertEquals(Set.copyOf(rows).size(), rows.size(), relation + " repeats a row");
+              answers.put(relation, Set.copyOf(rows));
+            });
+    return answers;
+  }
+
+  private void interpret(StagePlan stage) {
+    StageInterpreter interpreter = new StageInterpreter(stage, partitions, tables, random);
+    interpreter.run();
+    faults.addAll(interpreter.faults);
+    joined += interpreter.joined;
+    for (int index = 0; index < stage.stores().size(); index++) {
+      int at = index;
+      Store store = stage.stores().get(at);
+      List<List<List<Value>>> parts =
+          IntStream.range(0, partitions).mapToObj(each -> interpreter.rows(at, each)).toList();
+      store
+          .seal()
+          .ifPresent(
+              seal -> {
+                Table table = register(InterpretedTable.seal(tables.size(), store, seal, parts));
+                assertNull(sealed.put(seal.name(), table), seal.name() + " is sealed twice");
+              });
+    }
+  }
+
+  private Table register(InterpretedTable table) {
+    tables.put(table.table().id(), table);
+    return table.table();
+  }
+}

@@ -1,0 +1,101 @@
+package org.accrete.verification.reference;
+
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+import static org.accrete.verification.reference.StageInterpreter.pick;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.NativeMemory;
+import org.accrete.base.table.TableImage;
+import org.accrete.base.table.TableWriter;
+import org.accrete.language.plan.Reduction;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Table;
+import org.accrete.language.program.Literal.Aggregate.Function;
+
+/** A table as a {@link StageInterpreter} holds it: for each partition, the rows under each key. */
+record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> partitions) {
+  static InterpretedTable of(
+      long id, List<Type> types, Route route, List<Integer> key, List<List<List<Value>>> parts) {
+    List<List<Value>> rows = parts.stream().flatMap(List::stream).toList();
+    try (TableImage image = TableWriter.segment(Blocks.of(types, rows), new NativeMemory())) {
+      return new InterpretedTable(
+          new Table(id, types, route, key, image.statistics()),
+          parts.stream().map(part -> grouped(part, key)).toList());
+    }
+  }
+
+  static InterpretedTable seal(long id, Store store, Seal seal, List<List<List<Value>>> parts) {
+    if (seal.reduction().isEmpty()) {
+      return of(id, store.readTypes(), store.route(), seal.key(), parts);
+    }
+    Reduction reduction = seal.reduction().get();
+    List<List<List<Value>>> reduced = new ArrayList<>();
+    for (List<List<Value>> part : parts) {
+      List<List<Value>> rows = new ArrayList<>();
+      grouped(part, seal.key())
+          .forEach((key, group) -> rows.addAll(reduce(reduction, key, group, reduced.size())));
+      reduced.add(rows);
+    }
+    List<Type> types = reduction.reducedTypes(pick(store.types(), seal.key()));
+    return of(id, types, store.route(), seal.key(), reduced);
+  }
+
+  /** A part is not reduced at all here: it is the values themselves, numbered. */
+  private static List<List<Value>> reduce(
+      Reduction reduction, List<Value> key, List<List<Value>> group, int partition) {
+    Symbols symbols = new Symbols();
+    boolean counts = reduction.function() == Reduction.Function.COUNT;
+    List<Long> bits = group.stream().map(row -> counts ? 0 : row.getLast().encode(symbols)).toList();
+    List<List<Value>> rows = new ArrayList<>();
+    if (reduction.phase() == Reduction.Phase.PARTIAL) {
+      for (long each : bits) {
+        rows.add(extended(key, Value.of(partition), Value.of(rows.size()), Value.of(each)));
+      }
+      return rows;
+    }
+    Type type = reduction.type();
+    List<Value> values = bits.stream().map(each -> Value.decode(type, each, symbols)).toList();
+    try {
+      Function function = Function.valueOf(reduction.function().name());
+      return List.of(extended(key, Aggregates.of(function, type, values).orElseThrow(), Value.of(0)));
+    } catch (Incomputable _) {
+      Value zero = Value.decode(reduction.reducedTypes(List.of()).getFirst(), 0, symbols);
+      return List.of(extended(key, zero, Value.of(1)));
+    }
+  }
+
+  private static List<Value> extended(List<Value> key, Value... rest) {
+    return Stream.concat(key.stream(), Stream.of(rest)).toList();
+  }
+
+  private static Map<List<Value>, List<List<Value>>> grouped(
+      List<List<Value>> rows, List<Integer> key) {
+    return rows.stream().collect(groupingBy(row -> pick(row, key), LinkedHashMap::new, toList()));
+  }
+
+  List<List<Value>> scan(int partition, boolean keysOnly) {
+    return partitions.get(partition).values().stream()
+        .flatMap(group -> keysOnly ? group.stream().limit(1) : group.stream())
+        .toList();
+  }
+
+  List<List<Value>> find(int partition, List<Value> key) {
+    if (key.size() != table.key().size()) {
+      throw new AssertionError("a probe by " + key + " of a table keyed by " + table.key());
+    }
+    return partitions.get(partition).getOrDefault(key, List.of());
+  }
+
+  List<List<Value>> rows() {
+    return partitions.stream().flatMap(part -> part.values().stream()).flatMap(List::stream).toList();
+  }
+}

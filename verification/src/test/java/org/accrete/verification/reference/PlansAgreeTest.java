@@ -1,0 +1,79 @@
+package org.accrete.verification.reference;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.Type;
+import org.accrete.language.planner.Next;
+import org.accrete.language.planner.Planner;
+import org.accrete.language.planner.Thresholds;
+import org.accrete.verification.programs.Dialect;
+import org.accrete.verification.programs.Dice;
+import org.accrete.verification.programs.Example;
+import org.junit.jupiter.api.Test;
+
+/** The planner's stages, interpreted without the engine, mean what the program does. */
+class PlansAgreeTest {
+  @Test
+  void onRandomPrograms() {
+    int first = Integer.getInteger("plans.first", 0);
+    IntStream.range(first, first + Integer.getInteger("plans.count", 1_000))
+        .parallel()
+        .forEach(seed -> check(Example.draw(new Dice(seed), Dialect.WHOLE, seed % 4 == 0), seed));
+  }
+
+  /** Runs it twice, so that the second run finds what the first one kept. */
+  static void check(Example example, long seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    Thresholds thresholds =
+        new Thresholds(limit(random), limit(random), limit(random), limit(random), limit(random));
+    InterpretedQuery query = new InterpretedQuery(1 + random.nextInt(5), thresholds, random);
+    example.inputs().forEach((name, rows) -> give(query, example, name, rows, random));
+    try {
+      Planner.explain(example.program(), query.situation());
+      for (int run = 0; run < 2; run++) {
+        compare(example.expected(), query.run(example.program(), random.nextInt(3)), query);
+        query.forget();
+      }
+    } catch (AssertionError | RuntimeException e) {
+      throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
+    }
+  }
+
+  private static long limit(Random random) {
+    return List.of(0, 0, 4, 40, 1 << 20).get(random.nextInt(5));
+  }
+
+  private static void give(
+      InterpretedQuery query, Example example, String name, List<List<Value>> rows, Random random) {
+    List<Type> types = example.program().relation(name).types();
+    int cut = random.nextInt(rows.size() + 1);
+    switch (random.nextInt(6)) {
+      case 0 -> query.supply(name, types, rows);
+      case 1 -> {
+        query.load(name, types, rows.subList(0, cut));
+        query.load(name, types, rows.subList(cut, rows.size()));
+      }
+      default -> query.load(name, types, rows);
+    }
+  }
+
+  private static void compare(Outcome expected, Next actual, InterpretedQuery query) {
+    switch (expected) {
+      case Outcome.Fixpoint(var relations) ->
+          assertEquals(
+              relations, query.rows(assertInstanceOf(Next.Done.class, actual, actual::toString)));
+      case Outcome.Faulted(Set<Integer> lines) -> {
+        String reason = assertInstanceOf(Next.Fail.class, actual).reason();
+        assertTrue(
+            lines.stream().anyMatch(line -> reason.startsWith(Example.FILE + ":" + line + ":")),
+            reason + " blames none of " + lines);
+      }
+    }
+  }
+}

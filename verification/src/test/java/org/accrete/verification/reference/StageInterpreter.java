@@ -1,0 +1,256 @@
+package org.accrete.verification.reference;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.Hashing;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Step;
+import org.accrete.language.plan.Store;
+
+/**
+ * What a stage means, without the engine: one row at a time, in a random order, with probes that
+ * see only their own partition. A wrong answer here is the planner's fault.
+ */
+final class StageInterpreter {
+  private static final Value ZERO = Value.of(0);
+
+  private final StagePlan plan;
+  private final int partitions;
+  private final Map<Long, InterpretedTable> tables;
+  private final Random random;
+  private final Symbols symbols = new Symbols();
+  private final List<Runnable> waiting = new ArrayList<>();
+  private final Map<Place, Map<List<Value>, List<Value>>> facts = new HashMap<>();
+  private final Map<Place, Map<List<Value>, Set<Value>>> witnesses = new HashMap<>();
+  final Set<Fault> faults = new HashSet<>();
+  long joined;
+
+  private record Place(int store, int partition) {}
+
+  StageInterpreter(StagePlan plan, int partitions, Map<Long, InterpretedTable> all, Random random) {
+    this.plan = plan;
+    this.partitions = partitions;
+    this.random = random;
+    tables = new HashMap<>();
+    plan.inputs().forEach(input -> tables.put(input.id(), all.get(input.id())));
+  }
+
+  void run() {
+    plan.pipelines().forEach(this::start);
+    while (!waiting.isEmpty()) {
+      Collections.swap(waiting, random.nextInt(waiting.size()), waiting.size() - 1);
+      waiting.removeLast().run();
+    }
+  }
+
+  List<List<Value>> rows(int store, int partition) {
+    return List.copyOf(facts.getOrDefault(new Place(store, partition), Map.of()).values());
+  }
+
+  private void start(Pipeline pipeline) {
+    if (pipeline.source() instanceof Source.Literal literal) {
+      int partition = random.nextInt(partitions);
+      Blocks.rows(RowBlock.decode(literal.block(), symbols))
+          .forEach(row -> enter(pipeline, partition, row));
+    } else if (pipeline.source() instanceof Source.Scan scan) {
+      for (int partition = 0; partition < partitions; partition++) {
+        for (List<Value> row : table(scan.table()).scan(partition, scan.keysOnly())) {
+          enter(pipeline, partition, row);
+        }
+      }
+    }
+  }
+
+  private void enter(Pipeline pipeline, int partition, List<Value> row) {
+    List<Value> blank = Collections.nCopies(pipeline.registers().size(), ZERO);
+    proceed(pipeline, 0, partition, bind(blank, pipeline.source().bindings(), row));
+  }
+
+  private void proceed(Pipeline pipeline, int at, int partition, List<Value> row) {
+    if (at == pipeline.steps().size()) {
+      return;
+    }
+    if (pipeline.steps().get(at) instanceof Step.Exchange(Route route)) {
+      for (int target : targets(route, row, pipeline.registers(), partition)) {
+        waiting.add(() -> proceed(pipeline, at + 1, target, row));
+      }
+      return;
+    }
+    List<List<Value>> next = List.of();
+    try {
+      next = apply(pipeline.steps().get(at), partition, row);
+    } catch (Incomputable _) {
+      faults.add(new Fault(pipeline.rule(), Fault.Kind.OVERFLOW));
+    }
+    next.forEach(each -> proceed(pipeline, at + 1, partition, each));
+  }
+
+  private List<List<Value>> apply(Step step, int partition, List<Value> row) {
+    return switch (step) {
+      case Step.Probe(long table, var key, var bindings) ->
+          join(row, bindings, table(table).find(partition, pick(row, key)));
+      case Step.ProbeStore(int store, int lookup, var key, var bindings) -> {
+        List<Integer> columns = plan.stores().get(store).lookups().get(lookup);
+        yield join(
+            row,
+            bindings,
+            rows(store, partition).stream()
+                .filter(fact -> pick(fact, columns).equals(pick(row, key)))
+                .toList());
+      }
+      case Step.Exists(long table, var key, int register) -> {
+        boolean found = !table(table).find(partition, pick(row, key)).isEmpty();
+        yield List.of(with(row, register, Arithmetic.truth(found)));
+      }
+      case Step.Compute(int register, var value) ->
+          List.of(with(row, register, evaluate(value, row)));
+      case Step.Filter(var test) -> evaluate(test, row).equals(ZERO) ? List.of() : List.of(row);
+      case Step.Range(int register, int from, int to, int stride) -> {
+        Optional<Value> by = Optional.of(stride).filter(at -> at >= 0).map(row::get);
+        yield Ranges.values(row.get(from), row.get(to), by, new Budget(Long.MAX_VALUE)).stream()
+            .map(value -> with(row, register, value))
+            .toList();
+      }
+      case Step.Emit(int store, var registers) -> {
+        Store target = plan.stores().get(store);
+        List<Value> fact = pick(row, registers);
+        for (int home : targets(target.route(), fact, target.types(), partition)) {
+          waiting.add(() -> merge(new Place(store, home), fact));
+        }
+        yield List.of(row);
+      }
+      case Step.Exchange _ -> List.of(row);
+    };
+  }
+
+  private List<List<Value>> join(List<Value> row, List<Binding> bindings, List<List<Value>> found) {
+    joined += found.size();
+    return found.stream().map(each -> bind(row, bindings, each)).toList();
+  }
+
+  private void merge(Place place, List<Value> arrived) {
+    Store.Merge merge = plan.stores().get(place.store()).merge();
+    boolean whole = merge == Store.Merge.SET || merge == Store.Merge.COLLECT;
+    List<Value> key = whole ? arrived : arrived.subList(0, arrived.size() - 1);
+    List<Value> fact = merge == Store.Merge.COUNT ? count(place, key, arrived) : arrived;
+    Map<List<Value>, List<Value>> held = facts.computeIfAbsent(place, _ -> new LinkedHashMap<>());
+    List<Value> old = held.get(key);
+    int better = merge == Store.Merge.MIN ? -1 : 1;
+    if (old == null || (!whole && fact.getLast().compareTo(old.getLast()) * better > 0)) {
+      held.put(key, fact);
+      waiting.add(() -> fire(place, fact));
+    }
+  }
+
+  private List<Value> count(Place place, List<Value> key, List<Value> arrived) {
+    Set<Value> seen =
+        witnesses
+            .computeIfAbsent(place, _ -> new HashMap<>())
+            .computeIfAbsent(key, _ -> new LinkedHashSet<>());
+    seen.add(arrived.getLast());
+    return with(arrived, key.size(), Value.of(seen.size()));
+  }
+
+  private void fire(Place place, List<Value> fact) {
+    for (Pipeline pipeline : plan.pipelines()) {
+      if (pipeline.source() instanceof Source.Fired fired && fired.store() == place.store()) {
+        enter(pipeline, place.partition(), fact);
+      }
+    }
+  }
+
+  private List<Integer> targets(Route route, List<Value> row, List<Type> types, int here) {
+    List<Integer> all = IntStream.range(0, partitions).boxed().toList();
+    return switch (route) {
+      case Route.Anywhere _ -> List.of(here);
+      case Route.Everywhere _ -> all;
+      case Route.Hashed(var key) -> home(key, row, types);
+      case Route.Sliced(var key, var hubs, var spread) -> {
+        if (!hubs.contains(hash(pick(row, key), pick(types, key)))) {
+          yield home(key, row, types);
+        }
+        yield spread.isEmpty() ? all : home(spread, row, types);
+      }
+    };
+  }
+
+  private List<Integer> home(List<Integer> key, List<Value> row, List<Type> types) {
+    return List.of(Hashing.partition(hash(pick(row, key), pick(types, key)), partitions));
+  }
+
+  private long hash(List<Value> values, List<Type> types) {
+    long[] bits = values.stream().mapToLong(value -> value.encode(symbols)).toArray();
+    return Hashing.key(bits, types, IntStream.range(0, bits.length).boxed().toList());
+  }
+
+  private Value evaluate(Expression expression, List<Value> row) {
+    return switch (expression) {
+      case Expression.Register(int index, _) -> row.get(index);
+      case Expression.Constant(long bits, Type type) -> Value.decode(type, bits, symbols);
+      case Expression.Text(String text) -> Value.of(text);
+      case Expression.Apply(var operator, var operands, Type type) ->
+          Arithmetic.apply(operator, type, evaluate(operands, row));
+      case Expression.Hash(var operands) ->
+          Value.of(hash(evaluate(operands, row), operands.stream().map(Expression::type).toList()));
+      case Expression.OrElse(var operand, var fallback) ->
+          attempt(operand, row).orElseGet(() -> evaluate(fallback, row));
+      case Expression.Faults(var operand) -> Arithmetic.truth(attempt(operand, row).isEmpty());
+      case Expression.Raise(var code, var operand) -> {
+        if (!evaluate(code, row).equals(ZERO)) {
+          throw new Incomputable();
+        }
+        yield evaluate(operand, row);
+      }
+    };
+  }
+
+  private List<Value> evaluate(List<Expression> expressions, List<Value> row) {
+    return expressions.stream().map(each -> evaluate(each, row)).toList();
+  }
+
+  private Optional<Value> attempt(Expression expression, List<Value> row) {
+    try {
+      return Optional.of(evaluate(expression, row));
+    } catch (Incomputable _) {
+      return Optional.empty();
+    }
+  }
+
+  private InterpretedTable table(long id) {
+    return Objects.requireNonNull(tables.get(id), "a table that is not among the inputs");
+  }
+
+  private static List<Value> bind(List<Value> row, List<Binding> bindings, List<Value> found) {
+    List<Value> bound = new ArrayList<>(row);
+    bindings.forEach(binding -> bound.set(binding.register(), found.get(binding.column())));
+    return bound;
+  }
+
+  private static List<Value> with(List<Value> row, int register, Value value) {
+    return bind(row, List.of(new Binding(0, register)), List.of(value));
+  }
+
+  static <T> List<T> pick(List<T> row, List<Integer> positions) {
+    return positions.stream().map(row::get).toList();
+  }
+}
