@@ -27,7 +27,9 @@ public final class Survey {
     List<byte[]> sketches =
         Stream.generate(() -> new byte[1 << Statistics.SKETCH_BITS]).limit(types.size()).toList();
     List<Statistics.Sampled> sample = new ArrayList<>();
-    long winning = Long.MAX_VALUE / Math.max(SAMPLE_ONE_IN, rows.size() / PART_SAMPLE_ROWS);
+    // A lone row is always sampled, which lets the planner read a table of one row.
+    int oneIn = rows.size() == 1 ? 1 : Math.max(SAMPLE_ONE_IN, rows.size() / PART_SAMPLE_ROWS);
+    long winning = Long.MAX_VALUE / oneIn;
     long digest = 0;
     long[][] block = new long[types.size()][Math.min(BLOCK_ROWS, rows.size())];
     for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {

@@ -31,9 +31,9 @@ final class Skew {
     for (Feed feed : extent.feeds()) {
       sample.addAll(feed.sample((int) Math.round(SAMPLE_ROWS * (feed.rows() / rows))));
     }
-    double hubRows =
-        Math.max(HUB_SHARE * rows / situation.partitions(), situation.thresholds().hubRows());
-    hubHits = Math.max(hubRows * sample.size() / rows, sample.size() < rows ? CERTAIN_HITS : 1);
+    long fewest = situation.thresholds().hubRows();
+    double hubRows = Math.max(HUB_SHARE * rows / situation.partitions(), (double) fewest);
+    hubHits = Math.max(hubRows * sample.size() / rows, (double) Math.min(CERTAIN_HITS, fewest));
   }
 
   List<Long> hubs(List<Integer> key) {
