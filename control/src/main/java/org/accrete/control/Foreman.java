@@ -6,6 +6,7 @@ import java.util.TreeSet;
 import org.accrete.base.routing.Router;
 import org.accrete.control.message.Report;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
@@ -14,6 +15,7 @@ import org.accrete.control.tree.Relay;
 import org.accrete.control.tree.Replica;
 import org.accrete.engine.Engine;
 import org.accrete.storage.Holdings;
+import org.accrete.storage.Manifest;
 import org.accrete.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
@@ -30,7 +32,8 @@ final class Foreman {
   private final Storage storage;
   private final Router router;
   private Briefing briefing = new Briefing(new Catalogue().roster());
-  private volatile Roster roster = briefing.roster();
+  private Roster roster = briefing.roster();
+  private volatile Manifest manifest = Manifest.UNKNOWN;
   private List<Seats> seats = List.of();
   private boolean admitted;
   private long briefedVersion;
@@ -45,9 +48,13 @@ final class Foreman {
     this.router = router;
   }
 
+  Epoch epoch() {
+    return roster.epoch();
+  }
+
   /** Safe for any thread. */
-  Roster roster() {
-    return roster;
+  Manifest manifest() {
+    return manifest;
   }
 
   /** Whether the leader may be waiting for this node's next report. */
@@ -85,7 +92,8 @@ final class Foreman {
       router.update(state.all(Member.class).stream().map(Member::id).toList(), next.liveIds());
       seats = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
     }
-    storage.update(briefing.manifest(state, briefedVersion));
+    manifest = briefing.manifest(state, briefedVersion);
+    storage.update(manifest);
     if (!next.placement().isEmpty()) {
       engine.update(briefing.orders(state));
     }

@@ -47,7 +47,7 @@ public final class Node implements Network.Receiver {
   private final Timings timings;
   private final Post post;
   private final Mailbox mailbox = new Mailbox();
-  private final Ledger ledger = new Ledger();
+  private final Ledger ledger;
   private final Storage storage;
   private final Router router;
   private final Engine engine;
@@ -70,6 +70,7 @@ public final class Node implements Network.Receiver {
     self = settings.identity(consensus.isPresent());
     timings = settings.tuning().timings();
     post = new Post(network);
+    ledger = new Ledger(scheduler);
     watch = new Watch(self, timings, scheduler, post);
     Network watched =
         (to, traffic, frame) -> {
@@ -103,7 +104,7 @@ public final class Node implements Network.Receiver {
     calls = new Calls(self.incarnation(), settings.coordinators(), scheduler, network, mailbox);
     service =
         new Gateway(
-            calls, new Uploads(calls, scheduler, memory, storage), storage, foreman::roster);
+            calls, new Uploads(calls, scheduler, memory, storage), storage, foreman::manifest);
     candidacy =
         consensus.map(log -> new Candidacy(office(settings, scheduler, wallClock, log), relay));
     mailbox.open(scheduler, "control", new Control());
@@ -218,9 +219,9 @@ public final class Node implements Network.Receiver {
       candidacy.ifPresent(Candidacy::step);
       relay.step();
       watch.step();
-      if (foreman.roster().epoch().number() != epoch) {
-        epoch = foreman.roster().epoch().number();
-        calls.follow(foreman.roster().epoch().leader());
+      if (foreman.epoch().number() != epoch) {
+        epoch = foreman.epoch().number();
+        calls.follow(foreman.epoch().leader());
       }
       calls.step();
       return done;

@@ -12,13 +12,13 @@ import org.accrete.engine.port.Orders.Replicas;
  * change.
  *
  * <p>A table id is first unissued, then open, then perhaps committed, then dead, and never goes
- * back. A committed table never gains a part: appending takes a new id. That is why a stale
- * manifest can make a node keep too much, but never too little.
+ * back. Only an open table gains parts: appending takes a new id. That is why a stale manifest can
+ * make a node keep too much, but never too little.
  *
  * @param version rises with every change, and means the same on every node
  * @param hosts the host of each node that can be talked to now, in the same order everywhere
  * @param copies on how many hosts a part must be: 2, or 1 if the cluster only ever had one
- * @param committed every live part, by {@link Part#table}
+ * @param committed every part to keep and repair, by {@link Part#table}; an open load lists some
  * @param open tables that are being written: by a load, a stage or a snapshot
  * @param nextTable the lowest id that has not been issued
  */
@@ -32,5 +32,11 @@ public record Manifest(
     long nextTable) {
 
   /** What a node assumes until it is told: nothing is wanted, and nothing is dead. */
-  static final Manifest UNKNOWN = new Manifest(-1, List.of(), Map.of(), 2, Map.of(), Set.of(), 0);
+  public static final Manifest UNKNOWN =
+      new Manifest(-1, List.of(), Map.of(), 2, Map.of(), Set.of(), 0);
+
+  /** Once true, true by every later manifest too. */
+  public boolean isDead(long table) {
+    return table < nextTable && !open.contains(table) && !committed.containsKey(table);
+  }
 }

@@ -7,6 +7,7 @@ import org.accrete.engine.port.Progress;
 /**
  * A query as the leader sees it. Times are in seconds since its submission.
  *
+ * @param submittedAtMillis the leader's wall clock at submission
  * @param reason why it is queued, recovering, stalled, failed or cancelled; otherwise empty
  * @param outputs empty unless it is complete
  * @param stages those that have sealed, then the one that is running

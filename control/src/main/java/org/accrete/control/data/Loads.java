@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -20,6 +21,7 @@ import org.accrete.control.reign.Journal;
 import org.accrete.control.reign.Pending;
 import org.accrete.control.state.Block;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Contents;
 import org.accrete.control.state.Dataset;
 import org.accrete.control.state.Load;
 import org.accrete.control.state.Receipt;
@@ -45,6 +47,7 @@ public final class Loads {
   private final Datasets datasets;
   private final Map<Long, Intake> intakes = new HashMap<>();
   private final Map<Long, Long> touchedAtMillis = new TreeMap<>();
+  private long listedForAudit;
 
   public Loads(Journal journal, Census census, Seating seating, Datasets datasets) {
     this.journal = journal;
@@ -99,11 +102,14 @@ public final class Loads {
         : intake(table).slot(request.block(), gateway, state.roster());
   }
 
-  public void record(long id, Block block) {
-    Part part = block.part();
-    if (!has(find(id), part.table(), part.ordinal())) {
-      intake(part.table()).add(block);
-      journal.put(block);
+  public void record(Request.RecordBlock request) {
+    Part part = request.block().part();
+    if (!has(find(request.load()), part.table(), part.ordinal())) {
+      intake(part.table()).add(request.block());
+      journal.put(request.block());
+      if (!state.roster().isWherePlaced(part, request.holders())) {
+        journal.put(state.epoch().nextAudit());
+      }
     }
   }
 
@@ -113,15 +119,7 @@ public final class Loads {
       close(load, blocks);
     }
     Pending safe = () -> acknowledge(find(id));
-    return safe.within(
-        journal,
-        PATIENCE_MILLIS,
-        () ->
-            census
-                .diskFault()
-                .<Reply>map(fault -> new Reply.Refused(Refusal.Kind.FAILED, fault))
-                .orElseGet(() ->
-                    unavailable("the load is not on two hosts yet (" + census.absentees() + ")")));
+    return safe.within(journal, PATIENCE_MILLIS, () -> whyUnsafe(find(id)));
   }
 
   public void abort(Caller caller, long id) {
@@ -130,8 +128,31 @@ public final class Loads {
     load.filter(found -> found.phase() != Load.Phase.COMMITTED).ifPresent(this::discard);
   }
 
-  /** Forgets loads that their clients have left. */
+  /** Must be called after whatever may start an audit, and before that is committed. */
   public void step() {
+    if (listedForAudit != state.epoch().audit()) {
+      listedForAudit = state.epoch().audit();
+      listBlocks();
+    }
+    forgetAbandoned();
+  }
+
+  /**
+   * Lists the blocks so far as their tables' parts, so that copies that were just lost or moved are
+   * made again. Listing each block as it came would have every node hear of every one.
+   */
+  private void listBlocks() {
+    for (Load load : state.all(Load.class)) {
+      if (load.phase() == Load.Phase.OPEN) {
+        load.tables().stream()
+            .map(table -> new Contents(table, intake(table).parts()))
+            .filter(now -> !state.find(Contents.class, now.table()).equals(Optional.of(now)))
+            .forEach(journal::put);
+      }
+    }
+  }
+
+  private void forgetAbandoned() {
     List.copyOf(touchedAtMillis.entrySet()).stream()
         .filter(touched -> journal.millis() - touched.getValue() > ABANDONED_AFTER_MILLIS)
         .map(touched -> state.get(Load.class, touched.getKey()))
@@ -174,6 +195,19 @@ public final class Loads {
             .find(Dataset.class, request.dataset())
             .orElse(new Dataset(request.dataset(), load.caller().analyst(), List.of()));
     return Optional.of(new Reply.Datasets(List.of(datasets.status(dataset))));
+  }
+
+  /** Nothing has been promised yet, so a load that lost both copies of a block is given up. */
+  private Reply whyUnsafe(Load load) {
+    Optional<String> failure =
+        Collections.disjoint(load.tables(), census.unavailable())
+            ? census.diskFault()
+            : Optional.of("both copies of a block were lost (" + census.absentees() + ")");
+    if (failure.isEmpty()) {
+      return unavailable("the load is not on two hosts yet (" + census.absentees() + ")");
+    }
+    discard(load);
+    return new Reply.Refused(Refusal.Kind.FAILED, failure.get() + "; nothing was loaded");
   }
 
   /** Whether the block is part of the load already. Refuses if it no longer can become so. */

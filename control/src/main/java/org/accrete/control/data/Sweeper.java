@@ -100,7 +100,7 @@ public final class Sweeper {
     Set<Long> tables = new HashSet<>();
     state.all(Dataset.class).forEach(dataset -> tables.addAll(dataset.tables()));
     state.all(Load.class).stream()
-        .filter(load -> load.phase() == Load.Phase.CLOSING)
+        .filter(load -> load.phase() != Load.Phase.COMMITTED)
         .forEach(load -> tables.addAll(load.tables()));
     state.all(Submission.class).forEach(submission -> tables.addAll(submission.storedTables()));
     state.all(Work.class).forEach(work -> tables.addAll(work.tables().values()));

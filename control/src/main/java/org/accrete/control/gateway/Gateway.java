@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
@@ -20,9 +21,9 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Service;
 import org.accrete.control.message.Reply;
 import org.accrete.control.message.Request;
-import org.accrete.control.state.Roster;
-import org.accrete.control.state.Seats;
+import org.accrete.engine.port.Orders;
 import org.accrete.storage.Borrowed;
+import org.accrete.storage.Manifest;
 import org.accrete.storage.Storage;
 
 /** The {@link Service} of one node: rows go to and from the part store, the rest to the leader. */
@@ -32,14 +33,14 @@ public final class Gateway implements Service {
   private final Calls calls;
   private final Uploads uploads;
   private final Storage storage;
-  private final Supplier<Roster> roster;
+  private final Supplier<Manifest> manifest;
 
-  /** Makes a gateway. The roster must be safe to get on any thread. */
-  public Gateway(Calls calls, Uploads uploads, Storage storage, Supplier<Roster> roster) {
+  /** Makes a gateway. The manifest must be safe to get on any thread. */
+  public Gateway(Calls calls, Uploads uploads, Storage storage, Supplier<Manifest> manifest) {
     this.calls = calls;
     this.uploads = uploads;
     this.storage = storage;
-    this.roster = roster;
+    this.manifest = manifest;
   }
 
   @Override
@@ -151,7 +152,7 @@ public final class Gateway implements Service {
             .read(part)
             .whenComplete((borrowed, failure) -> {
               if (failure != null) {
-                read.completeExceptionally(Refusal.unavailable(Refusal.of(failure).getMessage()));
+                read.completeExceptionally(whyUnreadable(part, failure));
               } else if (!read.complete(borrowed)) {
                 borrowed.close();
               }
@@ -161,10 +162,18 @@ public final class Gateway implements Service {
 
   @Override
   public List<NodeId> holders(Part part) {
-    List<Seats> placement = roster.get().placement();
-    return part.partition() < placement.size()
-        ? placement.get(part.partition()).holders()
-        : List.of();
+    List<Orders.Replicas> placement = manifest.get().placement();
+    if (part.partition() >= placement.size()) {
+      return List.of();
+    }
+    Orders.Replicas replicas = placement.get(part.partition());
+    return Stream.concat(Stream.of(replicas.owner()), replicas.followers().stream()).toList();
+  }
+
+  private Refusal whyUnreadable(Part part, Throwable failure) {
+    return manifest.get().isDead(part.table())
+        ? Refusal.notFound("these rows are gone: their snapshot or result expired, or was deleted")
+        : Refusal.unavailable(Refusal.of(failure).getMessage());
   }
 
   private static <T> CompletableFuture<T> ifSmall(

@@ -41,35 +41,36 @@ public final class Uploads {
         .ask(request)
         .thenCompose(reply ->
             reply instanceof Reply.Slot slot
-                ? store(slot, request.block(), rows)
-                    .thenCompose(block -> calls.ask(new Request.RecordBlock(request.load(), block)))
+                ? store(request, slot, rows).thenCompose(calls::ask)
                 : CompletableFuture.completedFuture(reply));
   }
 
-  private CompletableFuture<Block> store(Reply.Slot slot, int ordinal, RowBlock rows) {
+  private CompletableFuture<Request> store(
+      Request.PlaceBlock request, Reply.Slot slot, RowBlock rows) {
     if (blocks.incrementAndGet() > MOST_BLOCKS) {
       blocks.decrementAndGet();
       throw Refusal.unavailable("this node is storing too many blocks; send fewer at a time");
     }
-    CompletableFuture<Block> stored =
+    CompletableFuture<Request> stored =
         CompletableFuture.supplyAsync(() -> TableWriter.segment(rows, memory), scheduler::compute)
-            .thenCompose(image -> publish(image, slot, ordinal))
+            .thenCompose(image -> publish(request, slot, image))
             .whenComplete((_, _) -> blocks.decrementAndGet());
     return calls.within(
         PATIENCE, "a block could not be written to two hosts in time", stored.copy());
   }
 
-  private CompletableFuture<Block> publish(TableImage image, Reply.Slot slot, int ordinal) {
+  private CompletableFuture<Request> publish(
+      Request.PlaceBlock request, Reply.Slot slot, TableImage image) {
     Statistics all = image.statistics();
     List<Statistics.Sampled> sample =
         all.sample().stream().filter(row -> row.ticket() <= slot.highestTicket()).toList();
     Block block =
         new Block(
-            image.part(slot.table(), slot.partition(), ordinal),
+            image.part(slot.table(), slot.partition(), request.block()),
             new Statistics(all.rows(), all.digest(), all.sketches(), sample));
     return parts
         .publish(block.part(), image.bytes())
         .whenComplete((_, _) -> image.close())
-        .thenApply(_ -> block);
+        .thenApply(durable -> new Request.RecordBlock(request.load(), block, durable.holders()));
   }
 }

@@ -47,7 +47,7 @@ public final class Leader {
   private final Sweeper sweeper;
   private final Decisions decisions;
   private final Desk desk;
-  private long unhurriedAt;
+  private long flushBy = Long.MAX_VALUE;
 
   /**
    * Begins a reign.
@@ -107,14 +107,15 @@ public final class Leader {
       return;
     }
     seating.step();
-    loads.step();
     desk.step();
     queries.step();
     desk.step();
+    loads.step();
     sweeper.step();
     long now = office.scheduler().nanos();
-    if (!queries.arePlanning() || now - unhurriedAt >= PLANNING_GRACE_NANOS) {
-      unhurriedAt = now;
+    flushBy = Math.min(flushBy, now + PLANNING_GRACE_NANOS);
+    if (!queries.arePlanning() || now >= flushBy) {
+      flushBy = Long.MAX_VALUE;
       journal.flush();
     }
   }
@@ -125,7 +126,7 @@ public final class Leader {
       case Request.Drain r -> done(() -> seating.drain(r.caller(), r.node(), r.draining()));
       case Request.BeginLoad r -> loads.begin(r.caller(), r.load());
       case Request.PlaceBlock r -> Pending.of(loads.place(from, r));
-      case Request.RecordBlock r -> done(() -> loads.record(r.load(), r.block()));
+      case Request.RecordBlock r -> done(() -> loads.record(r));
       case Request.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case Request.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
       case Request.ListDatasets _ -> Pending.of(new Reply.Datasets(datasets.statuses()));

@@ -77,7 +77,7 @@ final class Detector {
 
   /** Probes a member that has been silent for a while, and those that may be lost with it. */
   void accuse(NodeId node, long silentNanos) {
-    probe(node)
+    suspect(node)
         .filter(suspect -> !suspect.accused)
         .ifPresent(suspect -> {
           suspect.accused = true;
@@ -88,7 +88,11 @@ final class Detector {
   }
 
   /** Asks a member to show that it is alive. It is lost if it never does. */
-  Optional<Suspect> probe(NodeId node) {
+  void probe(NodeId node) {
+    suspect(node);
+  }
+
+  private Optional<Suspect> suspect(NodeId node) {
     if (!roster.get().isLive(node) || node.equals(roster.get().epoch().leader())) {
       return Optional.empty();
     }
@@ -101,7 +105,7 @@ final class Detector {
 
   void refused(NodeId node) {
     accuse(node, 0);
-    probe(node).ifPresent(s -> s.refusedAt = Math.min(s.refusedAt, clock.nanos()));
+    suspect(node).ifPresent(s -> s.refusedAt = Math.min(s.refusedAt, clock.nanos()));
   }
 
   void heard(NodeId node) {

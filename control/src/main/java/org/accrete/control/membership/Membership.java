@@ -197,7 +197,7 @@ public final class Membership {
     Epoch next = after.epoch().next();
     boolean redundant = next.redundant() || after.hosts(after.liveIds().stream()) > 1;
     journal.put(new Epoch(next.number(), next.leader(), next.audit(), redundant));
-    seating.membersChanged(restarted);
+    seating.membersChanged(restarted, !joiners.isEmpty());
   }
 
   private void admit(Identity joiner) {
@@ -215,7 +215,11 @@ public final class Membership {
 
   private void evict(Detector.Loss loss) {
     Member member = state.find(Member.class, loss.node().address()).orElseThrow();
-    journal.put(new Member(member.identity(), false, member.draining()));
+    if (member.draining() && !seating.seats(member.id())) {
+      journal.remove(member);
+    } else {
+      journal.put(new Member(member.identity(), false, member.draining()));
+    }
     detector.forget(loss.node());
     census.forget(loss.node());
     door.evicted(loss, journal.millis());

@@ -1,5 +1,6 @@
 package org.accrete.control.membership;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
 import org.accrete.control.state.Stage;
+import org.accrete.control.state.Work;
 
 /**
  * Keeps the placement whole and even.
@@ -39,6 +41,7 @@ public final class Seating {
   private final Census census;
   private List<Seats> target = List.of();
   private List<Seats> moving = List.of();
+  private boolean enrolled;
   private boolean gainful;
   private long aimedAtMillis;
   private List<Member> placedFor = List.of();
@@ -101,28 +104,35 @@ public final class Seating {
     if (member.draining() != draining) {
       journal.put(new Member(member.identity(), member.live(), draining));
       journal.put(state.epoch().nextAudit());
-      membersChanged(Set.of());
+      membersChanged(Set.of(), true);
     }
   }
 
   public void step() {
-    if (moving.isEmpty()
-        || !isGoodTime()
-        || !moving.stream()
-            .allMatch(seats ->
-                seats.holders().stream()
-                    .allMatch(node -> census.couldTakeOver(node, seats.partition())))) {
+    if (moving.isEmpty()) {
       return;
     }
-    List<Seats> now = state.roster().placement();
-    boolean ownersChange =
-        moving.stream()
-            .anyMatch(seats -> !seats.owner().equals(now.get(seats.partition()).owner()));
-    moving = List.of();
-    seat(target, ownersChange);
+    if (!enrolled) {
+      if (state.count(Work.class) == 0 || journal.millis() - aimedAtMillis >= LONG_STAGE_MILLIS) {
+        enrol(state.roster().placement());
+      }
+    } else if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
+      List<Seats> now = state.roster().placement();
+      boolean ownersChange =
+          moving.stream()
+              .anyMatch(seats -> !seats.owner().equals(now.get(seats.partition()).owner()));
+      moving = List.of();
+      seat(target, ownersChange);
+    }
   }
 
-  void membersChanged(Set<NodeId> restarted) {
+  /**
+   * Fills lost seats, and aims at an even placement.
+   *
+   * @param atOnce whether to start copying towards it now. A node that returns must be given its
+   *     seats before it deletes its files; after a loss, the recovery needs the network more.
+   */
+  void membersChanged(Set<NodeId> restarted, boolean atOnce) {
     List<Member> live = state.roster().live();
     List<Seats> repaired =
         Placement.repaired(state.roster().placement(), live, restarted, census::wasWhole);
@@ -135,16 +145,33 @@ public final class Seating {
         Placement.busiestWorker(target, live) < Placement.busiestWorker(repaired, live)
             || live.stream().anyMatch(Member::draining);
     aimedAtMillis = journal.millis();
-    seat(
-        repaired.stream().map(seats -> towards(seats, target.get(seats.partition()))).toList(),
-        false);
+    enrolled = false;
+    if (atOnce) {
+      enrol(repaired);
+    } else {
+      seat(repaired, false);
+    }
   }
 
-  private static Seats towards(Seats now, Seats aim) {
-    return Seats.of(
-        now.partition(),
-        Stream.concat(now.holders().stream(), aim.holders().stream()).distinct().toList(),
-        now.formers());
+  /** Whether the node holds any partition. */
+  boolean seats(NodeId node) {
+    return state.roster().placement().stream().anyMatch(seats -> seats.holders().contains(node));
+  }
+
+  /** Makes the nodes that partitions are moving to their followers. */
+  private void enrol(List<Seats> placement) {
+    List<Seats> widened = new ArrayList<>();
+    for (Seats now : placement) {
+      Stream<NodeId> both =
+          Stream.concat(now.holders().stream(), target.get(now.partition()).holders().stream());
+      widened.add(Seats.of(now.partition(), both.distinct().toList(), now.formers()));
+    }
+    enrolled = true;
+    seat(widened, false);
+  }
+
+  private boolean isReady(Seats aim) {
+    return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
   }
 
   private boolean isGoodTime() {

@@ -22,7 +22,7 @@ public sealed interface Request {
       implements Request {}
 
   /** Says that the block is on disk. */
-  record RecordBlock(long load, Block block) implements Request {}
+  record RecordBlock(long load, Block block, List<NodeId> holders) implements Request {}
 
   record CommitLoad(Caller caller, long load, long blocks) implements Request {}
 

@@ -15,7 +15,7 @@ import org.accrete.control.state.Seats;
  *
  * <p>A partition's owner and backup are on different hosts whenever there are two. Nodes own
  * partitions in proportion to their workers. One owner's backups are scattered evenly over the
- * other hosts' nodes, so that when it dies its work is too.
+ * other hosts' nodes, and so are one host's, so that when either dies its work is too.
  */
 public final class Placement {
   private static final int PARTITIONS_PER_WORKER = 3;
@@ -91,7 +91,7 @@ public final class Placement {
     for (Seats seats : placement) {
       NodeId owner = owners.get(seats.partition());
       List<NodeId> holders = new ArrayList<>(List.of(owner));
-      Stream.concat(seats.holders().stream(), seats.formers().stream())
+      Stream.concat(seats.formers().stream(), seats.holders().stream())
           .filter(node -> tally.hasRoom(owner, node))
           .findFirst()
           .ifPresent(backup -> {

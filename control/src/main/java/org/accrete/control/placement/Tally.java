@@ -20,6 +20,7 @@ final class Tally {
     final Member member;
     final int workers;
     final Map<NodeId, Integer> backedBy = new HashMap<>();
+    final Map<String, Integer> backsByHost = new HashMap<>();
     int owned;
     int backed;
 
@@ -62,6 +63,7 @@ final class Tally {
   void countBackup(NodeId owner, NodeId backup) {
     holder(owner).backedBy.merge(backup, 1, Integer::sum);
     holder(backup).backed++;
+    holder(backup).backsByHost.merge(holder(owner).member.host(), 1, Integer::sum);
   }
 
   NodeId takeOwner() {
@@ -128,6 +130,9 @@ final class Tally {
             .min(
                 Comparator.comparingDouble(
                         (Holder node) -> (double) owner.backedBy(node) / node.workers)
+                    .thenComparingDouble(node ->
+                        (double) node.backsByHost.getOrDefault(owner.member.host(), 0)
+                            / node.workers)
                     .thenComparingDouble(node -> (node.backed + 0.5) / node.workers))
             .map(node -> node.member.id());
     least.ifPresent(backup -> countBackup(owner.member.id(), backup));

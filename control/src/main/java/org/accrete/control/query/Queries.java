@@ -170,7 +170,15 @@ public final class Queries {
         .ifPresent(name -> datasets.checkAddition(caller, name, compiled.outputs(), false));
     long query = journal.issueQuery();
     runs.add(
-        new Submission(query, caller, request, atMillis, stored, compiled.outputs()), compiled);
+        new Submission(
+            query,
+            caller,
+            request,
+            atMillis,
+            office.wallClock().millis(),
+            stored,
+            compiled.outputs()),
+        compiled);
     return query;
   }
 

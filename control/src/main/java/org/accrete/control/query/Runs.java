@@ -1,11 +1,11 @@
 package org.accrete.control.query;
 
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -98,7 +98,7 @@ final class Runs {
   }
 
   void step() {
-    PriorityQueue<Run> between = new PriorityQueue<>(Admission.fairOrder(runs.values()));
+    List<Run> queue = new ArrayList<>();
     for (Run run : List.copyOf(runs.values())) {
       Optional<Stage> stage = state.find(Stage.class, run.id());
       long limitMillis = run.submission.request().timeLimitMillis();
@@ -114,20 +114,13 @@ final class Runs {
                 + "; raise it, or narrow the query");
       } else if (stage.isPresent()) {
         histories.observe(run, stage.get());
+      } else if (run.admitted) {
+        advance(run);
       } else {
-        between.add(run);
+        queue.add(run);
       }
     }
-    while (!between.isEmpty()) {
-      Run run = between.remove();
-      boolean wasAdmitted = run.admitted;
-      advance(run);
-      if (run.admitted && !wasAdmitted) {
-        List<Run> rest = List.copyOf(between);
-        between = new PriorityQueue<>(Admission.fairOrder(runs.values()));
-        between.addAll(rest);
-      }
-    }
+    offerPlaces(queue);
   }
 
   /** What the planner needs to know about a query with these inputs and tables of its own. */
@@ -145,6 +138,18 @@ final class Runs {
         sealed,
         work.faults(),
         office.thresholds());
+  }
+
+  /** Comes last in a step, so that a place that is freed goes to the first in line. */
+  private void offerPlaces(List<Run> queue) {
+    queue.sort(Admission.fairOrder(runs.values()).reversed());
+    while (!queue.isEmpty()) {
+      Run next = queue.removeLast();
+      advance(next);
+      if (next.admitted) {
+        queue.sort(Admission.fairOrder(runs.values()).reversed());
+      }
+    }
   }
 
   private void advance(Run run) {

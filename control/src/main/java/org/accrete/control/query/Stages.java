@@ -11,12 +11,10 @@ import java.util.TreeMap;
 import java.util.stream.LongStream;
 import org.accrete.base.columns.Type;
 import org.accrete.base.table.Statistics;
-import org.accrete.base.world.NodeId;
 import org.accrete.control.reign.Journal;
 import org.accrete.control.reign.Office;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Kept;
-import org.accrete.control.state.Roster;
 import org.accrete.control.state.Showing;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Work;
@@ -133,7 +131,8 @@ final class Stages {
       Showing showing = state.get(Showing.class, stage.query());
       journal.put(showing.with(relation, new Showing.Latest(table, stage.id())));
     }
-    if (!written.parts().stream().allMatch(this::isWherePlaced)) {
+    if (!written.parts().stream()
+        .allMatch(durable -> state.roster().isWherePlaced(durable.part(), durable.holders()))) {
       journal.put(state.epoch().nextAudit());
     }
   }
@@ -148,11 +147,5 @@ final class Stages {
     Statistics full = table.statistics();
     Statistics brief = new Statistics(full.rows(), full.digest(), List.of(), List.of());
     return new Table(table.id(), table.types(), table.route(), table.key(), brief);
-  }
-
-  private boolean isWherePlaced(Decisions.Durable durable) {
-    Roster roster = state.roster();
-    List<NodeId> holders = roster.placement().get(durable.part().partition()).holders();
-    return roster.hosts(durable.holders().stream().filter(holders::contains)) >= roster.copies();
   }
 }

@@ -48,7 +48,7 @@ final class Statuses {
         submission.caller().analyst(),
         submission.request().programName(),
         submission.request().dataset(),
-        submission.atMillis(),
+        submission.wallMillis(),
         condition.state,
         condition.reason,
         (nowMillis - submission.atMillis()) / 1e3,

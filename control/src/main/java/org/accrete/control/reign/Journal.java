@@ -43,8 +43,7 @@ public final class Journal {
   private final long author;
   private final Catalogue state = new Catalogue();
   private final long inheritedMillis;
-  private final long startMillis;
-  private final long startNanos;
+  private final ClusterClock time;
   private final Map<Key, Optional<Entry>> unsent = new LinkedHashMap<>();
   private List<Runnable> waiting = new ArrayList<>();
   private long version;
@@ -64,9 +63,9 @@ public final class Journal {
     Change whole = ledger.whole();
     state.apply(whole.edits());
     version = whole.version();
-    inheritedMillis = whole.millis();
-    startMillis = Math.max(inheritedMillis, office.wallClock().millis());
-    startNanos = clock.nanos();
+    inheritedMillis = whole.moment().millis();
+    boolean restarted = !state.roster().isLive(office.self().id(), office.self().incarnation());
+    time = new ClusterClock(office, whole.moment(), restarted);
   }
 
   /** To be read only. */
@@ -74,9 +73,9 @@ public final class Journal {
     return state;
   }
 
-  /** The cluster's time. The wall clock is read once a reign, so its jumps cannot disturb one. */
+  /** The {@link ClusterClock}'s time. */
   public long millis() {
-    return startMillis + (clock.nanos() - startNanos) / 1_000_000;
+    return time.millis();
   }
 
   /** When an earlier reign last committed anything. */
@@ -151,7 +150,7 @@ public final class Journal {
         edits.isEmpty()
             ? consensus.confirm()
             : consensus.propose(
-                Codec.encode(Change.class, new Change(++version, author, millis(), edits)));
+                Codec.encode(Change.class, new Change(++version, author, time.now(), edits)));
     var _ =
         round.whenComplete(
             (_, failure) -> controlThread.execute(() -> finish(failure == null, shared, actions)));

@@ -5,6 +5,5 @@ package org.accrete.control.state;
  *
  * @param version the version that it makes, from the one before and no other
  * @param author tells apart leaders, and one leader's reigns
- * @param millis the cluster's clock, which never goes back
  */
-public record Change(long version, long author, long millis, Edits edits) {}
+public record Change(long version, long author, Moment moment, Edits edits) {}

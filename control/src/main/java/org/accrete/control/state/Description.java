@@ -2,7 +2,7 @@ package org.accrete.control.state;
 
 import org.accrete.language.plan.Table;
 
-/** A committed table as the planner sees it. It comes and goes with the {@link Contents}. */
+/** A finished table as the planner sees it. It goes with the {@link Contents}. */
 public record Description(Table table) implements Entry {
   @Override
   public Key key() {

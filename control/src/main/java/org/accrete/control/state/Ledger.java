@@ -1,6 +1,7 @@
 package org.accrete.control.state;
 
 import org.accrete.base.wire.Codec;
+import org.accrete.base.world.Scheduler;
 import org.accrete.control.port.Consensus;
 
 /**
@@ -11,10 +12,17 @@ import org.accrete.control.port.Consensus;
  * effect was made knowing all those before it.
  */
 public final class Ledger implements Consensus.StateMachine {
+  private final Scheduler clock;
   private Catalogue catalogue = new Catalogue();
   private long version;
   private long author;
-  private long millis;
+  private Moment moment = Moment.ORIGIN;
+  private long changedAt;
+
+  public Ledger(Scheduler clock) {
+    this.clock = clock;
+    this.changedAt = clock.nanos();
+  }
 
   @Override
   public void apply(byte[] entry) {
@@ -42,7 +50,7 @@ public final class Ledger implements Consensus.StateMachine {
 
   /** The change that makes the present state out of nothing. */
   public synchronized Change whole() {
-    return new Change(version, author, millis, catalogue.everything());
+    return new Change(version, author, moment, catalogue.everything());
   }
 
   /** Whether this change is the last that took effect. */
@@ -50,10 +58,16 @@ public final class Ledger implements Consensus.StateMachine {
     return this.version == version && this.author == author;
   }
 
+  /** How long ago the last change was applied here. */
+  public synchronized long idleNanos() {
+    return clock.nanos() - changedAt;
+  }
+
   private void accept(Change change) {
     catalogue.apply(change.edits());
     version = change.version();
     author = change.author();
-    millis = change.millis();
+    moment = change.moment();
+    changedAt = clock.nanos();
   }
 }

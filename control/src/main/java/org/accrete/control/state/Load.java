@@ -11,7 +11,7 @@ public record Load(long id, Caller caller, LoadRequest request, Phase phase) imp
   public enum Phase {
     /** Blocks are arriving. */
     OPEN,
-    /** Its tables are committed, so that lost copies are made again, but no data set names them. */
+    /** Its tables are final, but no data set names them yet. */
     CLOSING,
     /** It is remembered only so that a repeated commit gets the same answer. */
     COMMITTED

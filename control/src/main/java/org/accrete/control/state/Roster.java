@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
 
 /** Who is in the cluster and who holds what, at one moment. Immutable. */
@@ -58,6 +59,12 @@ public final class Roster {
   /** On how many hosts the live ones among these nodes are. */
   public long hosts(Stream<NodeId> nodes) {
     return nodes.flatMap(node -> findLive(node).stream()).map(Member::host).distinct().count();
+  }
+
+  /** Whether enough of the nodes that stored the part are still its partition's holders. */
+  public boolean isWherePlaced(Part part, List<NodeId> storedAt) {
+    List<NodeId> holders = placement.get(part.partition()).holders();
+    return hosts(storedAt.stream().filter(holders::contains)) >= copies();
   }
 
   /** On how many hosts a part must be. */

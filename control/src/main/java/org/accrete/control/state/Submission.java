@@ -9,6 +9,7 @@ import org.accrete.control.api.QueryRequest;
 /**
  * A query as it was accepted. It has either {@link Work} or an {@link Ending}.
  *
+ * @param wallMillis the date, to show to users
  * @param stored by relation, the data set's tables at that moment
  * @param outputs the relations with an {@code .output} directive
  */
@@ -17,6 +18,7 @@ public record Submission(
     Caller caller,
     QueryRequest request,
     long atMillis,
+    long wallMillis,
     Map<String, List<Long>> stored,
     List<Heading> outputs)
     implements Entry {
@@ -27,7 +29,8 @@ public record Submission(
 
   /** Without what only a running query needs. */
   public Submission ended() {
-    return new Submission(query, caller, request.withoutFacts(), atMillis, Map.of(), outputs);
+    return new Submission(
+        query, caller, request.withoutFacts(), atMillis, wallMillis, Map.of(), outputs);
   }
 
   @Override

@@ -1,0 +1,38 @@
+package org.accrete.control.reign;
+
+import org.accrete.control.state.Moment;
+
+/**
+ * The time by which queries are measured and things expire. It goes on from the last commit by
+ * monotonic clocks, so a leader with a wrong date cannot fail a query or delete a result.
+ *
+ * <p>Only wall clocks know how long the leader itself was down. They are believed up to half a
+ * minute; the rest of a longer outage is not counted.
+ */
+final class ClusterClock {
+  private static final long LONGEST_OUTAGE_MILLIS = 30_000;
+
+  private final Office office;
+  private final long startMillis;
+  private final long startNanos;
+
+  /** Goes on from the ledger's last change, which a restarted node has only replayed. */
+  ClusterClock(Office office, Moment last, boolean restarted) {
+    this.office = office;
+    startNanos = office.scheduler().nanos();
+    long outageMillis = restarted ? office.wallClock().millis() - last.wallMillis() : 0;
+    startMillis =
+        last.millis()
+            + Math.max(
+                office.ledger().idleNanos() / 1_000_000,
+                Math.min(outageMillis, LONGEST_OUTAGE_MILLIS));
+  }
+
+  long millis() {
+    return startMillis + (office.scheduler().nanos() - startNanos) / 1_000_000;
+  }
+
+  Moment now() {
+    return new Moment(millis(), office.wallClock().millis());
+  }
+}

@@ -1,0 +1,149 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.Court.ADA;
+import static org.accrete.control.leader.Court.BOB;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.table.Part;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.message.Reply;
+import org.accrete.control.message.Request;
+import org.accrete.control.state.Block;
+import org.accrete.control.state.Load;
+import org.junit.jupiter.api.Test;
+
+class LoadingTest {
+  private final Court court = new Court();
+
+  @Test
+  void aBlockSentAgainToANewLeaderCountsOnce() {
+    long load = court.beginLoad("sky", false);
+    court.putBlock(load, 7, 100);
+    court.replaceLeader();
+    court.putBlock(load, 7, 100);
+    court.putBlock(load, 900, 11);
+    assertEquals(List.of(), datasets());
+    assertEquals(111, commit(load, 2).relations().getFirst().rows());
+    assertEquals(111, commit(load, 2).relations().getFirst().rows());
+  }
+
+  @Test
+  void aLoadWithABlockMissingIsNotCommitted() {
+    long load = court.beginLoad("sky", false);
+    court.putBlock(load, 0, 100);
+    assertEquals(
+        Refusal.Kind.BAD_REQUEST, court.refusal(new Request.CommitLoad(ADA, load, 2)).kind());
+    assertEquals(List.of(), datasets());
+  }
+
+  @Test
+  void blocksSpreadEvenlyThoughOneNodeTakesThemAll() {
+    long load = court.beginLoad("sky", false);
+    IntStream.range(0, 8).forEach(block -> court.putBlock(load, 4 * block, 1));
+    commit(load, 8);
+    assertEquals(
+        List.of(0, 0, 1, 1, 2, 2, 3, 3),
+        court.state().parts(load).stream().map(Part::partition).sorted().toList());
+  }
+
+  @Test
+  void aLoadIsAcknowledgedOnlyOnceTwoHostsVouchForIt() {
+    long load = court.beginLoad("sky", false);
+    court.putBlock(load, 0, 100);
+    court.lacking.add(load);
+    var reply = court.send(new Request.CommitLoad(ADA, load, 1));
+    court.pass(5_000);
+    assertEquals(Optional.empty(), reply.get());
+    assertEquals(List.of(), datasets());
+    court.lacking.clear();
+    court.pass(50);
+    assertInstanceOf(Reply.Datasets.class, reply.get().orElseThrow());
+  }
+
+  @Test
+  void aClusterReducedToOneHostAcknowledgesNothing() {
+    long load = court.beginLoad("sky", false);
+    court.putBlock(load, 0, 100);
+    List.of(1, 2, 3).forEach(court::kill);
+    var reply = court.send(new Request.CommitLoad(ADA, load, 1));
+    court.pass(30_000);
+    assertEquals(Refusal.Kind.UNAVAILABLE, ((Reply.Refused) reply.get().orElseThrow()).kind());
+  }
+
+  @Test
+  void aLoadThatLostABlockFailsAndLeavesNothing() {
+    long load = court.beginLoad("sky", false);
+    court.putBlock(load, 0, 100);
+    court.unavailable.add(load);
+    var reply = court.send(new Request.CommitLoad(ADA, load, 1));
+    court.pass(30_000);
+    assertEquals(Refusal.Kind.FAILED, ((Reply.Refused) reply.get().orElseThrow()).kind());
+    assertFalse(court.state().hasTable(load));
+  }
+
+  @Test
+  void anOpenLoadsBlocksAreCopiedAgainAfterALoss() {
+    long load = court.beginLoad("sky", false);
+    court.putBlock(load, 0, 100);
+    court.kill(3);
+    court.pass(1_000);
+    assertEquals(1, court.state().parts(load).size());
+  }
+
+  @Test
+  void anAbandonedLoadIsForgotten() {
+    court.putBlock(court.beginLoad("sky", false), 0, 100);
+    court.pass(Duration.ofMinutes(20).toMillis());
+    assertEquals(0, court.state().count(Load.class) + court.state().count(Block.class));
+  }
+
+  @Test
+  void onlyAnAppendAddsToARelationAndItsTypesMustAgree() {
+    court.load("sky", 100);
+    LoadRequest again = new LoadRequest("again", "sky", List.of(Court.EDGE), false);
+    assertTrue(court.refusal(new Request.BeginLoad(ADA, again)).message().contains("--append"));
+    LoadRequest narrow =
+        new LoadRequest("narrow", "sky", List.of(Heading.ofNumbers("edge", "x")), true);
+    assertTrue(
+        court
+            .refusal(new Request.BeginLoad(ADA, narrow))
+            .message()
+            .contains("edge(from: number, to: number)"));
+    long append = court.beginLoad("sky", true);
+    court.putBlock(append, 0, 5);
+    assertEquals(105, commit(append, 1).relations().getFirst().rows());
+  }
+
+  @Test
+  void aRepeatedDropSparesTheNextDataSetOfThatName() {
+    long table = court.load("sky", 100);
+    assertEquals(Refusal.Kind.FORBIDDEN, court.refusal(new Request.Drop(BOB, "d", "sky")).kind());
+    court.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    court.load("sky", 5);
+    court.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    court.pass(1_000);
+    assertEquals(1, datasets().size());
+    assertFalse(court.state().hasTable(table));
+  }
+
+  private DatasetStatus commit(long load, long blocks) {
+    return court
+        .ask(new Request.CommitLoad(ADA, load, blocks), Reply.Datasets.class)
+        .statuses()
+        .getFirst();
+  }
+
+  private List<DatasetStatus> datasets() {
+    return court.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses();
+  }
+}

@@ -1,0 +1,245 @@
+package org.accrete.control.leader;
+
+import static org.accrete.control.leader.Court.ADA;
+import static org.accrete.control.leader.Court.BOB;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.accrete.base.rows.Heading;
+import org.accrete.control.api.Answer;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.message.Reply;
+import org.accrete.control.message.Request;
+import org.accrete.control.state.Contents;
+import org.accrete.control.state.Stage;
+import org.accrete.control.state.Submission;
+import org.accrete.language.plan.Seal;
+import org.junit.jupiter.api.Test;
+
+class QueryingTest {
+  private static final String REACH =
+      """
+      .decl edge(x: number, y: number)
+      .input edge
+      .decl reach(x: number)
+      .output reach
+      reach(1).
+      reach(y) :- reach(x), edge(x, y).
+      """;
+
+  private final Court court = new Court();
+  private final long edges = court.load("sky", 10_000_000);
+  private int requests;
+
+  @Test
+  void aRepeatedSubmissionIsOneQueryEvenUnderANewLeaderWithAWrongClock() {
+    QueryRequest request = request(REACH);
+    long query = submit(ADA, request);
+    court.wallErrorMillis = Duration.ofDays(30).toMillis();
+    court.replaceLeader();
+    court.pass(1_000);
+    assertTrue(court.status(query).seconds() < 2);
+    assertEquals(query, submit(ADA, request));
+    assertNotEquals(query, submit(BOB, request));
+  }
+
+  @Test
+  void badRequestsAreRefusedWithTheirCause() {
+    assertTrue(refusal(QueryRequest.of("a", REACH, "sea")).contains("unknown data set 'sea'"));
+    assertTrue(refusal(request(REACH.replace("number", "unsigned"))).contains("schema mismatch"));
+    assertTrue(refusal(request(REACH.replace("edge", "link"))).contains("no such relation"));
+    assertTrue(refusal(request(REACH + "reach(z) :- reach(x).")).contains("program.dl:7"));
+    assertEquals(0, court.state().count(Submission.class));
+  }
+
+  @Test
+  void aSealFromBeforeAFaultIsIgnored() {
+    long query = submit(ADA, request(REACH));
+    Stage stage = stage(query);
+    long epoch = court.state().epoch().number();
+    court.kill(3);
+    court.decide(engine ->
+        engine.sealed(stage.id(), epoch, court.written(stage, stage.id(), 5, _ -> true), Set.of()));
+    assertEquals(stage.id(), stage(query).id());
+    assertEquals(QueryStatus.State.RECOVERING, court.status(query).state());
+    assertEquals("node n0003:1 died", finish(query).recoveries().getFirst().cause());
+  }
+
+  @Test
+  void aQueryIsCompleteOnlyOnceItsAnswerIsOnTwoHosts() {
+    long query = submit(ADA, request(REACH));
+    court.lacking.addAll(outputStage(query).openTables().boxed().toList());
+    assertEquals(QueryStatus.State.RUNNING, finish(query).state());
+    assertEquals(Refusal.Kind.FAILED, court.refusal(new Request.FindResult(query)).kind());
+    court.lacking.clear();
+    court.lacking.add(edges);
+    court.pass(50);
+    assertEquals(QueryStatus.State.COMPLETE, court.status(query).state());
+  }
+
+  @Test
+  void twoQueriesBuildAnIndexOnceAndEitherMayBeCancelled() {
+    long first = submit(ADA, request(REACH));
+    long second = submit(BOB, request(REACH));
+    long third = submit(BOB, request(REACH));
+    assertEquals(1, court.state().count(Stage.class));
+    assertEquals(Refusal.Kind.FORBIDDEN, court.refusal(new Request.Cancel(BOB, first)).kind());
+    court.ask(new Request.Cancel(ADA, first), Reply.Queries.class);
+    int withIndex = finish(second).stages().size();
+    assertTrue(finish(third).stages().size() < withIndex);
+    assertEquals(QueryStatus.State.CANCELLED, court.status(first).state());
+  }
+
+  @Test
+  void aLostIndexIsBuiltAgainButLostInputIsWaitedFor() {
+    long query = submit(ADA, request(REACH));
+    String build = stage(query).plan().title();
+    court.unavailable.addAll(outputStage(query).inputs());
+    court.unavailable.add(edges);
+    court.pass(100);
+    assertEquals(build, stage(query).plan().title());
+    assertEquals(QueryStatus.State.STALLED, court.status(query).state());
+    assertTrue(court.status(query).reason().contains("edge in data set sky"));
+    court.unavailable.clear();
+    assertEquals(QueryStatus.State.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void aDroppedDataSetOutlivesTheQueryThatUsesItAndNoMore() {
+    long query = submit(ADA, request(REACH));
+    court.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    court.pass(1_000);
+    assertEquals(QueryStatus.State.COMPLETE, finish(query).state());
+    court.pass(1_000);
+    assertEquals(1, court.state().count(Contents.class));
+    court.pass(Duration.ofDays(8).toMillis());
+    assertEquals(0, court.state().count(Contents.class) + court.state().count(Submission.class));
+  }
+
+  @Test
+  void savedOutputsOutliveTheirQuery() {
+    long query =
+        submit(
+            ADA,
+            new QueryRequest(
+                "s", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.of("trees"), 0, 0));
+    finish(query);
+    court.ask(new Request.Forget(ADA, query), Reply.Done.class);
+    court.pass(1_000);
+    DatasetStatus saved =
+        court.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses().getLast();
+    assertEquals(Heading.ofNumbers("reach", "x"), saved.relations().getFirst().heading());
+    assertEquals(10_000_000, saved.relations().getFirst().rows());
+  }
+
+  @Test
+  void theTimeLimitFailsAQuery() {
+    long query =
+        submit(
+            ADA,
+            new QueryRequest(
+                "t", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.empty(), 2_000, 0));
+    court.pass(3_000);
+    assertEquals(QueryStatus.State.FAILED, court.status(query).state());
+    assertEquals(0, court.state().count(Stage.class));
+  }
+
+  @Test
+  void heavyQueriesQueueFairlyAndALookupPassesThem() {
+    finish(submit(ADA, request(REACH)));
+    String scan = REACH.replace("reach(x), edge(x, y)", "edge(x, y), x < y");
+    List<Long> adas = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(scan))).toList();
+    long bobs = submit(BOB, request(scan));
+    assertEquals(QueryStatus.State.QUEUED, court.status(bobs).state());
+    assertEquals(QueryStatus.State.COMPLETE, finish(submit(ADA, request(REACH))).state());
+    finish(adas.getFirst());
+    assertEquals(QueryStatus.State.RUNNING, court.status(bobs).state());
+    assertEquals(QueryStatus.State.QUEUED, court.status(adas.get(8)).state());
+  }
+
+  @Test
+  void eachSnapshotBuildsOnTheLastAndALostOneIsNotReplacedByLess() {
+    long query = submit(ADA, request(REACH));
+    outputStage(query);
+    Answer first = snapshot(query, List.of());
+    long shown = first.relations().getFirst().parts().getFirst().table();
+    court.replaceLeader();
+    Answer second = snapshot(query, List.of(shown));
+    assertFalse(second.complete());
+    assertTrue(second.sequence() > first.sequence());
+    court.unavailable.add(second.relations().getFirst().parts().getFirst().table());
+    court.pass(50);
+    assertEquals(Refusal.Kind.UNAVAILABLE, court.refusal(new Request.TakeSnapshot(query)).kind());
+    finish(query);
+    Answer last = court.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
+    assertTrue(last.complete() && last.sequence() > second.sequence());
+  }
+
+  private Answer snapshot(long query, List<Long> previous) {
+    var reply = court.send(new Request.TakeSnapshot(query));
+    Stage stage = stage(query);
+    Stage.Exposure order = stage.snapshot().orElseThrow();
+    assertEquals(previous, List.copyOf(order.previous().values()));
+    var stores = court.written(stage, order.firstTable(), 5, QueryingTest::isOutput);
+    long epoch = court.state().epoch().number();
+    court.decide(engine -> engine.snapshotTaken(stage.id(), epoch, order.firstTable(), stores));
+    return ((Reply.Outputs) reply.get().orElseThrow()).answer();
+  }
+
+  private Stage outputStage(long query) {
+    while (stage(query).plan().stores().stream()
+        .noneMatch(s -> s.seal().filter(QueryingTest::isOutput).isPresent())) {
+      seal(stage(query));
+    }
+    return stage(query);
+  }
+
+  private QueryStatus finish(long query) {
+    while (court.state().find(Stage.class, query).isPresent()) {
+      seal(stage(query));
+    }
+    return court.status(query);
+  }
+
+  private void seal(Stage stage) {
+    var stores = court.written(stage, stage.id(), 10_000_000, _ -> true);
+    long epoch = court.state().epoch().number();
+    court.decide(engine -> engine.sealed(stage.id(), epoch, stores, Set.of()));
+  }
+
+  private static boolean isOutput(Seal seal) {
+    return seal.role() instanceof Seal.Output;
+  }
+
+  private Stage stage(long query) {
+    return court.state().get(Stage.class, query);
+  }
+
+  private QueryRequest request(String program) {
+    return QueryRequest.of("request" + requests++, program, "sky");
+  }
+
+  private long submit(Caller caller, QueryRequest request) {
+    return court
+        .ask(new Request.Submit(caller, request), Reply.Queries.class)
+        .statuses()
+        .getFirst()
+        .id();
+  }
+
+  private String refusal(QueryRequest request) {
+    return court.refusal(new Request.Submit(ADA, request)).message();
+  }
+}

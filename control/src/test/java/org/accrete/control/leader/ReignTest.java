@@ -1,0 +1,94 @@
+package org.accrete.control.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.base.wire.Codec;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.message.Reply;
+import org.accrete.control.message.Request;
+import org.accrete.control.state.Change;
+import org.accrete.control.state.Edits;
+import org.accrete.control.state.Identity;
+import org.accrete.control.state.Members;
+import org.accrete.control.state.Moment;
+import org.junit.jupiter.api.Test;
+
+class ReignTest {
+  private final Court court = new Court();
+
+  @Test
+  void aLeaderWithoutAQuorumAnswersNothing() {
+    court.quorum = false;
+    var reply = court.send(new Request.ListDatasets());
+    court.pass(5_000);
+    assertEquals(Optional.empty(), reply.get());
+  }
+
+  @Test
+  void aLeaderThatWasDeposedUnawaresAnswersNothing() {
+    Edits none = new Edits(List.of(), List.of());
+    Change rival = new Change(court.ledger.whole().version() + 1, -1, Moment.ORIGIN, none);
+    court.ledger.apply(Codec.encode(Change.class, rival));
+    assertEquals(Optional.empty(), court.send(new Request.ListDatasets()).get());
+  }
+
+  @Test
+  void aNewLeaderALossAndARestartEachStartOneEpoch() {
+    court.load("sky", 1);
+    long epoch = court.state().epoch().number();
+    court.replaceLeader();
+    assertEquals(epoch + 1, court.state().epoch().number());
+    court.lacking.add(1L);
+    court.kill(3);
+    assertEquals(epoch + 2, court.state().epoch().number());
+    Identity old = Court.NODES.get(2);
+    court.start(new Identity(old.id(), old.host(), 1, 99, true, 99, "data"));
+    assertEquals(epoch + 3, court.state().epoch().number());
+    assertTrue(court.state().roster().isLive(old.id(), 99));
+    assertEquals(0, node(2).owned());
+  }
+
+  @Test
+  void aReturningNodeOwnsNothingUntilItHasTheParts() {
+    long table = court.load("sky", 1);
+    court.kill(3);
+    court.lacking.add(table);
+    court.start(Court.NODES.get(3));
+    assertEquals(0, node(3).owned());
+    assertTrue(node(3).held() > 0);
+    assertEquals(4, cluster().underReplicated());
+    court.lacking.clear();
+    court.pass(100);
+    assertEquals(1, node(3).owned());
+    assertEquals(0, cluster().underReplicated() + cluster().moving());
+  }
+
+  @Test
+  void aDrainedNodeLeavesForGoodButTwoHostsMustStay() {
+    court.load("sky", 1);
+    assertEquals(
+        Refusal.Kind.FORBIDDEN,
+        court.refusal(new Request.Drain(Court.ADA, Members.id(3), true)).kind());
+    court.ask(new Request.Drain(Caller.OPERATOR, Members.id(3), true), Reply.Done.class);
+    assertEquals(0, node(3).held());
+    court.kill(3);
+    assertEquals(3, cluster().nodes().size());
+    court.ask(new Request.Drain(Caller.OPERATOR, Members.id(2), true), Reply.Done.class);
+    assertEquals(
+        Refusal.Kind.FAILED,
+        court.refusal(new Request.Drain(Caller.OPERATOR, Members.id(1), true)).kind());
+  }
+
+  private ClusterStatus cluster() {
+    return court.ask(new Request.DescribeCluster(), Reply.Cluster.class).status();
+  }
+
+  private ClusterStatus.NodeStatus node(int node) {
+    return cluster().nodes().get(node);
+  }
+}

@@ -1,0 +1,109 @@
+package org.accrete.control.membership;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.message.Message;
+import org.accrete.control.message.Post;
+import org.accrete.control.port.Timings;
+import org.accrete.control.reign.ManualClock;
+import org.accrete.control.state.Members;
+import org.accrete.control.state.Roster;
+import org.junit.jupiter.api.Test;
+
+/** Nine nodes, three to a host, in made-up time. Node 0 leads. */
+class DetectorTest {
+  private final ManualClock clock = new ManualClock();
+  private final Roster roster = Members.roster(Members.of(9, 3, 1));
+  private final Set<NodeId> silent = new HashSet<>();
+  private final List<NodeId> probed = new ArrayList<>();
+  private final Detector detector =
+      new Detector(() -> roster, Timings.DEFAULT, clock, new Post((to, _, _) -> probed.add(to)));
+
+  @Test
+  void aRefusedConnectionNeedsNoWaitOnceTheRestOfTheHostHasAnswered() {
+    silent.add(Members.id(4));
+    detector.refused(Members.id(4));
+    assertEquals(List.of(), detector.judge());
+    assertEquals(ids(4), run(10, () -> {}));
+  }
+
+  @Test
+  void aSilentHostIsLostAllAtOnce() {
+    silent.addAll(ids(3, 4, 5));
+    accuse(1, 4);
+    assertEquals(ids(), run(1_000, () -> {}));
+    assertEquals(ids(3, 4, 5), run(200, () -> {}));
+  }
+
+  @Test
+  void aNodeThatAnswersTheLeaderIsNotLostOnOneComplaint() {
+    accuse(1, 4);
+    assertEquals(ids(), run(10_000, () -> {}));
+  }
+
+  @Test
+  void aLeaderThatWasPausedBlamesNobody() {
+    accuse(1, 4);
+    clock.advance(60_000);
+    assertEquals(List.of(), detector.judge());
+  }
+
+  @Test
+  void anAccuserThatHearsNothingIsTheOneLost() {
+    silent.add(Members.id(7));
+    assertEquals(ids(7), run(2_000, () -> List.of(1, 4).forEach(peer -> accuse(7, peer))));
+  }
+
+  @Test
+  void ofNodesThatCannotTalkTheOneInMostDisputesIsLost() {
+    assertEquals(ids(7), run(2_000, () -> List.of(1, 4).forEach(peer -> accuse(7, peer))));
+  }
+
+  @Test
+  void theLeaderNeverEvictsItself() {
+    assertEquals(ids(), run(5_000, () -> detector.refused(Members.id(0))));
+    assertEquals(ids(7), run(2_000, () -> accuse(7, 0)));
+  }
+
+  @Test
+  void lateAnswersBuyPatienceForAWhile() {
+    silent.add(Members.id(4));
+    accuse(1, 4);
+    assertEquals(ids(), run(1_000, () -> {}));
+    detector.heard(Members.id(4));
+    accuse(1, 4);
+    assertEquals(ids(), run(1_700, () -> {}));
+    assertEquals(ids(4), run(500, () -> {}));
+  }
+
+  private void accuse(int accuser, int accused) {
+    detector.suspicion(
+        Members.id(accuser),
+        new Message.Suspicion(Members.id(accused), Message.Symptom.SILENT, 1, 400_000_000));
+  }
+
+  /** Lets time pass until some nodes are lost, and returns them. */
+  private List<NodeId> run(long millis, Runnable eachStep) {
+    for (long passed = 0; passed < millis; passed += 10) {
+      clock.advance(10);
+      eachStep.run();
+      probed.stream().filter(node -> !silent.contains(node)).forEach(detector::heard);
+      probed.clear();
+      List<Detector.Loss> losses = detector.judge();
+      if (!losses.isEmpty()) {
+        return losses.stream().map(Detector.Loss::node).toList();
+      }
+    }
+    return List.of();
+  }
+
+  private static List<NodeId> ids(int... nodes) {
+    return IntStream.of(nodes).mapToObj(Members::id).toList();
+  }
+}

@@ -1,0 +1,46 @@
+package org.accrete.control.membership;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.control.message.Post;
+import org.accrete.control.state.Identity;
+import org.accrete.control.state.Members;
+import org.junit.jupiter.api.Test;
+
+class DoorTest {
+  private final Identity node = Members.of(1, 1, 1).getFirst().identity();
+  private final Door door = new Door(new Post((_, _, _) -> {}));
+
+  @Test
+  void aNodeThatCanSendButNotReceiveStaysOut() {
+    door.knock(node);
+    assertEquals(List.of(), door.open(0));
+    door.echo(node.id(), node.incarnation() + 1, 0);
+    assertEquals(List.of(), door.open(0));
+  }
+
+  @Test
+  void aFlappingNodeWaitsLongerEachTimeUntilItIsForgiven() {
+    List<Long> waits = new ArrayList<>();
+    long now = 0;
+    for (int flap = 0; flap < 8; flap++) {
+      waits.add(waitAfterEviction(now));
+      now += waits.getLast();
+    }
+    assertEquals(List.of(0L, 1_000L, 2_000L, 4_000L, 8_000L, 16_000L, 30_000L, 30_000L), waits);
+    assertEquals(0, waitAfterEviction(now + 600_000));
+  }
+
+  private long waitAfterEviction(long evictedAt) {
+    door.evicted(new Detector.Loss(node.id(), "flapped", 0, false), evictedAt);
+    for (long now = evictedAt; ; now += 100) {
+      door.knock(node);
+      door.echo(node.id(), node.incarnation(), now);
+      if (!door.open(now).isEmpty()) {
+        return now - evictedAt;
+      }
+    }
+  }
+}

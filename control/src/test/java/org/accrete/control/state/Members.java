@@ -1,0 +1,25 @@
+package org.accrete.control.state;
+
+import java.util.List;
+import java.util.stream.IntStream;
+import org.accrete.base.world.NodeId;
+
+/** Members for tests. The first leads, and the first three are coordinators. */
+public final class Members {
+  private Members() {}
+
+  public static NodeId id(int node) {
+    return new NodeId("n%04d:1".formatted(node));
+  }
+
+  public static List<Member> of(int nodes, int nodesPerHost, int workers) {
+    return IntStream.range(0, nodes)
+        .mapToObj(n -> new Identity(id(n), "host" + n / nodesPerHost, workers, n, n < 3, n, "data"))
+        .map(identity -> new Member(identity, true, false))
+        .toList();
+  }
+
+  public static Roster roster(List<Member> members) {
+    return new Roster(new Epoch(1, members.getFirst().id(), 1, true), members, List.of());
+  }
+}
