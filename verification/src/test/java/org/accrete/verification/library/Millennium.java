@@ -62,6 +62,17 @@ final class Millennium {
     return rows;
   }
 
+  /** A halo's range of ids ends at the first whose descendant lies before the range. */
+  Rows closure() {
+    Rows rows = new Rows();
+    for (long id : haloes.keySet()) {
+      haloes.tailMap(id).values().stream()
+          .takeWhile(halo -> halo.id == id || halo.descendant >= id)
+          .forEach(halo -> rows.add("progenitor", id, halo.id));
+    }
+    return rows;
+  }
+
   private void addFormation(Halo galaxy, Rows rows) {
     Halo after = galaxy;
     for (Halo before : mainBranch(galaxy)) {

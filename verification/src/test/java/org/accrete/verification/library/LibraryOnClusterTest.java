@@ -1,0 +1,96 @@
+package org.accrete.verification.library;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Values;
+import org.accrete.cli.Accrete;
+import org.accrete.language.Compiler;
+import org.accrete.language.program.Program;
+import org.accrete.language.program.Relation;
+import org.accrete.verification.reference.Value;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/**
+ * The library as an analyst uses it: files loaded into three processes, through the command line.
+ */
+final class LibraryOnClusterTest extends LibraryAnswers {
+  @TempDir private static Path cluster;
+  @TempDir private static Path scratch;
+
+  @BeforeAll
+  static void start() {
+    accrete("cluster", "start", "--dir=" + cluster, "--nodes=3", "--threads=2", "--memory=1G");
+  }
+
+  @AfterAll
+  static void stop() {
+    accrete("cluster", "stop", "--cluster=" + cluster);
+  }
+
+  /** Too much for the reference evaluator: every halo's tree, not only the roots'. */
+  @Test
+  void theWholeClosureIsRangesOfIds() throws IOException {
+    Millennium trees = new Millennium();
+    Rows given = trees.given();
+    given.of("halo").forEach(halo -> given.of("galaxy").add(halo.subList(0, 1)));
+    Rows expected = trees.closure();
+    assertEquals(314_771 + 12_920, expected.of("progenitor").size());
+    expected.assertSame("progenitor", answer(Library.text("progenitors"), given));
+  }
+
+  @Override
+  Rows answer(String text, Rows given) throws IOException {
+    Path folder = Files.createTempDirectory(scratch, "case");
+    Path file = Files.writeString(folder.resolve("program.dl"), text);
+    Program program = Compiler.compile(file.toString(), text);
+    for (Relation input : program.inputs()) {
+      Files.write(
+          folder.resolve(input.name() + ".facts"),
+          given.of(input.name()).stream().map(LibraryOnClusterTest::line).toList());
+    }
+    String dataset = folder.getFileName().toString();
+    accrete("load", dataset, "--schema=" + file, "-F=" + folder, "--cluster=" + cluster);
+    accrete(
+        "query", file.toString(), "--dataset=" + dataset, "-D=" + folder, "--cluster=" + cluster);
+
+    Rows rows = new Rows();
+    for (Relation output : program.outputs()) {
+      for (String line : Files.readAllLines(folder.resolve(output.name() + ".csv"))) {
+        assertTrue(rows.of(output.name()).add(row(output, line)), "repeated: " + line);
+      }
+    }
+    return rows;
+  }
+
+  private static String line(List<Value> row) {
+    return row.stream().map(Value::toString).collect(Collectors.joining("\t"));
+  }
+
+  private static List<Value> row(Relation relation, String line) {
+    Symbols symbols = new Symbols();
+    Iterator<String> fields = List.of(line.split("\t", -1)).iterator();
+    return relation.readTypes().stream()
+        .map(type -> Value.decode(type, Values.parse(type, fields.next(), symbols), symbols))
+        .toList();
+  }
+
+  private static void accrete(String... arguments) {
+    ByteArrayOutputStream said = new ByteArrayOutputStream();
+    PrintStream stream = new PrintStream(said, true, UTF_8);
+    assertEquals(0, Accrete.run(stream, stream, arguments), () -> said.toString(UTF_8));
+  }
+}
