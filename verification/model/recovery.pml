@@ -1,0 +1,235 @@
+/*
+ * Termination and recovery of one stage, small enough to check every interleaving.
+ *
+ * Two partitions derive four facts. Fact 0 is input; fact 3 is reached through an exchange:
+ *
+ *     fact 0 (partition 1) -> fact 1 (partition 0) -> fact 2 (partition 1)
+ *                                                  -> passing row (partition 1) -> fact 3 (partition 0)
+ *
+ * Checkpoints are cut at any time. Up to FAULTS times a new epoch begins, in which each partition
+ * keeps its state, falls back to its checkpoint, or has nothing, and hears of the rewind in its own
+ * time. (Workers that go on in the old epoch for a while meet only each other, so that is the same
+ * as a later fault.) The claim is the assertion in Conductor: when the stage is declared finished,
+ * every fact is there.
+ *
+ * Left out: consensus (commits are atomic), credit, hubs, merged columns and snapshots. The
+ * simulator covers those.
+ *
+ *     spin -run -DSAFETY -m100000 recovery.pml
+ *
+ * Defined before -run, each of these must break the claim:
+ *     -DONE_WAVE         finish after a single quiet wave
+ *     -DNO_HISTORY       an old state ignores the rewinds that it missed
+ *     -DNO_REFIRE        survivors do not fire again
+ *     -DNO_DRAIN         a generation is covered as soon as the next is announced
+ *     -DNEVER_FINISHES   claims that the stage cannot finish after the last fault, to show that it can
+ */
+
+#ifndef FAULTS
+#define FAULTS 2
+#endif
+
+#define PARTITIONS 2
+#define FACTS 4
+#define PASSING 4
+#define MESSAGES 5
+#define HOME(m) (m == 1 || m == 3 -> 0 : 1)
+
+/* A fact is absent, pending, or stamped with a generation. Each attempt has two generations. */
+#define ABSENT 0
+#define PENDING 255
+#define NOTHING 0
+#define EVERYTHING 254
+#define FIRST(attempt) (2 * (attempt) + 1)
+#define MIN(a, b) ((a) < (b) -> (a) : (b))
+
+byte fact[FACTS], covers[PARTITIONS], attempt[PARTITIONS];
+byte savedFact[FACTS], savedCovers[PARTITIONS], savedAttempt[PARTITIONS];
+
+/* Committed. An epoch in which the stage gets as far as a rewind is an attempt. */
+byte epoch, attempts = 1, rewoundEpoch;
+byte rewindPoint[FAULTS + 1];
+
+/* Each worker's, for one epoch. Its generation is 0 until it has undergone the epoch's rewind. */
+byte generation[PARTITIONS];
+short balance[PARTITIONS], olderBalance[PARTITIONS];
+byte traffic[PARTITIONS], olderTraffic[PARTITIONS];
+
+/* At most one of each message is on its way in an epoch. Generation 0 means none. */
+byte messageGeneration[MESSAGES];
+
+hidden byte point;
+byte i;
+
+inline count(p, stamp, sign) {
+  balance[p] = balance[p] + sign;
+  traffic[p]++;
+  if
+  :: stamp == FIRST(attempt[p]) -> olderBalance[p] = olderBalance[p] + sign; olderTraffic[p]++
+  :: else
+  fi
+}
+
+inline send(p, m, stamp) {
+  messageGeneration[m] = stamp;
+  count(p, stamp, 1)
+}
+
+/* Sets point to the earliest rewind that the partition has not undergone. */
+inline missedPoint(p) {
+  point = EVERYTHING;
+#ifdef NO_HISTORY
+  if
+  :: rewoundEpoch == epoch -> point = rewindPoint[attempts - 1]
+  :: else
+  fi
+#else
+  for (i : attempt[p] + 1 .. attempts - 1) { point = MIN(point, rewindPoint[i]) }; i = 0
+#endif
+}
+
+#define forFactsOf(p, array, value) \
+  for (i : 0 .. FACTS - 1) { array[i] = (HOME(i) == p -> value : array[i]) }; i = 0
+
+inline enterEpoch(p) {
+  if
+  :: skip
+  :: forFactsOf(p, fact, savedFact[i]); covers[p] = savedCovers[p]; attempt[p] = savedAttempt[p]
+  :: forFactsOf(p, fact, (i == 0 -> PENDING : ABSENT)); covers[p] = NOTHING; attempt[p] = 0
+  fi;
+  generation[p] = 0;
+  balance[p] = 0; olderBalance[p] = 0; traffic[p] = 0; olderTraffic[p] = 0
+}
+
+#define RUNNING(p) (generation[p] != 0)
+#define MAY_FIRE(p, f) (RUNNING(p) && HOME(f) == p && fact[f] == PENDING)
+#define ARRIVED(p, m) (RUNNING(p) && HOME(m) == p && messageGeneration[m] != 0)
+
+inline merge(p, f) {
+  count(p, messageGeneration[f], -1);
+  messageGeneration[f] = 0;
+  fact[f] = (fact[f] == ABSENT -> PENDING : fact[f])
+}
+
+proctype Worker(byte p) {
+end:
+  do
+  :: d_step { MAY_FIRE(p, 0) -> send(p, 1, generation[p]); fact[0] = generation[p] }
+  :: d_step {
+       MAY_FIRE(p, 1) ->
+       send(p, 2, generation[p]); send(p, PASSING, generation[p]); fact[1] = generation[p]
+     }
+  :: d_step { ARRIVED(p, 1) -> merge(p, 1) }
+  :: d_step { ARRIVED(p, 2) -> merge(p, 2); fact[2] = FIRST(0) }
+  :: d_step { ARRIVED(p, 3) -> merge(p, 3); fact[3] = FIRST(0) }
+  :: d_step {
+       ARRIVED(p, PASSING) ->
+       point = MIN(messageGeneration[PASSING], generation[p]);
+       send(p, 3, point);
+       count(p, messageGeneration[PASSING], -1);
+       messageGeneration[PASSING] = 0
+     }
+  :: d_step {
+       /* Cut a checkpoint, if a fault can still come to use it. */
+       RUNNING(p) && covers[p] > savedCovers[p] && epoch < FAULTS ->
+       forFactsOf(p, savedFact, fact[i]);
+       savedCovers[p] = covers[p]; savedAttempt[p] = attempt[p]
+     }
+  :: d_step {
+       /* Undergo the rewind. Facts 2 and 3 have no consequences, so they need no firing. */
+       !RUNNING(p) && rewoundEpoch == epoch ->
+       missedPoint(p);
+#ifndef NO_REFIRE
+       forFactsOf(p, fact, (i < 2 && fact[i] > point -> PENDING : fact[i]));
+#endif
+       covers[p] = MIN(covers[p], point);
+       attempt[p] = attempts - 1;
+       generation[p] = FIRST(attempt[p])
+     }
+  od
+}
+
+active proctype Conductor() {
+  byte myEpoch, announced = FIRST(0), drained, least;
+  bit idle, order, visits;
+  short sum, olderSum;
+  /* Sent plus received. With a balance of zero, equal totals are equal counts. 255: not quiet. */
+  byte total, olderTotal, quiet = 255, olderQuiet = 255;
+
+wave:
+  atomic {
+    idle = true; sum = 0; olderSum = 0; total = 0; olderTotal = 0; least = EVERYTHING; visits = 0;
+    if
+    :: myEpoch != epoch -> myEpoch = epoch; announced = 0; drained = 0; quiet = 255; olderQuiet = 255
+    :: else
+    fi;
+    select (order : 0 .. 1)
+  }
+visit:
+  atomic {
+    if
+    :: myEpoch != epoch -> goto wave
+    :: myEpoch == epoch && announced == 0 ->
+       d_step { missedPoint(order); least = MIN(least, MIN(covers[order], point)) }
+    :: myEpoch == epoch && announced != 0 && RUNNING(order) ->
+       generation[order] = announced;
+       covers[order] = (drained > covers[order] -> drained : covers[order]);
+       idle = idle && fact[1 - order] != PENDING;
+       sum = sum + balance[order]; olderSum = olderSum + olderBalance[order];
+       total = total + traffic[order]; olderTotal = olderTotal + olderTraffic[order]
+    fi;
+    if
+    :: visits == 0 -> visits = 1; order = 1 - order; goto visit
+    :: else
+    fi
+  }
+  atomic {
+    if
+    :: myEpoch != epoch
+    :: myEpoch == epoch && announced == 0 ->
+       rewindPoint[attempts] = least; announced = FIRST(attempts); attempts++; rewoundEpoch = epoch
+    :: myEpoch == epoch && announced != 0 ->
+#ifdef ONE_WAVE
+       quiet = total;
+#endif
+       if
+       :: idle && sum == 0 && total == quiet ->
+          assert(fact[1] != ABSENT && fact[2] != ABSENT && fact[3] != ABSENT);
+#ifdef NEVER_FINISHES
+          assert(epoch < FAULTS)
+#endif
+       :: else
+       fi;
+       quiet = (idle && sum == 0 -> total : 255);
+       if
+       :: announced == FIRST(attempts - 1) && epoch < FAULTS -> announced++
+       :: announced == FIRST(attempts - 1)
+       :: else ->
+#ifdef NO_DRAIN
+          olderSum = 0; olderQuiet = olderTotal;
+#endif
+          drained = (olderSum == 0 && olderTotal == olderQuiet -> announced - 1 : drained);
+          olderQuiet = (olderSum == 0 -> olderTotal : 255)
+       fi
+    fi;
+    idle = true; sum = 0; olderSum = 0; total = 0; olderTotal = 0; least = 0; visits = 0; order = 0
+  }
+  goto wave
+}
+
+init {
+  atomic {
+    fact[0] = PENDING; savedFact[0] = PENDING;
+    generation[0] = FIRST(0); generation[1] = FIRST(0);
+    run Worker(0); run Worker(1)
+  }
+end:
+  do
+  :: atomic {
+       epoch < FAULTS ->
+       epoch++;
+       for (i : 0 .. MESSAGES - 1) { messageGeneration[i] = 0 }
+       enterEpoch(0); enterEpoch(1)
+     }
+  od
+}

@@ -1,0 +1,59 @@
+package org.accrete.verification.model;
+
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Has Spin search every interleaving of {@code model/recovery.pml}. */
+class RecoveryModelTest {
+  @TempDir Path folder;
+
+  @Test
+  void noInterleavingFinishesWithAFactMissing() throws Exception {
+    String verdict = search("INTACT");
+    assertTrue(verdict.contains("errors: 0"), verdict);
+    assertFalse(verdict.contains("not completed") || verdict.contains("too small"), verdict);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ONE_WAVE", "NO_HISTORY", "NO_REFIRE", "NO_DRAIN"})
+  void eachSafeguardIsNeeded(String flaw) throws Exception {
+    String verdict = search(flaw);
+    assertTrue(verdict.contains("assertion violated (((fact"), verdict);
+  }
+
+  @Test
+  void theStageCanFinishAfterTheLastFault() throws Exception {
+    String verdict = search("NEVER_FINISHES");
+    assertTrue(verdict.contains("assertion violated (epoch"), verdict);
+  }
+
+  private String search(String variant) throws IOException, InterruptedException {
+    boolean installed =
+        Pattern.compile(File.pathSeparator)
+            .splitAsStream(System.getenv().getOrDefault("PATH", ""))
+            .anyMatch(place -> Files.isExecutable(Path.of(place, "spin")));
+    assumeTrue(installed, "the model is not checked: install spin and a C compiler");
+    Files.copy(Path.of("model", "recovery.pml"), folder.resolve("recovery.pml"));
+    Process spin =
+        new ProcessBuilder(
+                "spin", "-D" + variant, "-run", "-O2", "-DSAFETY", "-m100000", "recovery.pml")
+            .directory(folder.toFile())
+            .redirectErrorStream(true)
+            .start();
+    String output = new String(spin.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+    spin.waitFor();
+    return output;
+  }
+}
