@@ -255,6 +255,7 @@ components:
         ready: *boolean
         partitions: *integer
         under_replicated: *integer
+        moving: *integer
         redundant: *boolean
         nodes:
           type: array

@@ -8,6 +8,7 @@ import java.util.List;
  * @param url the console, on the node that answered
  * @param ready whether the cluster has formed and takes loads and queries
  * @param underReplicated how many partitions lack a copy
+ * @param moving how many partitions are being handed to another node
  * @param redundant false on a one-host cluster, where no second copy can exist
  */
 public record ClusterStatus(
@@ -16,6 +17,7 @@ public record ClusterStatus(
     boolean ready,
     int partitions,
     int underReplicated,
+    int moving,
     boolean redundant,
     List<Member> nodes) {
 

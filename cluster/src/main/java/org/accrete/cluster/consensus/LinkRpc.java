@@ -12,6 +12,7 @@ import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotReplyProto;
 import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotResult;
 import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexReplyProto;
 import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
@@ -51,16 +52,23 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
       throws IOException {
     NodeId to = addressee(request.getServerRequest());
     Duration patience = request.getEntriesCount() == 0 ? HEARTBEAT_PATIENCE : WRITE_PATIENCE;
-    return AppendEntriesReplyProto.parseFrom(
-        Calls.await(fellows.ask(to, new Request.Append(request.toByteArray()), patience)));
+    AppendEntriesReplyProto reply =
+        AppendEntriesReplyProto.parseFrom(
+            Calls.await(fellows.ask(to, new Request.Append(request.toByteArray()), patience)));
+    withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
+    return reply;
   }
 
   @Override
   public InstallSnapshotReplyProto installSnapshot(InstallSnapshotRequestProto request)
       throws IOException {
     NodeId to = addressee(request.getServerRequest());
-    return InstallSnapshotReplyProto.parseFrom(
-        Calls.await(fellows.ask(to, new Request.Install(request.toByteArray()), WRITE_PATIENCE)));
+    InstallSnapshotReplyProto reply =
+        InstallSnapshotReplyProto.parseFrom(
+            Calls.await(
+                fellows.ask(to, new Request.Install(request.toByteArray()), WRITE_PATIENCE)));
+    withholdIf(reply.getResult() == InstallSnapshotResult.NOT_LEADER);
+    return reply;
   }
 
   @Override
@@ -117,6 +125,16 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
   @Override
   public void close() {}
+
+  /**
+   * Ratis steps down holding a lock, and waits for senders that need that lock to report a higher
+   * term, which freezes the server for five seconds. So they never hear of one: {@link Watch} does.
+   */
+  private static void withholdIf(boolean deposed) throws IOException {
+    if (deposed) {
+      throw new IOException("the follower knows a later term");
+    }
+  }
 
   private static NodeId addressee(RaftRpcRequestProto request) {
     return Peers.node(request.getReplyId());

@@ -18,6 +18,7 @@ import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
@@ -106,19 +107,23 @@ final class Replica implements AutoCloseable {
    * has been held since the last entry, and then its own timeouts take over.
    */
   boolean standForElection() throws IOException {
-    RaftRpcRequestProto.Builder header =
-        RaftRpcRequestProto.newBuilder()
-            .setRequestorId(leader().map(Peers::id).orElse(server.getId()).toByteString())
-            .setReplyId(server.getId().toByteString())
-            .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Peers.GROUP.toByteString()));
     return server
         .startLeaderElection(
             StartLeaderElectionRequestProto.newBuilder()
-                .setServerRequest(header)
+                .setServerRequest(from(leader().map(Peers::id).orElse(server.getId())))
                 .setLeaderLastEntry(lastEntry().toProto())
                 .build())
         .getServerReply()
         .getSuccess();
+  }
+
+  /** Steps down into a later term, as on hearing a candidate whose log is too short to vote for. */
+  void learnTerm(NodeId source, long term) throws IOException {
+    server.requestVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(from(Peers.id(source)))
+            .setCandidateTerm(term)
+            .build());
   }
 
   byte[] vote(byte[] message) throws IOException {
@@ -160,6 +165,13 @@ final class Replica implements AutoCloseable {
     if (!probation.proven() && !probation.mayHeed(term)) {
       throw new IOException("not yet sure that term " + term + " is the latest");
     }
+  }
+
+  private RaftRpcRequestProto.Builder from(RaftPeerId sender) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(sender.toByteString())
+        .setReplyId(server.getId().toByteString())
+        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(Peers.GROUP.toByteString()));
   }
 
   private TermIndex lastEntry() {

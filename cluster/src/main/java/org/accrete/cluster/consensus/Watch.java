@@ -74,6 +74,7 @@ final class Watch {
     }
     lastRoundNanos = now;
     fellows.others().forEach(other -> once(asking, other, () -> ask(other)));
+    stepDownIfDeposed();
     Standing own = standing();
     Optional<NodeId> leader = replica.leader();
     if (leader.isPresent() && !leader.equals(reported)) {
@@ -100,6 +101,15 @@ final class Watch {
           broken.remove(other);
           replica.probation().witness(other, standing.term());
         });
+  }
+
+  private void stepDownIfDeposed() throws IOException {
+    for (Map.Entry<NodeId, Standing> other : fresh().entrySet()) {
+      long term = other.getValue().term();
+      if (replica.leader().equals(Optional.of(fellows.self())) && term > replica.term()) {
+        replica.learnTerm(other.getKey(), term);
+      }
+    }
   }
 
   private void admit(NodeId node, Standing standing) {

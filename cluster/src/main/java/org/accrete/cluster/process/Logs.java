@@ -37,7 +37,9 @@ public final class Logs {
       StringWriter line = new StringWriter();
       PrintWriter out = new PrintWriter(line);
       Instant when = event.getInstant().truncatedTo(ChronoUnit.MILLIS);
-      out.println(when + " " + event.getLevel() + " " + formatMessage(event));
+      // A message may quote a client's text or a garbled file, which must not forge a line.
+      String message = formatMessage(event).replaceAll("[\\p{Cc}\\uFFFD]+", " ");
+      out.println(when + " " + event.getLevel() + " " + message);
       if (event.getThrown() != null) {
         event.getThrown().printStackTrace(out);
       }

@@ -24,6 +24,7 @@ final class Views {
         up >= (status.partitions() > 0 ? 1 : Math.max(1, site.expectedNodes())),
         status.partitions(),
         status.underReplicated(),
+        status.moving(),
         status.redundant(),
         nodes);
   }
