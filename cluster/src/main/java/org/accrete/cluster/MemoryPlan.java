@@ -30,7 +30,6 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
         "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
         "-XX:+UseG1GC",
         "-XX:ActiveProcessorCount=" + Math.max(2, threads),
-        "-XX:+ExitOnOutOfMemoryError",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
   }

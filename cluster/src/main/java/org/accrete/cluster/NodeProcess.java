@@ -19,6 +19,7 @@ import org.accrete.cluster.consensus.RaftConsensus;
 import org.accrete.cluster.consensus.SoloConsensus;
 import org.accrete.cluster.http.HttpServer;
 import org.accrete.cluster.process.DataFolder;
+import org.accrete.cluster.process.Halt;
 import org.accrete.cluster.process.Logs;
 import org.accrete.cluster.routes.Api;
 import org.accrete.cluster.routes.Site;
@@ -45,6 +46,7 @@ public final class NodeProcess implements AutoCloseable {
   /** Returns once the node listens. It joins its cluster in the background. */
   public static NodeProcess start(NodeSettings settings) throws StartFailure {
     Logs.configure(Level.INFO);
+    Halt.whenAnyThreadRunsOutOfMemory();
     Door door = Door.of(settings);
     NodeProcess process = new NodeProcess(settings);
     try {

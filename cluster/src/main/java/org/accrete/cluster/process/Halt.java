@@ -15,6 +15,16 @@ public final class Halt {
 
   private Halt() {}
 
+  /** For threads that libraries start, which would otherwise die unnoticed. */
+  public static void whenAnyThreadRunsOutOfMemory() {
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+      if (failure instanceof OutOfMemoryError) {
+        because(thread.getName(), failure);
+      }
+      LOG.log(Level.WARNING, "thread " + thread.getName() + " failed", failure);
+    });
+  }
+
   public static void because(String where, Throwable failure) {
     try {
       LOG.log(Level.SEVERE, "stopping: a defect in " + where + "; please report this", failure);

@@ -4,6 +4,7 @@ import static org.accrete.cluster.routes.Futures.await;
 
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.Objects;
 import org.accrete.base.columns.Digest;
 import org.accrete.cluster.api.Output;
 import org.accrete.cluster.api.Schema;
@@ -37,11 +38,13 @@ final class Answers {
       return outputs;
     }
 
-    Map<String, Long> sizes() {
+    /** Only a status has these rows: a relation that is just counted is not in an answer. */
+    Map<String, Long> sizes(Map<String, Output> counted) {
       Map<String, Long> sizes = new LinkedHashMap<>();
       program.relations().stream()
           .filter(Relation::printSize)
-          .forEach(declared -> sizes.put(declared.name(), relation(declared.name()).rows()));
+          .map(Relation::name)
+          .forEach(name -> sizes.put(name, Objects.requireNonNull(counted.get(name)).rows()));
       return sizes;
     }
 

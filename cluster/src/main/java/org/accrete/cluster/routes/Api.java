@@ -59,7 +59,8 @@ public final class Api implements Handler {
       return Reply.of(Views.problem(error));
     } catch (InputError | IllegalArgumentException error) {
       return Reply.of(Problem.Kind.INVALID, String.valueOf(error.getMessage()));
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      // One request must not take the node down, and then each node at which it is repeated.
       LOG.log(Level.WARNING, "failed to answer " + method + " " + target, e);
       return Reply.of(
           Problem.Kind.FAILED, "node " + site.self() + " failed to answer; its log says why");

@@ -35,7 +35,7 @@ final class QueryViews {
                 new QueryStatus.Recovery(each.cause(), each.lostSeconds(), each.atSeconds()))
             .toList(),
         result.map(Answers.Compiled::outputs).orElse(brief),
-        result.map(Answers.Compiled::sizes).orElse(Map.of()),
+        result.map(found -> found.sizes(brief)).orElse(Map.of()),
         status.analyst(),
         status.programName(),
         status.dataset().orElse(null),
