@@ -13,7 +13,7 @@ process can leave a whole, valid file that exists only in the page cache.
 **The receiver pulls.** Publishing, repair, fetching on demand and reading a result are one protocol: the receiver asks for
 256 KiB chunks, within one window for the whole node, and asks again elsewhere if they stop coming. We considered pushing
 with acknowledgements, but then 199 publishers each fill a window at one receiver, and repair needs a second protocol.
-A publisher only repeats an offer until it hears "stored"; a part of one chunk rides in the offer, so it takes one round trip.
+A publisher only repeats an offer until it hears "stored"; a part of up to 64 KiB rides in the offer, so it takes one round trip.
 
 **Nobody records where files are.** A node asks the partition's replicas, and then everyone. The alternative, a list of
 holders in the catalogue, needs a commit for each repaired part and is wrong as soon as a disk is. A part is reported

@@ -22,6 +22,9 @@ import org.accrete.workloads.Recipe;
 public final class Loader {
   private static final int MOST_TASKS_AT_ONCE = 2048;
 
+  /** One makes rows while the other waits for two disks. */
+  private static final long TASKS_PER_WORKER = 2;
+
   private final Connection connection;
   private final String dataset;
   private final boolean append;
@@ -67,7 +70,7 @@ public final class Loader {
     return finish(
         load,
         source.tasks().size(),
-        Math.clamp(workers, 1, MOST_TASKS_AT_ONCE),
+        Math.clamp(TASKS_PER_WORKER * workers, 1, MOST_TASKS_AT_ONCE),
         job -> store(Request.post(load + "/tasks", source.tasks().get(job)), job));
   }
 

@@ -15,8 +15,8 @@ import org.accrete.storage.Download.Urgency;
  * at a limited rate, and almost none while a reader is waiting.
  */
 final class Downloads {
-  private static final int WINDOW_CHUNKS = 96;
-  private static final int REPAIR_WINDOW_CHUNKS = 32;
+  private static final int WINDOW_CHUNKS = 64;
+  private static final int REPAIR_WINDOW_CHUNKS = 24;
   private static final long NANOS_PER_REPAIR_CHUNK =
       SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
 

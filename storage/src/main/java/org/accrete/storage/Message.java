@@ -5,7 +5,7 @@ import org.accrete.base.table.Part;
 
 /** What nodes say to each other about parts. Any of it may be lost, late or said again. */
 sealed interface Message {
-  /** Keep this part; ask me for its chunks. If it has only one, that may be the frame's payload. */
+  /** Keep this part; ask me for its chunks. A small part may be the frame's payload. */
   record Offer(Part part) implements Message {}
 
   /** The offered part is fsynced here. */

@@ -26,6 +26,9 @@ import org.accrete.engine.port.Decisions.Durable;
 final class Publication {
   private static final long REPEAT_NANOS = SECOND / 2;
 
+  /** Bytes in an offer pass no window, so only a part of this fraction of a chunk rides in one. */
+  private static final int INLINE_DIVISOR = 4;
+
   private final Surroundings world;
   private final Ledger ledger;
   private final Part part;
@@ -116,7 +119,8 @@ final class Publication {
     Long last = offeredNanos.get(keeper);
     if (last == null || world.nanos() - last > REPEAT_NANOS) {
       offeredNanos.put(keeper, world.nanos());
-      boolean inline = last == null && world.chunking().count(part) == 1;
+      boolean inline =
+          last == null && part.bytes() <= world.chunking().chunkBytes() / INLINE_DIVISOR;
       Frame frame = Frame.of(new Message.Offer(part), inline ? (int) part.bytes() : 0);
       frame.payload().copyFrom(bytes.asSlice(0, frame.payload().byteSize()));
       world.send(keeper, frame);

@@ -22,7 +22,7 @@ import org.accrete.engine.port.Parts;
 /** One node's table files, and its share in keeping each on two hosts. Safe for any thread. */
 public final class Storage implements Parts {
   /** Further frames are dropped, which the protocol mends like any other loss. */
-  private static final long MAX_QUEUED_FRAME_BYTES = 96 << 20;
+  private static final long MAX_QUEUED_FRAME_BYTES = 48 << 20;
 
   private static final int FRAME_OVERHEAD_BYTES = 256;
 

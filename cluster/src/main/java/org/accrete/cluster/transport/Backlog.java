@@ -11,12 +11,12 @@ import org.accrete.base.world.Network.Traffic;
  * The frames that one link has yet to write. Any thread adds; the link's event loop takes.
  *
  * <p>Senders bound what they have in flight, so the limits here are reached only when a peer has
- * gone silent. Then new frames are refused, and the link reports them as lost.
+ * gone silent. Then new frames are refused, those of parts first.
  */
 final class Backlog {
   private static final int WRITE_BYTES = 128 << 10;
   private static final int OVERHEAD_BYTES = 64;
-  private static final long NODE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 3;
+  private static final long NODE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 2;
   private static final long LINK_LIMIT_BYTES = Math.min(256 << 20, NODE_LIMIT_BYTES / 2);
 
   /** What a link may hold however much the others do. */
@@ -39,8 +39,8 @@ final class Backlog {
 
   boolean offer(Traffic traffic, byte[] frame) {
     long held = bytes.get();
-    if (held > LINK_LIMIT_BYTES
-        || (held > LINK_RESERVE_BYTES && nodeBytes.get() > NODE_LIMIT_BYTES)) {
+    long nodeLimit = traffic == Traffic.PARTS ? NODE_LIMIT_BYTES / 2 : NODE_LIMIT_BYTES;
+    if (held > LINK_LIMIT_BYTES || (held > LINK_RESERVE_BYTES && nodeBytes.get() > nodeLimit)) {
       return false;
     }
     account((long) frame.length + OVERHEAD_BYTES);

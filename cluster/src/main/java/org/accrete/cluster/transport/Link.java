@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * One direction of one lane to one peer, through any number of connections.
  *
- * <p>Invariant: every frame is either delivered once or followed by {@link LinkWatcher#linkBroken}.
- * Frames are lost only when the backlog refuses them or a connection ends, and both report
- * afterwards. Apart from {@link #send}, everything runs on the link's event loop.
+ * <p>Invariant: every frame but a shed chunk of a part is either delivered once or followed by
+ * {@link LinkWatcher#linkBroken}. Frames are lost only when the backlog refuses them or a
+ * connection ends, and both report afterwards. Apart from {@link #send}, everything runs on the
+ * link's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class Link {
@@ -44,7 +45,7 @@ final class Link {
 
   private final Shared shared;
   private final NodeId peer;
-  private final boolean urgent;
+  private final Lane lane;
   private final EventLoop loop;
   private final Backlog backlog;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
@@ -54,16 +55,17 @@ final class Link {
   private boolean carriedFrames;
   private int probesLeft;
 
-  Link(Shared shared, NodeId peer, boolean urgent) {
+  Link(Shared shared, NodeId peer, Lane lane) {
     this.shared = shared;
     this.peer = peer;
-    this.urgent = urgent;
+    this.lane = lane;
     this.loop = shared.sockets().nextLoop();
     this.backlog = new Backlog(shared.backlogBytes());
   }
 
   void send(Traffic traffic, byte[] frame) {
-    if (!backlog.offer(traffic, frame)) {
+    // Downloads ask again for what they miss, so shedding their chunks is not worth an epoch.
+    if (!backlog.offer(traffic, frame) && traffic != Traffic.PARTS) {
       overflowed.set(true);
     }
     queueTurn();
@@ -111,7 +113,7 @@ final class Link {
   }
 
   private void dial(InetSocketAddress address) {
-    ChannelFuture attempt = shared.sockets().dial(loop, address, urgent, new Events());
+    ChannelFuture attempt = shared.sockets().dial(loop, address, lane, new Events());
     attempt.addListener(_ -> {
       if (attempt.isSuccess()) {
         connected(attempt.channel());

@@ -4,7 +4,10 @@ import org.accrete.base.world.NodeId;
 
 /** Hears about trouble with peers, on any thread. It must not block. */
 public interface LinkWatcher {
-  /** Frames sent to this peer before now may have been lost. Every loss is followed by a call. */
+  /**
+   * Frames sent to this peer before now may have been lost. A call follows every loss but that of
+   * {@code PARTS} frames from a full queue.
+   */
   void linkBroken(NodeId peer);
 
   /** The peer's machine answered that nothing listens on its port, so its process is gone. */

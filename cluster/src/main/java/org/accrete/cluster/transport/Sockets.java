@@ -39,11 +39,6 @@ final class Sockets implements AutoCloseable {
   private static final int BACKLOG = 4096;
   private static final int CONNECT_TIMEOUT_MILLIS = 2000;
 
-  // TCP doubles its wait after each loss, so a connection that sat out a long partition would stay
-  // silent for as long again after it healed. We give it up early and dial afresh instead.
-  private static final int URGENT_SILENCE_MILLIS = 4000;
-  private static final int BULK_SILENCE_MILLIS = 8000;
-
   private static final int KEEPALIVE_SECONDS = 30;
   private static final WriteBufferWaterMark WRITE_BUFFER =
       new WriteBufferWaterMark(64 << 10, 256 << 10);
@@ -74,8 +69,7 @@ final class Sockets implements AutoCloseable {
         Integer.parseInt(node.address().substring(colon + 1)));
   }
 
-  ChannelFuture dial(
-      EventLoop loop, InetSocketAddress address, boolean urgent, ChannelHandler handler) {
+  ChannelFuture dial(EventLoop loop, InetSocketAddress address, Lane lane, ChannelHandler handler) {
     Bootstrap dialler =
         new Bootstrap()
             .group(loop)
@@ -86,9 +80,7 @@ final class Sockets implements AutoCloseable {
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
             .handler(secured(true, () -> handler));
     if (EPOLL) {
-      dialler.option(
-          EpollChannelOption.TCP_USER_TIMEOUT,
-          urgent ? URGENT_SILENCE_MILLIS : BULK_SILENCE_MILLIS);
+      dialler.option(EpollChannelOption.TCP_USER_TIMEOUT, lane.silenceMillis);
     }
     return dialler.connect(address);
   }

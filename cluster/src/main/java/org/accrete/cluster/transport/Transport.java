@@ -19,13 +19,13 @@ import org.jspecify.annotations.Nullable;
  * The real {@link Network}, on the one port that a node shares between its peers and its clients.
  */
 public final class Transport implements Network, AutoCloseable {
-  private record Lanes(Link urgent, Link bulk) {}
+  private record Destination(NodeId peer, Lane lane) {}
 
   private record Listening(Receiver receiver, Link.Shared shared) {}
 
   private final Hello hello;
   private final Sockets sockets;
-  private final Map<NodeId, Lanes> lanes = new ConcurrentHashMap<>();
+  private final Map<Destination, Link> links = new ConcurrentHashMap<>();
   private final LongAdder bytesSent = new LongAdder();
   private volatile @Nullable Listening listening;
 
@@ -74,11 +74,10 @@ public final class Transport implements Network, AutoCloseable {
       now.receiver().receive(to, traffic, frame);
       return;
     }
-    Lanes both =
-        lanes.computeIfAbsent(
-            to,
-            _ -> new Lanes(new Link(now.shared(), to, true), new Link(now.shared(), to, false)));
-    (traffic.urgent() ? both.urgent() : both.bulk()).send(traffic, frame);
+    links
+        .computeIfAbsent(
+            new Destination(to, Lane.of(traffic)), key -> new Link(now.shared(), to, key.lane()))
+        .send(traffic, frame);
   }
 
   /** Everything written to peers so far, before TLS. */
