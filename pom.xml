@@ -96,6 +96,28 @@
   </dependencies>
 
   <build>
+    <pluginManagement>
+      <plugins>
+        <!-- For the modules that scripts in bin/ launch. -->
+        <plugin>
+          <artifactId>maven-dependency-plugin</artifactId>
+          <version>3.8.1</version>
+          <executions>
+            <execution>
+              <id>list-runtime-jars</id>
+              <phase>package</phase>
+              <goals>
+                <goal>build-classpath</goal>
+              </goals>
+              <configuration>
+                <includeScope>runtime</includeScope>
+                <outputFile>${project.build.directory}/runtime-jars</outputFile>
+              </configuration>
+            </execution>
+          </executions>
+        </plugin>
+      </plugins>
+    </pluginManagement>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>
@@ -121,6 +143,13 @@
   </build>
 
   <profiles>
+    <!-- Spark is large, and only `bin/benchmark` needs it, so no other build downloads it. -->
+    <profile>
+      <id>spark</id>
+      <modules>
+        <module>benchmarks/spark</module>
+      </modules>
+    </profile>
     <!-- Formatting and static checks, for bin/format and bin/lint. They build in a folder of their
          own, so that classes from an unchecked build never count as checked. -->
     <profile>

@@ -1,14 +1,15 @@
-# Sourced by bin/accrete in a source tree. Sets $runtime to a folder of jars that match the sources,
-# building it if need be. Expects $root.
+# Sourced by launchers in a source tree. Sets $runtime to a folder of jars that match the sources,
+# building it if need be. Expects $root, and $above_cli if a module on top of cli is to be launched.
 #
 # A runtime is named after a checksum of the sources and never changes once it is current, so a
 # rebuild cannot pull jars from under the nodes of a running cluster.
 
-runtimes=$root/target/runtime
+launched=${above_cli:-cli}
+runtimes=$root/target/runtime${above_cli:+-$above_cli}
 
 find_sources() {
   local module paths=(pom.xml)
-  for module in base language engine storage control formats workloads cluster cli; do
+  for module in base language engine storage control formats workloads cluster cli ${above_cli:-}; do
     paths+=("$module/pom.xml" "$module/src/main")
   done
   (cd "$root" && find "${paths[@]}" rules "$@" 2>/dev/null) || true
@@ -22,15 +23,15 @@ build_runtime() {
   local folder=$runtimes/$1 log=$runtimes/build.log jars
   source "$root/bin/lib/maven.sh"
   echo "Building Accrete (once for each change to the sources) ..." >&2
-  if ! maven --quiet --projects cli --also-make -DskipTests package >"$log" 2>&1; then
+  if ! maven --quiet --projects "$launched" --also-make -DskipTests package >"$log" 2>&1; then
     head -n 40 "$log" >&2
     echo "error: the build failed. Its whole output is in $log" >&2
     exit 2
   fi
   rm -rf "$folder"
   mkdir -p "$folder/lib"
-  IFS=: read -r -a jars <"$root/cli/target/runtime-jars" || true
-  cp "$root"/cli/target/accrete-cli-*.jar "${jars[@]}" "$folder/lib"
+  IFS=: read -r -a jars <"$root/$launched/target/runtime-jars" || true
+  cp "$root/$launched/target/accrete-$launched"-*.jar "${jars[@]}" "$folder/lib"
 }
 
 # Keeps the newest three runtimes, and any that a process still runs from.

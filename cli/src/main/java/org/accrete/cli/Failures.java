@@ -24,14 +24,14 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
 
 /** Turns whatever went wrong into a message and an exit code. */
-final class Failures {
+public final class Failures {
   /** What {@code --json} prints instead of a result. */
   record Report(String error, int exitCode) {}
 
   private Failures() {}
 
   /** Tells the user, and returns the exit code. */
-  static int report(Throwable failure, Terminal terminal) {
+  public static int report(Throwable failure, Terminal terminal) {
     Report report = describe(failure);
     boolean beginsWithPlace = failure instanceof ProgramError || failure instanceof InputError;
     terminal.warn((beginsWithPlace ? "" : "error: ") + report.error());

@@ -38,9 +38,12 @@ class TextInputTest {
   @Test
   void readsEveryTypeToItsExtremes() throws IOException {
     String content =
-        "-9223372036854775808\t18446744073709551615\t-0.0\t a \"b\" \r\n"
-            + "9223372036854775807\t0\t1e-320\t\n\n"
-            + " +7 \t0x10\t-inf\tω";
+        """
+        -9223372036854775808\t18446744073709551615\t-0.0\t a "b" \r
+        9223372036854775807\t0\t1e-320\t
+
+         +7 \t0x10\t-inf\tω\
+        """;
     assertEquals(
         List.of(
             "-9223372036854775808|18446744073709551615|-0| a \"b\" ",

@@ -59,7 +59,7 @@ public final class Commands {
   }
 
   /** For options that take a size. */
-  static final class Bytes implements ITypeConverter<Long> {
+  public static final class Bytes implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
       return Commands.convert(text, Units::parseBytes);
@@ -67,7 +67,7 @@ public final class Commands {
   }
 
   /** For options that take a large count. */
-  static final class Count implements ITypeConverter<Long> {
+  public static final class Count implements ITypeConverter<Long> {
     @Override
     public Long convert(String text) {
       return Commands.convert(text, Units::parseCount);
@@ -75,7 +75,7 @@ public final class Commands {
   }
 
   /** For options that take a small count. */
-  static final class Positive implements ITypeConverter<Integer> {
+  public static final class Positive implements ITypeConverter<Integer> {
     @Override
     public Integer convert(String text) {
       if (!text.matches("[1-9][0-9]{0,5}")) {

@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
  *
  * @param folder present for a local cluster, even one that was named by an address
  */
-record Whereabouts(List<String> addresses, boolean tls, Optional<ClusterFolder> folder) {
+public record Whereabouts(List<String> addresses, boolean tls, Optional<ClusterFolder> folder) {
   static final Pattern ADDRESS =
       Pattern.compile("([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+\\]):([0-5]?[0-9]{1,4}|6[0-5][0-9]{3})");
 
-  static Whereabouts of(@Nullable String cluster) throws IOException {
+  public static Whereabouts of(@Nullable String cluster) throws IOException {
     if (cluster == null || cluster.isBlank()) {
       throw Failure.badInput(
           "which cluster? Give --cluster DIR-or-ADDRESSES, or set ACCRETE_CLUSTER.\n"
@@ -54,7 +54,7 @@ record Whereabouts(List<String> addresses, boolean tls, Optional<ClusterFolder> 
     return new Whereabouts(addresses, tls, local);
   }
 
-  Client connect() throws IOException {
+  public Client connect() throws IOException {
     Credentials credentials =
         new Credentials(
             folder.map(ClusterFolder::credentials).orElseGet(() -> Home.credentialsFor(addresses)));

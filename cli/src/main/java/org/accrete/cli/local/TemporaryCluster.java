@@ -39,11 +39,21 @@ public final class TemporaryCluster implements Closeable {
 
   public Client startProcesses(int nodes, Layout.Settings settings, Terminal terminal)
       throws IOException {
-    LocalCluster cluster = new LocalCluster(folder, true);
+    LocalCluster cluster = processes();
     cluster.create(nodes, settings);
     onClose(cluster::stop);
     cluster.start(terminal);
     return cluster.folder().connect(Client.USUAL_PATIENCE);
+  }
+
+  /** What {@link #startProcesses} starts, for whoever would restart one of them. */
+  public LocalCluster processes() throws IOException {
+    return new LocalCluster(folder, true);
+  }
+
+  /** A new folder that is deleted with the cluster. */
+  public Path scratch() throws IOException {
+    return Files.createTempDirectory(folder, "scratch");
   }
 
   @Override

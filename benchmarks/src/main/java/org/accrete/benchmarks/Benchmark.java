@@ -1,0 +1,134 @@
+package org.accrete.benchmarks;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.concurrent.Callable;
+import org.accrete.benchmarks.Run.Sort;
+import org.accrete.cli.Failures;
+import org.accrete.cli.local.TemporaryCluster;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.workloads.Recipe;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+
+/** The entry point of {@code bin/benchmark}. */
+@Command(
+    name = "benchmark",
+    mixinStandardHelpOptions = true,
+    sortOptions = false,
+    usageHelpWidth = 100,
+    description =
+        "Times queries from submission to a durable answer, with and without a machine lost"
+            + " between 20%% and 90%% of the way, and checks every answer.",
+    footer =
+        """
+
+        Examples:
+          bin/benchmark
+          bin/benchmark --rows 268M --memory 8G --loss none --peers duckdb,spark
+          bin/benchmark --workloads shortest-paths --rows 268M --hub 50M --nodes 16 --threads 1
+        """)
+public final class Benchmark implements Callable<Integer> {
+  @Mixin private Settings settings = new Settings();
+
+  private final PrintStream out;
+  private final PrintStream err;
+
+  private Benchmark(PrintStream out, PrintStream err) {
+    this.out = out;
+    this.err = err;
+  }
+
+  public static void main(String[] arguments) {
+    System.exit(run(System.out, System.err, arguments));
+  }
+
+  static int run(PrintStream out, PrintStream err, String... arguments) {
+    Benchmark benchmark = new Benchmark(out, err);
+    return new CommandLine(benchmark)
+        .setCaseInsensitiveEnumValuesAllowed(true)
+        .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure, benchmark.terminal()))
+        .execute(arguments);
+  }
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    checkGeneratorOptions();
+    Terminal terminal = terminal();
+    Report report = new Report(terminal);
+    boolean losing = settings.loss != Settings.Loss.NONE;
+    try (TemporaryCluster temporary = new TemporaryCluster()) {
+      Testbed testbed = Testbed.open(settings, temporary, terminal);
+      if (losing) {
+        testbed.requireLosable();
+      }
+      report.begin(describe(testbed.client().cluster()));
+      Random losses = new Random(settings.seed);
+      for (Workload workload : settings.workloads) {
+        Question question = Question.of(workload, recipe(workload));
+        report.add(question.direct());
+        Path input = temporary.scratch();
+        if (settings.text || !settings.peers.isEmpty()) {
+          Exchange.write(input, question.sources(), settings.text ? ".facts" : ".parquet");
+        }
+        new Trial(question, testbed, settings, report, losses).run(input);
+        for (Peer peer : peers(workload)) {
+          Path output = temporary.scratch();
+          peer.compete(question, input, output, 1 + settings.repeats, report);
+          Exchange.delete(output);
+        }
+        Exchange.delete(input);
+      }
+    }
+    report.finish(losing ? List.of(Sort.FIRST, Sort.KEPT, Sort.LOST) : List.of(Sort.FIRST, Sort.KEPT));
+    return 0;
+  }
+
+  private Recipe recipe(Workload workload) {
+    return workload.recipe(settings.seed, settings.rows, settings.allGeneratorOptions());
+  }
+
+  /** A misspelt option would otherwise time the wrong data without a word. */
+  private void checkGeneratorOptions() {
+    for (String option : settings.allGeneratorOptions().keySet()) {
+      if (settings.workloads.stream().noneMatch(each -> recipe(each).options().containsKey(option))) {
+        throw Failure.badInput(
+            "none of " + settings.workloads + " takes " + option + ". See `accrete generate --help`.");
+      }
+    }
+  }
+
+  private List<Peer> peers(Workload workload) {
+    return settings.peers.stream()
+        .<Peer>map(rival -> rival == Settings.Rival.DUCKDB ? new DuckDb(settings) : new Spark(settings))
+        .filter(peer -> peer.canAnswer(workload))
+        .toList();
+  }
+
+  private Map<String, Object> describe(ClusterStatus cluster) {
+    Map<String, Object> setting = new LinkedHashMap<>();
+    setting.put("seed", settings.seed);
+    setting.put("rows", settings.rows);
+    setting.putAll(settings.allGeneratorOptions());
+    setting.put("nodes", cluster.nodes().size());
+    setting.put("threads", cluster.nodes().getFirst().threads());
+    if (settings.cluster == null) {
+      setting.put("memory_mib", settings.memoryBytes >> 20);
+      setting.put("tls", settings.tls);
+    }
+    setting.put("loss", settings.loss);
+    return setting;
+  }
+
+  private Terminal terminal() {
+    return new Terminal(out, err, settings.json, false);
+  }
+}

@@ -1,0 +1,80 @@
+package org.accrete.benchmarks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.DriverManager;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.rows.RowSource;
+
+/** DuckDB in memory, with the SQL that lies beside the programs. */
+record DuckDb(Settings settings) implements Peer {
+  @Override
+  public String name() {
+    return "duckdb";
+  }
+
+  @Override
+  public boolean canAnswer(Workload workload) {
+    return true;
+  }
+
+  @Override
+  public Times time(Question question, Path input, Path output, int runs) throws IOException {
+    List<Double> seconds = new ArrayList<>();
+    long start = System.nanoTime();
+    try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
+      execute(connection, "SET threads = " + settings.cores());
+      execute(connection, "SET preserve_insertion_order = false");
+      execute(connection, "SET temp_directory = '" + output.resolve("spill") + "'");
+      start = System.nanoTime();
+      for (RowSource source : question.sources()) {
+        execute(connection, load(source.heading(), input));
+      }
+      seconds.add(Run.secondsSince(start));
+      while (seconds.size() <= runs) {
+        start = System.nanoTime();
+        for (String statement : question.workload().sql().split(";", -1)) {
+          execute(connection, statement);
+        }
+        seconds.add(Run.secondsSince(start));
+      }
+      for (String relation : question.solution().outputs().keySet()) {
+        Path file = Files.createDirectory(output.resolve(relation)).resolve("rows.parquet");
+        execute(connection, "COPY " + relation + " TO '" + file + "'");
+      }
+      return new Times(seconds, Optional.empty(), 0);
+    } catch (SQLException e) {
+      Optional<String> why = ("" + e.getMessage()).lines().findFirst();
+      return new Times(seconds, why.or(() -> Optional.of("failed")), Run.secondsSince(start));
+    }
+  }
+
+  private String load(Heading heading, Path folder) {
+    Path stem = folder.resolve(heading.relation());
+    String columns =
+        heading.columns().stream()
+            .map(column -> "'" + column + "': 'BIGINT'")
+            .collect(Collectors.joining(", "));
+    String from =
+        settings.text
+            ? "read_csv('%s.facts', delim = '\t', header = false, auto_detect = false, columns = {%s})"
+                .formatted(stem, columns)
+            : "'" + stem + ".parquet'";
+    return "CREATE TABLE \"" + heading.relation() + "\" AS FROM " + from;
+  }
+
+  private void execute(Connection connection, String sql) throws SQLException {
+    try (Statement statement = connection.createStatement()) {
+      statement.setQueryTimeout(settings.timeLimitSeconds);
+      statement.execute(sql);
+    }
+  }
+}

@@ -1,0 +1,91 @@
+package org.accrete.benchmarks;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.base.columns.Digest;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.rows.RowSource;
+import org.accrete.cli.files.OutputFiles;
+import org.accrete.client.Parallel;
+import org.accrete.formats.Inputs;
+import org.accrete.formats.Outputs;
+import org.accrete.formats.RowWriter;
+import org.accrete.language.Compiler;
+import org.accrete.language.program.Program;
+import org.accrete.workloads.direct.Answer;
+
+/** The files through which peers get their input and give back their answers. */
+final class Exchange {
+  private Exchange() {}
+
+  static void write(Path folder, List<RowSource> sources, String ending) throws IOException {
+    for (RowSource source : sources) {
+      Path file = folder.resolve(source.heading().relation() + ending);
+      try (RowWriter writer = Outputs.create(file, source.heading(), Map.of())) {
+        Parallel.forEach(
+            source.splits(),
+            Parallel.threads(),
+            split -> source.read(split, block -> OutputFiles.write(writer::write, block)));
+        writer.commit();
+      }
+    }
+  }
+
+  /** What {@link #write} wrote. */
+  static List<RowSource> open(Path folder, List<RowSource> sources) {
+    return sources.stream()
+        .map(source -> Inputs.open(folder, source.heading(), Map.of()).orElseThrow())
+        .toList();
+  }
+
+  /** Sums up each output from the Parquet files in the folder of its name, by column position. */
+  static Map<String, Answer> answers(Path folder, Question question) throws IOException {
+    Program program = Compiler.compile("", question.workload().program().text());
+    Map<String, Answer> answers = new TreeMap<>();
+    for (String output : question.solution().outputs().keySet()) {
+      String[] positions =
+          IntStream.range(0, program.relation(output).arity())
+              .mapToObj(Integer::toString)
+              .toArray(String[]::new);
+      Heading heading = Heading.ofNumbers(output, positions);
+      answers.put(
+          output,
+          Inputs.open(folder.resolve(output), heading, Map.of("filename", "*.parquet"))
+              .map(Exchange::answer)
+              .orElse(new Answer(0, 0)));
+    }
+    return answers;
+  }
+
+  static void delete(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
+        Files.delete(file);
+      }
+    }
+  }
+
+  private static Answer answer(RowSource source) {
+    LongAdder rows = new LongAdder();
+    LongAdder digest = new LongAdder();
+    Parallel.forEach(
+        source.splits(),
+        Parallel.threads(),
+        split ->
+            source.read(
+                split,
+                block -> {
+                  rows.add(block.rows());
+                  digest.add(Digest.of(block));
+                }));
+    return new Answer(rows.sum(), digest.sum());
+  }
+}

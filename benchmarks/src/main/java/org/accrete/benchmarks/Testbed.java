@@ -1,0 +1,90 @@
+package org.accrete.benchmarks;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.IntSummaryStatistics;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.cli.command.Whereabouts;
+import org.accrete.cli.local.Layout;
+import org.accrete.cli.local.LocalCluster;
+import org.accrete.cli.local.TemporaryCluster;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.client.Client;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.cluster.api.ClusterStatus.Member;
+
+/**
+ * The cluster being timed.
+ *
+ * @param processes present if its nodes are on this machine, and so can be lost and brought back
+ */
+record Testbed(Client client, Optional<LocalCluster> processes, Terminal terminal) {
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
+  private static final Duration TIME_TO_HEAL = Duration.ofMinutes(10);
+
+  static Testbed open(Settings settings, TemporaryCluster temporary, Terminal terminal)
+      throws IOException {
+    if (settings.cluster == null) {
+      Layout.Settings size =
+          new Layout.Settings(
+              settings.threads, settings.memoryBytes, 1, settings.partitions, settings.tls, List.of());
+      Client client = temporary.startProcesses(settings.nodes, size, terminal);
+      return new Testbed(client, Optional.of(temporary.processes()), terminal);
+    }
+    Whereabouts where = Whereabouts.of(settings.cluster);
+    Optional<LocalCluster> processes =
+        where.folder().isEmpty()
+            ? Optional.empty()
+            : Optional.of(new LocalCluster(where.folder().get().path()));
+    return new Testbed(where.connect(), processes, terminal);
+  }
+
+  void requireLosable() {
+    if (processes.isEmpty() || client.cluster().nodes().size() < 3) {
+      throw Failure.badInput(
+          "losing a machine takes three or more nodes on this machine. Add nodes, or say --loss none.");
+    }
+  }
+
+  void lose(Member victim, Settings.Loss how) throws IOException, InterruptedException {
+    signal(how == Settings.Loss.SILENT ? "STOP" : "KILL", victim);
+  }
+
+  void bringBack(Member victim, Settings.Loss how) throws IOException, InterruptedException {
+    if (how == Settings.Loss.SILENT) {
+      signal("CONT", victim);
+    }
+    processes.orElseThrow().start(terminal);
+  }
+
+  /** Waits until every node is up, every copy is made, and partitions are shared out evenly. */
+  List<Member> awaitHealth() throws InterruptedException {
+    Instant deadline = Instant.now().plus(TIME_TO_HEAL);
+    while (true) {
+      ClusterStatus status = client.cluster();
+      IntSummaryStatistics shares =
+          status.nodes().stream().mapToInt(Member::partitions).summaryStatistics();
+      if (status.ready()
+          && (status.underReplicated() == 0 || !status.redundant())
+          && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP)
+          && shares.getMax() - shares.getMin() <= 1) {
+        return status.nodes();
+      }
+      if (Instant.now().isAfter(deadline)) {
+        throw new Failure(Failure.UNAVAILABLE, "the cluster does not return to health: " + status);
+      }
+      terminal.progress("Waiting for the cluster to return to health");
+      Thread.sleep(BETWEEN_LOOKS);
+    }
+  }
+
+  private static void signal(String name, Member node) throws IOException, InterruptedException {
+    String command = "kill -" + name + " " + node.pid();
+    if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
+      throw new IOException("`" + command + "` failed: " + node.id() + " has died by itself");
+    }
+  }
+}
