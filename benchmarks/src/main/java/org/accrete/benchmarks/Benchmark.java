@@ -55,7 +55,8 @@ public final class Benchmark implements Callable<Integer> {
     Benchmark benchmark = new Benchmark(out, err);
     return new CommandLine(benchmark)
         .setCaseInsensitiveEnumValuesAllowed(true)
-        .setExecutionExceptionHandler((failure, _, _) -> Failures.report(failure, benchmark.terminal()))
+        .setExecutionExceptionHandler(
+            (failure, _, _) -> Failures.report(failure, benchmark.terminal()))
         .execute(arguments);
   }
 
@@ -88,7 +89,8 @@ public final class Benchmark implements Callable<Integer> {
         Exchange.delete(input);
       }
     }
-    report.finish(losing ? List.of(Sort.FIRST, Sort.KEPT, Sort.LOST) : List.of(Sort.FIRST, Sort.KEPT));
+    report.finish(
+        losing ? List.of(Sort.FIRST, Sort.KEPT, Sort.LOST) : List.of(Sort.FIRST, Sort.KEPT));
     return 0;
   }
 
@@ -99,16 +101,22 @@ public final class Benchmark implements Callable<Integer> {
   /** A misspelt option would otherwise time the wrong data without a word. */
   private void checkGeneratorOptions() {
     for (String option : settings.allGeneratorOptions().keySet()) {
-      if (settings.workloads.stream().noneMatch(each -> recipe(each).options().containsKey(option))) {
+      if (settings.workloads.stream()
+          .noneMatch(each -> recipe(each).options().containsKey(option))) {
         throw Failure.badInput(
-            "none of " + settings.workloads + " takes " + option + ". See `accrete generate --help`.");
+            "none of "
+                + settings.workloads
+                + " takes "
+                + option
+                + ". See `accrete generate --help`.");
       }
     }
   }
 
   private List<Peer> peers(Workload workload) {
     return settings.peers.stream()
-        .<Peer>map(rival -> rival == Settings.Rival.DUCKDB ? new DuckDb(settings) : new Spark(settings))
+        .<Peer>map(
+            rival -> rival == Settings.Rival.DUCKDB ? new DuckDb(settings) : new Spark(settings))
         .filter(peer -> peer.canAnswer(workload))
         .toList();
   }

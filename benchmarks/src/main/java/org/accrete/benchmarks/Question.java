@@ -33,7 +33,9 @@ record Question(Workload workload, Recipe recipe, List<RowSource> sources, Solut
         solution.joined(),
         null,
         Verdict.UNCHECKED,
-        "after " + Report.seconds(solution.preparationSeconds()) + " s of preparation on all cores");
+        "after "
+            + Report.seconds(solution.preparationSeconds())
+            + " s of preparation on all cores");
   }
 
   Run judge(
@@ -45,7 +47,8 @@ record Question(Workload workload, Recipe recipe, List<RowSource> sources, Solut
       Map<String, Answer> answers,
       String note) {
     boolean exact = answers.equals(solution.outputs());
-    String difference = "got " + new TreeMap<>(answers) + " for " + new TreeMap<>(solution.outputs());
+    String difference =
+        "got " + new TreeMap<>(answers) + " for " + new TreeMap<>(solution.outputs());
     return new Run(
         workload.toString(),
         system,

@@ -25,9 +25,12 @@ final class Report {
   void begin(Map<String, Object> setting) {
     terminal.result(
         setting,
-        String.join(", ", setting.entrySet().stream().map(e -> e.getKey() + " " + e.getValue()).toList())
+        String.join(
+                ", ",
+                setting.entrySet().stream().map(e -> e.getKey() + " " + e.getValue()).toList())
             + "\n\n"
-            + COLUMNS.formatted("workload", "system", "run", "seconds", "joined", "sent", "answer", "")
+            + COLUMNS
+                .formatted("workload", "system", "run", "seconds", "joined", "sent", "answer", "")
                 .strip());
   }
 
@@ -43,7 +46,9 @@ final class Report {
                 seconds(run.seconds()),
                 run.tuplesJoined() == null ? "" : Units.count(run.tuplesJoined()),
                 run.bytesSent() == null ? "" : Units.bytes(run.bytesSent()),
-                run.verdict() == Verdict.UNCHECKED ? "" : run.verdict().name().toLowerCase(Locale.ROOT),
+                run.verdict() == Verdict.UNCHECKED
+                    ? ""
+                    : run.verdict().name().toLowerCase(Locale.ROOT),
                 run.note())
             .strip());
     return run;
@@ -53,14 +58,14 @@ final class Report {
   void finish(List<Sort> sorts) {
     long bad =
         runs.stream()
-            .filter(
-                run ->
-                    run.verdict() == Verdict.WRONG
-                        || (run.verdict() == Verdict.UNFINISHED && run.system().equals(Run.ACCRETE)))
+            .filter(run ->
+                run.verdict() == Verdict.WRONG
+                    || (run.verdict() == Verdict.UNFINISHED && run.system().equals(Run.ACCRETE)))
             .count();
     if (bad > 0) {
       throw new Failure(
-          Failure.FAILED, Units.several(bad, "run") + " gave a wrong answer or none, so there is no mean.");
+          Failure.FAILED,
+          Units.several(bad, "run") + " gave a wrong answer or none, so there is no mean.");
     }
     for (Sort sort : sorts) {
       Summary summary = Summary.of(sort, runs);

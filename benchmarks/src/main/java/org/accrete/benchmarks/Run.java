@@ -49,7 +49,8 @@ record Run(
   }
 
   static Run load(Workload workload, String system, double seconds, String note) {
-    return new Run(workload.toString(), system, Sort.LOAD, seconds, null, null, Verdict.UNCHECKED, note);
+    return new Run(
+        workload.toString(), system, Sort.LOAD, seconds, null, null, Verdict.UNCHECKED, note);
   }
 
   static double secondsSince(long nanos) {

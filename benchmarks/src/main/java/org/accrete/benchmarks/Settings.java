@@ -30,7 +30,8 @@ final class Settings {
       split = ",",
       paramLabel = "NAME",
       description = "From ${COMPLETION-CANDIDATES}. Default: the first three, the main job.")
-  List<Workload> workloads = List.of(Workload.LINEAGE, Workload.COMPONENTS, Workload.SHORTEST_PATHS);
+  List<Workload> workloads =
+      List.of(Workload.LINEAGE, Workload.COMPONENTS, Workload.SHORTEST_PATHS);
 
   @Option(
       names = "--rows",
@@ -108,7 +109,9 @@ final class Settings {
       description = "Also time duckdb, spark or both, and compare their answers.")
   List<Rival> peers = List.of();
 
-  @Option(names = "--text", description = "Load from text files, and not by generating on the nodes.")
+  @Option(
+      names = "--text",
+      description = "Load from text files, and not by generating on the nodes.")
   boolean text;
 
   @Option(

@@ -27,7 +27,8 @@ record Spark(Settings settings) implements Peer {
 
   @Override
   public boolean canAnswer(Workload workload) {
-    return List.of(Direct.LINEAGE, Direct.COMPONENTS, Direct.SHORTEST_PATHS).contains(workload.direct);
+    return List.of(Direct.LINEAGE, Direct.COMPONENTS, Direct.SHORTEST_PATHS)
+        .contains(workload.direct);
   }
 
   /** The process prints a line with the seconds that each step took. */
@@ -72,7 +73,10 @@ record Spark(Settings settings) implements Peer {
 
   private static String firstError(Path log) throws IOException {
     try (Stream<String> lines = Files.lines(log)) {
-      return lines.filter(line -> line.matches(".*(Exception|Error).*")).findFirst().orElse("failed");
+      return lines
+          .filter(line -> line.matches(".*(Exception|Error).*"))
+          .findFirst()
+          .orElse("failed");
     }
   }
 
@@ -84,7 +88,8 @@ record Spark(Settings settings) implements Peer {
     OPENED_PACKAGES.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
     String jars = Files.readString(built.resolve("runtime-jars"));
     command.addAll(
-        List.of("-cp", built.resolve("classes") + File.pathSeparator + jars, "org.accrete.spark.Main"));
+        List.of(
+            "-cp", built.resolve("classes") + File.pathSeparator + jars, "org.accrete.spark.Main"));
     return command;
   }
 

@@ -30,7 +30,12 @@ record Testbed(Client client, Optional<LocalCluster> processes, Terminal termina
     if (settings.cluster == null) {
       Layout.Settings size =
           new Layout.Settings(
-              settings.threads, settings.memoryBytes, 1, settings.partitions, settings.tls, List.of());
+              settings.threads,
+              settings.memoryBytes,
+              1,
+              settings.partitions,
+              settings.tls,
+              List.of());
       Client client = temporary.startProcesses(settings.nodes, size, terminal);
       return new Testbed(client, Optional.of(temporary.processes()), terminal);
     }
@@ -45,7 +50,8 @@ record Testbed(Client client, Optional<LocalCluster> processes, Terminal termina
   void requireLosable() {
     if (processes.isEmpty() || client.cluster().nodes().size() < 3) {
       throw Failure.badInput(
-          "losing a machine takes three or more nodes on this machine. Add nodes, or say --loss none.");
+          "losing a machine takes three or more nodes on this machine. Add nodes, or say --loss"
+              + " none.");
     }
   }
 

@@ -24,7 +24,9 @@ import org.accrete.cluster.api.QueryStatus;
 import org.accrete.cluster.api.Submission;
 import org.accrete.workloads.direct.Answer;
 
-/** Accrete's runs of one question: a load, a first query, then some without a loss and some with. */
+/**
+ * Accrete's runs of one question: a load, a first query, then some without a loss and some with.
+ */
 final class Trial {
   private static final double EARLIEST_LOSS = 0.2;
   private static final double LATEST_LOSS = 0.9;
@@ -84,7 +86,8 @@ final class Trial {
     testbed.awaitHealth();
     QueryStatus status = await(submit());
     client.forget(status.id());
-    return judge(status, sort, status.recoveries().isEmpty() ? "" : "unprovoked:" + recoveries(status));
+    return judge(
+        status, sort, status.recoveries().isEmpty() ? "" : "unprovoked:" + recoveries(status));
   }
 
   private void loseMachines(double faultFreeSeconds) throws IOException, InterruptedException {
@@ -92,7 +95,8 @@ final class Trial {
       if (report.add(withLoss(faultFreeSeconds)).sort() == Sort.LOST) {
         hits++;
       } else if (++misses > MOST_MISSES + hits) {
-        throw Failure.badInput("the query keeps ending before a loss can touch it. Use more --rows.");
+        throw Failure.badInput(
+            "the query keeps ending before a loss can touch it. Use more --rows.");
       }
     }
   }
@@ -115,7 +119,8 @@ final class Trial {
     client.forget(query);
     // The cluster's clock started after ours, so this errs towards calling a hit a miss.
     boolean hit = struck < status.seconds() && !status.recoveries().isEmpty();
-    String role = victim.leader() ? "the leader" : victim.coordinator() ? "a coordinator" : "a worker";
+    String role =
+        victim.leader() ? "the leader" : victim.coordinator() ? "a coordinator" : "a worker";
     String note = role + " lost at " + Report.seconds(struck) + " s;" + recoveries(status);
     return judge(status, hit ? Sort.LOST : Sort.MISSED, note);
   }
@@ -145,12 +150,18 @@ final class Trial {
     Map<String, Answer> answers = new TreeMap<>();
     status
         .outputs()
-        .forEach(
-            (relation, output) ->
-                answers.put(
-                    relation, new Answer(output.rows(), HexFormat.fromHexDigitsToLong(output.digest()))));
+        .forEach((relation, output) ->
+            answers.put(
+                relation,
+                new Answer(output.rows(), HexFormat.fromHexDigitsToLong(output.digest()))));
     return question.judge(
-        Run.ACCRETE, sort, status.seconds(), status.tuplesJoined(), status.bytesSent(), answers, note);
+        Run.ACCRETE,
+        sort,
+        status.seconds(),
+        status.tuplesJoined(),
+        status.bytesSent(),
+        answers,
+        note);
   }
 
   private static String recoveries(QueryStatus status) {

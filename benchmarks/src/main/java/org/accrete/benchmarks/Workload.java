@@ -54,7 +54,9 @@ enum Workload {
   ProgramText program() throws IOException {
     Optional<ProgramText> example = RuleLibrary.find(programName());
     String file = programName() + ".dl";
-    return example.isPresent() ? example.get() : new ProgramText(file, resource("programs/" + file));
+    return example.isPresent()
+        ? example.get()
+        : new ProgramText(file, resource("programs/" + file));
   }
 
   String sql() throws IOException {

@@ -1,4 +1,6 @@
-/** The main job, timed through the public client and checked, beside the peers that it must beat. */
+/**
+ * The main job, timed through the public client and checked, beside the peers that it must beat.
+ */
 @NullMarked
 package org.accrete.benchmarks;
 

@@ -1,5 +1,6 @@
 package org.accrete.spark;
 
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
@@ -13,7 +14,7 @@ import org.apache.spark.sql.SparkSession;
 
 /** Takes PROGRAM INPUT OUTPUT CORES RUNS, and prints the seconds of the load and of each run. */
 public record Main(SparkSession spark, Path input, int cores) {
-  public static void main(String[] arguments) {
+  public static void main(String[] arguments) throws IOException {
     Path output = Path.of(arguments[2]);
     int cores = Integer.parseInt(arguments[3]);
     try (SparkSession spark = SparkSession.builder().config(tuned(cores, output)).getOrCreate()) {
