@@ -98,12 +98,11 @@ final class InterpretedQuery {
   Map<String, Set<List<Value>>> rows(Next.Done done) {
     Map<String, Set<List<Value>>> answers = new TreeMap<>();
     done.answers()
-        .forEach(
-            (relation, table) -> {
-              List<List<Value>> rows = Objects.requireNonNull(tables.get(table.id())).rows();
-              assertEquals(Set.copyOf(rows).size(), rows.size(), relation + " repeats a row");
-              answers.put(relation, Set.copyOf(rows));
-            });
+        .forEach((relation, table) -> {
+          List<List<Value>> rows = Objects.requireNonNull(tables.get(table.id())).rows();
+          assertEquals(Set.copyOf(rows).size(), rows.size(), relation + " repeats a row");
+          answers.put(relation, Set.copyOf(rows));
+        });
     return answers;
   }
 
@@ -119,11 +118,10 @@ final class InterpretedQuery {
           IntStream.range(0, partitions).mapToObj(each -> interpreter.rows(at, each)).toList();
       store
           .seal()
-          .ifPresent(
-              seal -> {
-                Table table = register(InterpretedTable.seal(tables.size(), store, seal, parts));
-                assertNull(sealed.put(seal.name(), table), seal.name() + " is sealed twice");
-              });
+          .ifPresent(seal -> {
+            Table table = register(InterpretedTable.seal(tables.size(), store, seal, parts));
+            assertNull(sealed.put(seal.name(), table), seal.name() + " is sealed twice");
+          });
     }
   }
 

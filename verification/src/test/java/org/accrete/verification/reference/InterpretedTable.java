@@ -54,7 +54,8 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
       Reduction reduction, List<Value> key, List<List<Value>> group, int partition) {
     Symbols symbols = new Symbols();
     boolean counts = reduction.function() == Reduction.Function.COUNT;
-    List<Long> bits = group.stream().map(row -> counts ? 0 : row.getLast().encode(symbols)).toList();
+    List<Long> bits =
+        group.stream().map(row -> counts ? 0 : row.getLast().encode(symbols)).toList();
     List<List<Value>> rows = new ArrayList<>();
     if (reduction.phase() == Reduction.Phase.PARTIAL) {
       for (long each : bits) {
@@ -66,7 +67,8 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
     List<Value> values = bits.stream().map(each -> Value.decode(type, each, symbols)).toList();
     try {
       Function function = Function.valueOf(reduction.function().name());
-      return List.of(extended(key, Aggregates.of(function, type, values).orElseThrow(), Value.of(0)));
+      return List.of(
+          extended(key, Aggregates.of(function, type, values).orElseThrow(), Value.of(0)));
     } catch (Incomputable _) {
       Value zero = Value.decode(reduction.reducedTypes(List.of()).getFirst(), 0, symbols);
       return List.of(extended(key, zero, Value.of(1)));
@@ -96,6 +98,9 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
   }
 
   List<List<Value>> rows() {
-    return partitions.stream().flatMap(part -> part.values().stream()).flatMap(List::stream).toList();
+    return partitions.stream()
+        .flatMap(part -> part.values().stream())
+        .flatMap(List::stream)
+        .toList();
   }
 }

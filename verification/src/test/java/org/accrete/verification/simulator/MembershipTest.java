@@ -1,0 +1,168 @@
+package org.accrete.verification.simulator;
+
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Service;
+import org.accrete.verification.programs.Dice;
+import org.accrete.verification.simulator.world.Pace;
+import org.accrete.verification.simulator.world.SimulatedNetwork;
+import org.accrete.verification.simulator.world.Timeline;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Whom a large cluster evicts, how soon in simulated time, and at what cost in messages. Set {@code
+ * -Dnodes=1000} for the full size; the figures are printed.
+ */
+class MembershipTest {
+  private static final int NODES = Integer.getInteger("nodes", 200);
+  private static final int HOSTS = 40;
+
+  private final Timeline timeline = new Timeline();
+  private final Cluster cluster =
+      new Cluster(timeline, new Layout(NODES, NODES / HOSTS, 3, 1, 0), Pace.BRISK, new Dice(1));
+  private final ClusterStatus formed;
+  private final Machine leader;
+
+  MembershipTest() {
+    cluster.machines.forEach(Machine::start);
+    timeline.runUntil(() -> cluster.log.leader().isPresent(), 10 * SECOND);
+    leader = cluster.machine(cluster.log.leader().orElseThrow());
+    until(status -> up(status).size() == NODES);
+    LoadRequest load = new LoadRequest("r", "d", List.of(Heading.ofNumbers("e", "x")), false);
+    long id = ask(service -> service.beginLoad(Caller.OPERATOR, load));
+    ask(service -> service.commitLoad(Caller.OPERATOR, id, 0));
+    formed = until(status -> status.underReplicated() == 0);
+  }
+
+  @AfterEach
+  void stop() {
+    cluster.close();
+  }
+
+  @Test
+  void noNodeHearsFromMoreThanItsNeighboursInTheTree() {
+    Map<NodeId, Integer> frames = new HashMap<>();
+    cluster.network.watch(frame -> frames.merge(frame.to(), 1, Integer::sum));
+    timeline.runUntil(() -> false, 10 * SECOND);
+    int most = frames.values().stream().max(Integer::compare).orElseThrow() / 10;
+    System.out.printf("%d nodes, idle: at most %d frames a second to one node%n", NODES, most);
+    assertTrue(most <= 10 * (32 + 2));
+    assertEquals(formed.epoch(), ask(Service::cluster).epoch());
+  }
+
+  @Test
+  void aKilledProcessIsEvictedAsSoonAsItIsRefused() {
+    Machine victim = cluster.machines.getLast();
+    victim.stop();
+    assertEvicted("killed", List.of(victim), 200 * MILLISECOND);
+  }
+
+  @Test
+  void aPausedRelayDoesNotTakeItsSubtreeWithIt() {
+    Machine relay = firstRelay();
+    relay.life().orElseThrow().process().pause();
+    assertEvicted("relay paused", List.of(relay), 2 * SECOND);
+    relay.life().orElseThrow().process().resume();
+    until(status -> up(status).size() == NODES && status.moving() == 0);
+  }
+
+  @Test
+  void aHostThatLosesPowerCostsOneEpoch() {
+    List<Machine> host = cluster.onHost(firstRelay().host);
+    host.forEach(Machine::losePower);
+    assertEvicted("host lost", host, 2 * SECOND);
+  }
+
+  @Test
+  void aNodeThatCanOnlySendIsEvictedAndStaysOut() {
+    Machine victim = cluster.machines.getLast();
+    cut((_, to) -> to.equals(victim.id));
+    assertEvicted("deaf", List.of(victim), 2 * SECOND);
+  }
+
+  @Test
+  void aShortPauseOfTheLeaderEvictsNobody() {
+    leader.life().orElseThrow().process().pause();
+    timeline.runUntil(() -> false, 400 * MILLISECOND);
+    leader.life().orElseThrow().process().resume();
+    timeline.runUntil(() -> false, 5 * SECOND);
+    assertEquals(up(formed), up(ask(Service::cluster)));
+  }
+
+  /** A coordinator that does not lead comes right after the leader in the tree. */
+  private Machine firstRelay() {
+    return cluster.machine(
+        cluster.coordinators.stream()
+            .filter(id -> !id.equals(leader.id))
+            .findFirst()
+            .orElseThrow());
+  }
+
+  private void assertEvicted(String fault, List<Machine> victims, long withinNanos) {
+    long struck = timeline.now();
+    long[] leaderBytes = {0};
+    cluster.network.watch(frame ->
+        leaderBytes[0] +=
+            frame.from().equals(leader.id) && !frame.to().equals(leader.id)
+                ? frame.bytes().length
+                : 0);
+    until(status -> status.epoch() > formed.epoch());
+    long took = timeline.now() - struck;
+    until(status -> status.underReplicated() == 0);
+    System.out.printf(
+        "%d nodes, %s: evicted after %d ms; the leader sent %d KB%n",
+        NODES, fault, took / MILLISECOND, leaderBytes[0] / 1000);
+    assertTrue(took <= withinNanos);
+    timeline.runUntil(() -> false, 5 * SECOND);
+    ClusterStatus after = ask(Service::cluster);
+    assertEquals(NODES - victims.size(), up(after).size());
+    assertTrue(victims.stream().noneMatch(victim -> up(after).contains(victim.id)));
+    assertEquals(formed.epoch() + 1, after.epoch());
+  }
+
+  private void cut(BiPredicate<NodeId, NodeId> links) {
+    cluster.network.cut(links, EnumSet.allOf(Traffic.class), SimulatedNetwork.Fate.VANISHED);
+  }
+
+  private ClusterStatus until(Predicate<ClusterStatus> condition) {
+    for (long deadline = timeline.now() + 30 * SECOND; ; ) {
+      ClusterStatus status = ask(Service::cluster);
+      if (condition.test(status)) {
+        return status;
+      }
+      assertTrue(timeline.now() < deadline, "the cluster does not settle");
+      timeline.runUntil(() -> false, 10 * MILLISECOND);
+    }
+  }
+
+  private <T> T ask(Function<Service, CompletableFuture<T>> request) {
+    CompletableFuture<T> reply = request.apply(leader.life().orElseThrow().node().service());
+    timeline.runUntil(reply::isDone, 30 * SECOND);
+    return reply.resultNow();
+  }
+
+  private static List<NodeId> up(ClusterStatus status) {
+    return status.nodes().stream()
+        .filter(node -> node.state() == ClusterStatus.State.UP)
+        .map(ClusterStatus.NodeStatus::id)
+        .toList();
+  }
+}
