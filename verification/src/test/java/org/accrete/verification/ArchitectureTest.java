@@ -1,0 +1,129 @@
+package org.accrete.verification;
+
+import static com.tngtech.archunit.base.DescribedPredicate.describe;
+import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
+import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+
+import com.tngtech.archunit.base.DescribedPredicate;
+import com.tngtech.archunit.core.domain.JavaClass;
+import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.importer.ClassFileImporter;
+import com.tngtech.archunit.core.importer.ImportOption;
+import org.junit.jupiter.api.Test;
+
+/** Holds the modules to their boundaries. */
+class ArchitectureTest {
+  private static final JavaClasses CLASSES =
+      new ClassFileImporter()
+          .withImportOption(new ImportOption.DoNotIncludeTests())
+          .importPackages("org.accrete");
+
+  /** What the simulator runs, and so must get its world through the seams. */
+  private static final DescribedPredicate<JavaClass> CORE =
+      resideInAnyPackage(
+              "org.accrete.base..",
+              "org.accrete.language..",
+              "org.accrete.engine..",
+              "org.accrete.storage..",
+              "org.accrete.control..")
+          .and(DescribedPredicate.not(resideInAnyPackage("org.accrete.storage.local..")));
+
+  private static final String OUTSIDE_WORLD =
+      String.join(
+          "|",
+          "java\\.(net|nio\\.file|nio\\.channels)\\..*",
+          "java\\.io\\.(File.*|RandomAccessFile)",
+          "(javax\\.net|io\\.netty|org\\.apache\\.ratis)\\..*",
+          "java\\.lang\\.(Thread|Thread\\$.*|Process.*)",
+          "java\\.util\\.(Timer|concurrent\\.(.*Executor(s|Service)|ForkJoin.*|ThreadLocalRandom))",
+          "java\\.(time\\.Clock|security\\.SecureRandom)");
+
+  private static final String UNREPEATABLE_CALLS =
+      String.join(
+          "|",
+          "java\\.lang\\.System\\.(nanoTime|currentTimeMillis|identityHashCode|getenv)\\(.*",
+          "java\\.time\\..*\\.(now|system)\\(.*",
+          "java\\.(lang\\.Math\\.random|util\\.UUID\\.randomUUID)\\(\\)",
+          "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
+          "java\\.util\\..*\\.(parallel\\w*|orTimeout|completeOnTimeout|park\\w*)\\(.*", "java\\.util\\..*Async\\((?!.*Executor).*");
+
+  @Test
+  void dependenciesPointOneWay() {
+    layeredArchitecture()
+        .consideringOnlyDependenciesInLayers()
+        .layer("base")
+        .definedBy("org.accrete.base..")
+        .layer("language")
+        .definedBy("org.accrete.language..")
+        .layer("engine")
+        .definedBy("org.accrete.engine..")
+        .layer("storage")
+        .definedBy("org.accrete.storage..")
+        .layer("control")
+        .definedBy("org.accrete.control..")
+        .layer("formats")
+        .definedBy("org.accrete.formats..")
+        .layer("workloads")
+        .definedBy("org.accrete.workloads..")
+        .layer("cluster")
+        .definedBy("org.accrete.cluster..")
+        .layer("client")
+        .definedBy("org.accrete.client..")
+        .layer("cli")
+        .definedBy("org.accrete.cli..")
+        .whereLayer("base")
+        .mayNotAccessAnyLayer()
+        .whereLayer("language")
+        .mayOnlyAccessLayers("base")
+        .whereLayer("formats")
+        .mayOnlyAccessLayers("base")
+        .whereLayer("workloads")
+        .mayOnlyAccessLayers("base")
+        .whereLayer("engine")
+        .mayOnlyAccessLayers("base", "language")
+        .whereLayer("storage")
+        .mayOnlyAccessLayers("base", "language", "engine")
+        .whereLayer("control")
+        .mayOnlyAccessLayers("base", "language", "engine", "storage")
+        .whereLayer("cluster")
+        .mayOnlyBeAccessedByLayers("client", "cli")
+        .whereLayer("client")
+        .mayOnlyAccessLayers("base", "workloads", "cluster")
+        .check(CLASSES);
+  }
+
+  @Test
+  void theCoreHasNoSocketsFilesOrThreads() {
+    noClasses()
+        .that(CORE)
+        .should()
+        .dependOnClassesThat()
+        .haveNameMatching(OUTSIDE_WORLD)
+        .check(CLASSES);
+  }
+
+  @Test
+  void theCoreReadsNoClockAndThrowsNoDice() {
+    noClasses()
+        .that(CORE)
+        .should()
+        .callCodeUnitWhere(
+            describe(
+                "the result differs from run to run",
+                call -> call.getTarget().getFullName().matches(UNREPEATABLE_CALLS)))
+        .check(CLASSES);
+  }
+
+  @Test
+  void theReferenceEvaluatorSharesNoEvaluationWithTheEngine() {
+    noClasses()
+        .that()
+        .resideInAPackage("org.accrete.verification.reference..")
+        .should()
+        .dependOnClassesThat()
+        .resideInAnyPackage(
+            "org.accrete.engine..", "org.accrete.language.planner..", "org.accrete.language.plan..")
+        .check(CLASSES);
+  }
+}

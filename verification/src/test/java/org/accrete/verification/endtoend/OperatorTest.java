@@ -1,0 +1,132 @@
+package org.accrete.verification.endtoend;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Starting, stopping and resizing clusters. One at a time, since each is several JVMs. */
+class OperatorTest {
+  private static final String SMALL = " --threads 1 --memory 512M";
+
+  private final Shell shell;
+
+  OperatorTest(@TempDir Path folder) throws IOException {
+    shell = new Shell(folder);
+    Roads.write(shell);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    shell.run("cluster stop");
+  }
+
+  @Test
+  void aRestartKeepsDataSetsIndexesAndAnswers() throws Exception {
+    shell.json("cluster start --dir cluster --nodes 3" + SMALL);
+    shell.json("generate graph --rows 300k --dataset web");
+    JsonNode first = shell.json("query shortest-paths --dataset web");
+    JsonNode datasets = shell.json("datasets");
+    assertTrue(datasets.at("/datasets/0/indexes").asInt() > 0, datasets::toString);
+
+    shell.json("cluster stop");
+    shell.run("datasets").expect(3, "cannot reach");
+    shell.json("cluster start --dir cluster");
+
+    assertEquals(datasets, shell.json("datasets"));
+    shell.json("fetch " + first.get("id").asText() + " -D out");
+    assertEquals(
+        first.at("/outputs/distance/rows").asInt(), shell.sortedLines("out/distance.csv").size());
+    assertEquals(
+        first.get("outputs"), shell.json("query shortest-paths --dataset web").get("outputs"));
+    assertEquals(datasets, shell.json("datasets"));
+  }
+
+  @Test
+  void startRevivesOnlyTheNodeThatIsDownEvenWithItsFolderGone() throws Exception {
+    JsonNode before = shell.json("cluster start --dir cluster --nodes 3" + SMALL).get("nodes");
+    loadRoads();
+    ProcessHandle victim = ProcessHandle.of(before.get(0).get("pid").asLong()).orElseThrow();
+    victim.destroyForcibly();
+    shell.until("cluster status", now -> now.findValuesAsText("state").contains("down"));
+    try (Stream<Path> files = Files.walk(Path.of(before.get(0).get("data_dir").asText()))) {
+      files.sorted(Comparator.reverseOrder()).forEach(file -> assertTrue(file.toFile().delete()));
+    }
+    String address = before.get(0).get("id").asText();
+    int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
+    try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
+      shell.run("cluster start --dir cluster").expect(2, "port " + port + " is in use");
+    }
+
+    List<String> pids = shell.json("cluster start --dir cluster").findValuesAsText("pid");
+    assertEquals(2, before.findValuesAsText("pid").stream().filter(pids::contains).count());
+    shell.until("cluster status", now -> now.get("under_replicated").asInt() == 0);
+    queryRoads();
+  }
+
+  @Test
+  void nodesAreAddedAndDrainedOverTls() throws Exception {
+    JsonNode started = shell.json("cluster start --dir cluster --nodes 3 --tls" + SMALL);
+    assertTrue(started.get("url").asText().startsWith("https://"));
+    loadRoads();
+    shell.run("cluster start --dir cluster --nodes 4").expect(2, "cluster add");
+    assertEquals(4, shell.json("cluster add").get("nodes").size());
+    JsonNode old = started.get("nodes").get(0);
+    shell.json("cluster drain " + old.get("id").asText());
+    ProcessHandle.of(old.get("pid").asLong()).orElseThrow().destroyForcibly();
+    queryRoads();
+  }
+
+  @Test
+  void aNodeRunsInTheForegroundAndSaysThatOneHostHasNoRedundancy() throws Exception {
+    String address;
+    String node;
+    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      address = "127.0.0.1:" + taken.getLocalPort();
+      node = "node --data data --listen " + address + " --coordinators " + address + SMALL;
+      shell.run(node).expect(2, address, "in use");
+    }
+    Process process = shell.start(node);
+    try {
+      Shell remote = shell.with("ACCRETE_CLUSTER", address);
+      JsonNode status = remote.until("cluster status", now -> now.get("ready").asBoolean());
+      assertEquals(process.pid(), status.at("/nodes/0/pid").asLong());
+      remote.run("load roads --schema shortest-paths -F roads").expect(0, "no redundancy");
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void theDemoLosesAWorkerMidQueryAndCleansUp() throws Exception {
+    Files.createDirectory(shell.path("tmp"));
+    JsonNode demo = shell.with("TMPDIR", shell.path("tmp").toString()).json("demo");
+    assertTrue(demo.get("exact").asBoolean());
+    assertTrue(
+        demo.at("/query/recoveries").toString().contains(demo.get("killed").asText()),
+        demo::toString);
+    try (Stream<Path> left = Files.list(shell.path("tmp"))) {
+      assertEquals(List.of(), left.toList());
+    }
+  }
+
+  private void loadRoads() throws Exception {
+    shell.json("load roads --schema shortest-paths -F roads");
+  }
+
+  private void queryRoads() throws Exception {
+    shell.json("query shortest-paths --dataset roads -D out");
+    assertEquals(Roads.FROM_1, shell.sortedLines("out/distance.csv"));
+  }
+}
