@@ -50,8 +50,8 @@ final class Call {
   /** Holds at most one event for each attempt and probe under way. */
   private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
 
-  private final Map<String, Thread> attempts = new LinkedHashMap<>();
-  private final Map<String, Thread> probes = new LinkedHashMap<>();
+  private final Map<String, Attempt> attempts = new LinkedHashMap<>();
+  private final Map<String, Attempt> probes = new LinkedHashMap<>();
   private final Map<String, String> complaints = new LinkedHashMap<>();
   private final Set<String> triedThisRound = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
@@ -81,6 +81,7 @@ final class Call {
         switch (events.poll(nextMoveNanos - System.nanoTime(), NANOSECONDS)) {
           case null -> move();
           case Answered(String node, Reply reply) -> {
+            attempts.remove(node);
             roster.trust(node);
             if (reply.status() != 200) {
               throw ClusterError.of(reply);
@@ -100,8 +101,8 @@ final class Call {
     } catch (InterruptedException e) {
       throw ClusterError.interrupted();
     } finally {
-      attempts.values().forEach(Thread::interrupt);
-      probes.values().forEach(Thread::interrupt);
+      attempts.values().forEach(Attempt::abandon);
+      probes.values().forEach(Attempt::abandon);
     }
   }
 
@@ -139,12 +140,12 @@ final class Call {
     if (attempts.size() == MOST_ATTEMPTS_AT_ONCE) {
       // The newest goes, since the older ones may be slow rather than silent, and nearly done.
       String newest = attempts.keySet().stream().reduce((_, later) -> later).orElseThrow();
-      Objects.requireNonNull(attempts.remove(newest)).interrupt();
+      Objects.requireNonNull(attempts.remove(newest)).abandon();
     }
     triedThisRound.add(node);
     absent.remove(node);
     complaints.putIfAbsent(node, "no answer");
-    attempts.put(node, Thread.startVirtualThread(() -> report(exchange(node, request))));
+    attempts.put(node, Attempt.start(self -> report(exchange(node, request, self), self)));
   }
 
   /**
@@ -154,28 +155,28 @@ final class Call {
     boolean started = false;
     for (String node : attempts.keySet()) {
       if (!probes.containsKey(node)) {
-        probes.put(node, Thread.startVirtualThread(() -> probe(node)));
+        probes.put(node, Attempt.start(self -> probe(node, self)));
         started = true;
       }
     }
     return started;
   }
 
-  private void probe(String node) {
-    if (exchange(node, PROBE) instanceof Answered) {
-      report(new Alive(node));
+  private void probe(String node, Attempt attempt) {
+    if (exchange(node, PROBE, attempt) instanceof Answered) {
+      report(new Alive(node), attempt);
     }
   }
 
-  private void report(Event event) {
-    if (!Thread.currentThread().isInterrupted()) {
+  private void report(Event event, Attempt attempt) {
+    if (!attempt.abandoned()) {
       events.add(event);
     }
   }
 
-  private Event exchange(String node, Request what) {
+  private Event exchange(String node, Request what, Attempt attempt) {
     try {
-      Reply reply = transport.exchange(node, what);
+      Reply reply = transport.exchange(node, what, attempt);
       if (reply.status() != 200) {
         ClusterError error = ClusterError.of(reply);
         if (error.kind() == Problem.Kind.UNAVAILABLE) {

@@ -14,11 +14,10 @@ import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
 import org.accrete.cluster.api.Reply;
 
-/**
- * HTTP or HTTPS over the JDK's blocking client, which starts faster than its asynchronous one. It
- * is meant for virtual threads, where an interrupt closes the socket.
- */
+/** HTTP or HTTPS over the JDK's blocking client, which starts faster than its asynchronous one. */
 public final class HttpTransport implements Transport {
+  private static final int CONNECT_MILLIS = 5_000;
+
   private final String token;
   private final Optional<SSLSocketFactory> tls;
 
@@ -28,14 +27,17 @@ public final class HttpTransport implements Transport {
   }
 
   @Override
-  public Reply exchange(String node, Request request) throws IOException {
+  public Reply exchange(String node, Request request, Attempt attempt) throws IOException {
     HttpURLConnection connection = open(node, request.target());
     connection.setRequestMethod(request.method());
     connection.setRequestProperty("Authorization", "Bearer " + token);
     connection.setInstanceFollowRedirects(false);
-    if (request.method().equals("POST")) {
-      connection.setRequestProperty("Content-Type", request.contentType());
-      connection.setDoOutput(true);
+    connection.setConnectTimeout(CONNECT_MILLIS);
+    connection.setDoOutput(request.method().equals("POST"));
+    connection.setRequestProperty("Content-Type", request.contentType());
+    connection.connect();
+    attempt.hangUpWith(connection::disconnect);
+    if (connection.getDoOutput()) {
       try (OutputStream out = connection.getOutputStream()) {
         out.write(request.body());
       }

@@ -70,7 +70,7 @@ final class FakeNodes implements Transport {
   }
 
   @Override
-  public Reply exchange(String node, Request request) throws IOException {
+  public Reply exchange(String node, Request request, Attempt attempt) throws IOException {
     asked.add(new Asked(node, request));
     return Objects.requireNonNull(nodes.get(node)).answer(request);
   }

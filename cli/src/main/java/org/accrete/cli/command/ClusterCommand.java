@@ -109,7 +109,7 @@ final class ClusterCommand {
         int left =
             status.nodes().stream()
                 .filter(each -> each.id().equals(node))
-                .mapToInt(ClusterStatus.Member::partitions)
+                .mapToInt(ClusterStatus.Member::held)
                 .sum();
         if (left == 0 && status.underReplicated() == 0) {
           return done(status, node + " is drained, and can be stopped.");

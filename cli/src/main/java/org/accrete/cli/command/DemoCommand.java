@@ -36,7 +36,7 @@ final class DemoCommand extends Subcommand {
   private static final int NODES = 4;
   private static final long NODE_BYTES = 2L << 30;
   private static final int MOST_THREADS_EACH = 4;
-  private static final long ROWS_PER_CORE = 2_000_000;
+  private static final long ROWS_PER_CORE = 1_500_000;
   private static final String DATASET = "universe";
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
 
@@ -50,7 +50,7 @@ final class DemoCommand extends Subcommand {
       names = "--rows",
       paramLabel = "N",
       converter = Commands.Count.class,
-      description = "Its size. Default: 2M for each core used.")
+      description = "Its size. Default: 1.5M for each core used.")
   private @Nullable Long rows;
 
   @Override
@@ -76,7 +76,7 @@ final class DemoCommand extends Subcommand {
       ProgramFile lineage = new ProgramFile(RuleLibrary.find("lineage").orElseThrow());
       String query =
           client.submit(new QueryOptions().submission(lineage, List.of(), DATASET, null)).id();
-      String killed = killWorkerDuring(client, query);
+      String killed = killWorkerDuring(client, query, recipe.rows() / 10);
       Conclusion conclusion = Conclusion.await(client, terminal(), query);
       if (!conclusion.complete()) {
         return conclusion.report(false);
@@ -92,8 +92,9 @@ final class DemoCommand extends Subcommand {
     }
   }
 
-  /** Strikes once the nodes hold derived facts that exist nowhere else, and returns the victim. */
-  private String killWorkerDuring(Client client, String query) throws InterruptedException {
+  /** Strikes once the recursion is well under way, and returns the victim. */
+  private String killWorkerDuring(Client client, String query, long afterTuples)
+      throws InterruptedException {
     ClusterStatus.Member victim =
         client.cluster().nodes().stream()
             .filter(node -> !node.coordinator())
@@ -101,8 +102,7 @@ final class DemoCommand extends Subcommand {
             .orElseThrow();
     QueryWatcher watcher = new QueryWatcher(terminal());
     QueryStatus status = client.status(query);
-    while (!status.state().ended()
-        && !(status.progress() != null && status.progress().facts() > 0)) {
+    while (!status.state().ended() && status.tuplesJoined() <= afterTuples) {
       watcher.accept(status);
       Thread.sleep(BETWEEN_LOOKS);
       status = client.status(query);

@@ -27,7 +27,9 @@ final class QueryOptions {
   @Option(
       names = "--fact",
       paramLabel = "FACT",
-      description = "A row for this query alone, such as 'galaxy(42)'. May be repeated.")
+      description =
+          "A row for this query alone, such as 'galaxy(42)'. Such rows take the place of the loaded"
+              + " ones.")
   private List<String> facts = new ArrayList<>();
 
   @Option(

@@ -21,6 +21,8 @@ record NodeLauncher(ClusterFolder folder, Layout.Node node) {
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark());
     command.addAll(MemoryPlan.of(settings.memoryBytes()).jvmFlags(settings.threads()));
+    String cache = System.getProperty("accrete.cache");
+    command.addAll(cache == null ? List.of() : List.of("-XX:AOTCache=" + cache));
     String extra = System.getenv().getOrDefault("ACCRETE_NODE_JAVA_OPTIONS", "").strip();
     command.addAll(extra.isEmpty() ? List.of() : List.of(extra.split("\\s+")));
     command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));

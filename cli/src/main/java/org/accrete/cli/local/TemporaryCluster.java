@@ -32,7 +32,7 @@ public final class TemporaryCluster implements Closeable {
     NodeProcess node = NodeProcess.embedded(folder, settings.threads(), settings.memoryBytes());
     onClose(node::close);
     Transport direct =
-        (_, request) -> node.answer(request.method(), request.target(), request.body());
+        (_, request, _) -> node.answer(request.method(), request.target(), request.body());
     // No other node could answer instead, so there is no point in giving up on a slow one.
     return new Client(direct, List.of("this process"), Duration.ofDays(1));
   }

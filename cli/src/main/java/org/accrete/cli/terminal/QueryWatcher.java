@@ -18,7 +18,8 @@ public final class QueryWatcher implements Consumer<QueryStatus> {
     for (; recoveries < status.recoveries().size(); recoveries++) {
       terminal.note("Fault: " + status.recoveries().get(recoveries).cause());
     }
-    if (status.state() == state) {
+    boolean briefQueue = status.state() == QueryStatus.State.QUEUED && status.seconds() < 1;
+    if (status.state() == state || briefQueue) {
       terminal.progress(Reports.headline(status).lines().findFirst().orElseThrow());
     } else {
       state = status.state();

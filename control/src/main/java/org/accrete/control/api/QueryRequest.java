@@ -9,8 +9,8 @@ import java.util.Optional;
  *
  * @param requestId chosen at random by the client, and kept when it repeats the request
  * @param programName what errors call the program, usually its file's name
- * @param facts by relation, encoded {@code RowBlock}s for this query alone; they add to the data
- *     set's relation of that name
+ * @param facts by relation, encoded {@code RowBlock}s for this query alone; they take the place of
+ *     the data set's relation of that name
  * @param saveAs the data set that the outputs become
  * @param timeLimitMillis from submission; 0 for none
  * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the cluster's limit

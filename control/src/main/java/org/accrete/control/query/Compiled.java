@@ -43,17 +43,20 @@ record Compiled(Program program, Map<String, List<RowBlock>> supplied) {
     return program.outputs().stream().map(output -> heading(output, output.readTypes())).toList();
   }
 
-  /** The data set's tables for each input. Refuses an input that comes from nowhere. */
+  /** The data set's tables for each input not supplied. Refuses one that comes from nowhere. */
   Map<String, List<Long>> bind(Optional<Dataset> dataset) {
     Map<String, List<Long>> tables = new TreeMap<>();
     for (Relation input : program.inputs()) {
       String name = input.name();
+      if (supplied.containsKey(name)) {
+        continue;
+      }
       Optional<Dataset.Stored> stored = dataset.flatMap(found -> found.find(name));
       if (stored.isPresent()) {
         Datasets.checkSchema(
             dataset.orElseThrow().name(), stored.get().heading(), heading(input, input.types()));
         tables.put(name, stored.get().tables());
-      } else if (!supplied.containsKey(name) && program.factsOf(name).isEmpty()) {
+      } else if (program.factsOf(name).isEmpty()) {
         throw Refusal.badRequest(
             "the program reads %s, but %s; load it, or give its rows with -F or --fact"
                 .formatted(
