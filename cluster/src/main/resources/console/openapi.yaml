@@ -247,6 +247,8 @@ components:
         name: *string
         owner: *string
         relations: {type: array, items: {type: object, properties: {name: *string, columns: *columns, rows: *integer, bytes: *integer}}}
+        indexes: *integer
+        index_bytes: *integer
     ClusterStatus:
       type: object
       properties:

@@ -1,7 +1,5 @@
 package org.accrete.client;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.ConnectException;
@@ -14,7 +12,6 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import org.accrete.cluster.api.ClusterStatus;
-import org.accrete.cluster.api.Json;
 import org.accrete.cluster.api.Problem;
 import org.accrete.cluster.api.Reply;
 
@@ -51,7 +48,7 @@ final class FakeNodes implements Transport {
 
   /** A working node: it answers for the cluster's status, and leaves the rest to the behaviour. */
   static Behaviour healthy(Behaviour rest) {
-    Reply status = Reply.json(Json.decode(ClusterStatus.class, "{\"nodes\":[]}".getBytes(UTF_8)));
+    Reply status = Reply.json(new ClusterStatus("", 0, true, 0, 0, true, List.of()));
     return request -> request.target().endsWith("/cluster") ? status : rest.answer(request);
   }
 

@@ -46,7 +46,8 @@ class ArchitectureTest {
           "java\\.time\\..*\\.(now|system)\\(.*",
           "java\\.(lang\\.Math\\.random|util\\.UUID\\.randomUUID)\\(\\)",
           "java\\.util\\.(Splittable)?Random\\.<init>\\(\\)",
-          "java\\.util\\..*\\.(parallel\\w*|orTimeout|completeOnTimeout|park\\w*)\\(.*", "java\\.util\\..*Async\\((?!.*Executor).*");
+          "java\\.util\\..*\\.(parallel\\w*|orTimeout|completeOnTimeout|park\\w*)\\(.*",
+          "java\\.util\\..*Async\\((?!.*Executor).*");
 
   @Test
   void dependenciesPointOneWay() {

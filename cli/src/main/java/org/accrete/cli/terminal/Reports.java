@@ -67,6 +67,14 @@ public final class Reports {
             Units.bytes(relation.bytes()),
             columns);
       }
+      if (dataset.indexes() > 0) {
+        grid.row(
+            dataset.name(),
+            dataset.owner(),
+            "",
+            Units.bytes(dataset.indexBytes()),
+            "(kept indexes: " + dataset.indexes() + ")");
+      }
     }
     return grid.toString();
   }

@@ -2,8 +2,12 @@ package org.accrete.cluster.api;
 
 import java.util.List;
 
-/** {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name. */
-public record Dataset(String name, String owner, List<Stored> relations) {
+/**
+ * {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name.
+ *
+ * @param indexes how many tables are kept for queries over it
+ */
+public record Dataset(String name, String owner, List<Stored> relations, int indexes, long indexBytes) {
 
   /**
    * One relation of a data set.
