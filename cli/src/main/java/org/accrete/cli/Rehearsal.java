@@ -43,8 +43,9 @@ public final class Rehearsal {
     }
     run("credentials .accrete/credentials");
     String node =
-        "node --data node -j 1 --memory 512M --partitions 2 --listen %s --coordinators %s";
-    Thread.ofPlatform().start(() -> run(node.formatted(address, address)));
+        "node --data node -j 1 --memory 512M --partitions 2 --listen %s --coordinators %s"
+            .formatted(address, address);
+    Thread.ofPlatform().start(() -> run(node));
     Thread script =
         Thread.ofPlatform()
             .start(() -> COMMANDS.forEach(each -> run(each + " --cluster " + address)));

@@ -48,7 +48,7 @@ final class FakeNodes implements Transport {
 
   /** A working node: it answers for the cluster's status, and leaves the rest to the behaviour. */
   static Behaviour healthy(Behaviour rest) {
-    Reply status = Reply.json(new ClusterStatus("", 0, true, 0, 0, true, List.of()));
+    Reply status = Reply.json(new ClusterStatus("", 0, true, 0, 0, 0, true, List.of()));
     return request -> request.target().endsWith("/cluster") ? status : rest.answer(request);
   }
 
