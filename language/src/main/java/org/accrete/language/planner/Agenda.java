@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
-import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Table;
 
 /**
@@ -46,6 +46,12 @@ final class Agenda {
   /** The relations of a group may read each other. */
   void define(List<Definition> group) {
     group.forEach(definition -> groups.put(definition.name(), group));
+  }
+
+  /** Returns the relation's name. */
+  String define(Definition definition) {
+    define(List.of(definition));
+    return definition.name();
   }
 
   void give(Extent extent) {
@@ -116,7 +122,7 @@ final class Agenda {
     }
     Job job = jobs.get(members.getFirst());
     job = job != null ? job : job(group, read);
-    Optional<Extent> view = view(job.group().get(members.indexOf(name)), job.inputs());
+    Optional<Extent> view = Views.of(job.group().get(members.indexOf(name)), job.inputs(), situation);
     if (view.isEmpty()) {
       jobs.put(members.getFirst(), job);
       job.wanted().add(name);
@@ -138,38 +144,19 @@ final class Agenda {
     return new Job(simplified, inputs, new HashSet<>());
   }
 
-  /** The relation as columns of finished ones, if its clauses do no more than select those. */
-  private Optional<Extent> view(Definition definition, Map<String, Extent> inputs) {
-    boolean plain = definition.merge() == Merge.SET && definition.form() instanceof Definition.Free;
-    if (definition.form() instanceof Definition.Stored
-        || !(plain || definition.clauses().isEmpty())) {
-      return Optional.empty();
-    }
-    List<Feed> feeds = new ArrayList<>();
-    for (Clause clause : definition.clauses()) {
-      Atom atom = clause.projected().orElse(null);
-      Extent input = atom == null ? null : inputs.get(atom.relation());
-      if (atom == null || input == null) {
-        return Optional.empty();
-      }
-      List<Integer> columns = atom.columnsOf(clause.head().variables());
-      input.feeds().forEach(feed -> feeds.add(feed.select(columns)));
-    }
-    return Optional.of(new Extent(definition.name(), definition.sealedTypes(), feeds, situation));
-  }
-
   private Extent extentOf(String name, Table table) {
-    // A partial reduction's table has the route of the rows that went in, not of those it holds.
-    boolean partial =
-        groups.getOrDefault(name, List.of()).stream()
-            .anyMatch(each ->
-                each.form() instanceof Definition.Reduced reduced
-                    && reduced.reduction().phase() == Reduction.Phase.PARTIAL);
-    Table placed =
-        partial
-            ? new Table(
-                table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics())
-            : table;
-    return new Extent(name, table.types(), List.of(Feed.OfTable.whole(placed, false)), situation);
+    Optional<Definition.Form> form =
+        groups.getOrDefault(name, List.of()).stream().findFirst().map(Definition::form);
+    Table placed = table;
+    Optional<Feed.Shared> shared = Optional.empty();
+    switch (form.orElse(new Definition.Free())) {
+      // Its table has the route of the rows that went in, which is not that of the rows it holds.
+      case Definition.Reduced reduced when reduced.reduction().phase() == Reduction.Phase.PARTIAL ->
+          placed = new Table(table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics());
+      case Definition.Stored(Seal.Kept(List<Long> sources)) ->
+          shared = Optional.of(new Feed.Shared(name, sources));
+      default -> {}
+    }
+    return new Extent(name, table.types(), List.of(Feed.OfTable.whole(placed, shared)), situation);
   }
 }

@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.program.Rule;
 
@@ -27,11 +28,8 @@ final class Audit {
                 new Lowering(translated, new Scope(agenda, name, List.of(), 0), true);
             List<Clause> clauses =
                 lowering.faults(name, List.of(), lowering.branches(translated.body()));
-            agenda.define(
-                List.of(
-                    new Definition(
-                            name, List.of(Type.NUMBER), Merge.MAX, new Definition.Free(), clauses)
-                        .stored()));
+            Definition.Form stored = new Definition.Stored(new Seal.Working());
+agenda.define(new Definition(name, List.of(Type.NUMBER), Merge.MAX, stored, clauses));
           }
         });
     return name;

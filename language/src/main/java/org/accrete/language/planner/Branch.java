@@ -1,7 +1,6 @@
 package org.accrete.language.planner;
 
 import java.util.List;
-import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.program.Operator;
@@ -31,7 +30,7 @@ record Branch(List<Goal> goals, List<Expression> faults, boolean spoiled) {
   List<Goal> faulting(Register code) {
     Expression worst = faults.getFirst();
     for (Expression fault : faults.subList(1, faults.size())) {
-      worst = new Expression.Apply(Operator.MAX, List.of(worst, fault), Type.NUMBER);
+      worst = Expressions.numeric(Operator.MAX, worst, fault);
     }
     return and(new Goal.Define(code, worst), new Goal.Test(code)).goals();
   }

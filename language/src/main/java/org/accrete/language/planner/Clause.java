@@ -27,6 +27,10 @@ record Clause(int rule, Variables variables, Atom head, List<Goal> body) {
     return new Clause(rule, variables, newHead, newBody);
   }
 
+  Clause deriving(String relation, List<Register> row) {
+    return with(Atom.of(relation, row), body);
+  }
+
   List<String> relationsRead() {
     return body.stream().flatMap(goal -> goal.relation().stream()).distinct().toList();
   }

@@ -40,6 +40,11 @@ record Definition(String name, List<Type> types, Merge merge, Form form, List<Cl
     return as(new Stored(new Seal.Working()));
   }
 
+  /** The name must be one that {@link Extent#keptName} gave, or begin with one. */
+  Definition kept(List<Long> sources) {
+    return as(new Stored(new Seal.Kept(sources)));
+  }
+
   Definition with(List<Clause> newClauses) {
     return new Definition(name, types, merge, form, newClauses);
   }

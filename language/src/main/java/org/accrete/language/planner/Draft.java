@@ -150,7 +150,7 @@ final class Draft {
         new Step.Filter(
             goal instanceof Goal.Match
                 ? found
-                : Expressions.compare(Operator.EQUAL, found, Expressions.number(0))));
+                : Expressions.numeric(Operator.EQUAL, found, 0)));
     pending.remove(goal);
     settle();
   }
@@ -239,7 +239,7 @@ final class Draft {
   }
 
   private void requireEqual(Register variable, Expression value) {
-    steps.add(new Step.Filter(Expressions.compare(Operator.EQUAL, registerOf(variable), value)));
+    steps.add(new Step.Filter(Expressions.numeric(Operator.EQUAL, registerOf(variable), value)));
     flow = flow.times(Math.min(Flow.PASSING, 1 / flow.domain(variable)));
   }
 

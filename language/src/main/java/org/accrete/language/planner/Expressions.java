@@ -20,8 +20,13 @@ final class Expressions {
     return type == Type.SYMBOL ? new Expression.Text("") : new Expression.Constant(0, type);
   }
 
-  static Expression compare(Operator operator, Expression left, Expression right) {
+  /** A comparison, or an operation on numbers. */
+  static Expression numeric(Operator operator, Expression left, Expression right) {
     return new Expression.Apply(operator, List.of(left, right), Type.NUMBER);
+  }
+
+  static Expression numeric(Operator operator, Expression left, long right) {
+    return numeric(operator, left, number(right));
   }
 
   /** Errs towards true, which costs only time. */

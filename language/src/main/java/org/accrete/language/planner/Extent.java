@@ -6,9 +6,11 @@ import static java.util.stream.Collectors.joining;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.UUID;
 import org.accrete.base.columns.Type;
 import org.accrete.base.table.Statistics;
+import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -76,6 +78,12 @@ final class Extent {
     return skew().spread(key, others);
   }
 
+  /** The value that the sample shows most often in a column, unless it is a symbol. */
+  Optional<Expression.Constant> commonest(int column) {
+    Type type = types.get(column);
+    return skew().commonest(column).filter(_ -> type != Type.SYMBOL).map(bits -> new Expression.Constant(bits, type));
+  }
+
   boolean spreadsEvenly(List<Integer> columns) {
     return distinct(columns) >= (double) KEYS_PER_PARTITION * situation.partitions()
         && hubs(columns).isEmpty();
@@ -83,7 +91,7 @@ final class Extent {
 
   /** Whether its indexes are the same for every query, and so are worth keeping. */
   boolean isShared() {
-    return feeds.stream().allMatch(feed -> feed instanceof Feed.OfTable table && table.shared());
+    return feeds.stream().allMatch(feed -> feed instanceof Feed.OfTable table && table.shared().isPresent());
   }
 
   List<Table> tables() {
@@ -92,7 +100,11 @@ final class Extent {
 
   /** The ids of the data set's tables that a shared relation is made of. */
   List<Long> sources() {
-    return tables().stream().map(Table::id).distinct().sorted().toList();
+    return Lists.ofKind(Feed.OfTable.class, feeds).stream()
+        .flatMap(feed -> feed.shared().orElseThrow().sources().stream())
+        .distinct()
+        .sorted()
+        .toList();
   }
 
   /** What its indexes are named after: for a shared relation, nothing that a program chose. */
@@ -102,7 +114,7 @@ final class Extent {
     }
     String structure =
         Lists.ofKind(Feed.OfTable.class, feeds).stream()
-            .map(feed -> feed.table().id() + "(" + Lists.commas(feed.columns()) + ")")
+            .map(feed -> feed.shared().orElseThrow().identity() + "(" + Lists.commas(feed.columns()) + ")")
             .sorted()
             .collect(joining("+"));
     return keptName(structure);

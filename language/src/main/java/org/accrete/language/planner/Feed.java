@@ -41,9 +41,19 @@ sealed interface Feed {
         .toList();
   }
 
-  /** A loaded table is shared: it is the same for every query that names it. */
-  record OfTable(Table table, List<Integer> columns, boolean shared) implements Feed {
-    static OfTable whole(Table table, boolean shared) {
+  /**
+   * What a table is to every query, if it is part of a data set or made of that alone.
+   *
+   * @param sources the ids of the data set's tables
+   */
+  record Shared(String identity, List<Long> sources) {}
+
+  record OfTable(Table table, List<Integer> columns, Optional<Shared> shared) implements Feed {
+    static OfTable loaded(Table table) {
+      return whole(table, Optional.of(new Shared(Long.toString(table.id()), List.of(table.id()))));
+    }
+
+    static OfTable whole(Table table, Optional<Shared> shared) {
       return new OfTable(table, Lists.upTo(table.types().size()), shared);
     }
 

@@ -89,7 +89,7 @@ final class Lowering {
       Expression guarded = new Expression.OrElse(value, Expressions.zero(value.type()));
       return Stream.of(
           branch.and(
-              new Goal.Test(Expressions.compare(Operator.EQUAL, fault, Expressions.number(0))),
+              new Goal.Test(Expressions.numeric(Operator.EQUAL, fault, 0)),
               new Goal.Define(variable, guarded)),
           branch.and(new Goal.Test(fault)).spoiledBy(fault));
     }

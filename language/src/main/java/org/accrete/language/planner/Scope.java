@@ -38,8 +38,7 @@ final class Scope {
   }
 
   String define(Definition definition) {
-    agenda.define(List.of(definition));
-    return definition.name();
+    return agenda.define(definition);
   }
 
   boolean isRecursive(Goal goal) {

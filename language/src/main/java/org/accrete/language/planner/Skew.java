@@ -6,7 +6,9 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Type;
 
@@ -55,6 +57,12 @@ final class Skew {
       }
     }
     return best;
+  }
+
+  Optional<Long> commonest(int column) {
+    Map<Long, Integer> hits = new TreeMap<>();
+    sample.forEach(row -> hits.merge(row[column], 1, Integer::sum));
+    return hits.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
   }
 
   private List<Long> find(List<Integer> key) {

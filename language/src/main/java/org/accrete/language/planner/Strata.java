@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
@@ -23,11 +24,13 @@ import org.accrete.language.program.Stratum;
  */
 final class Strata {
   private final Agenda agenda;
+ private final List<Rule> rules;
   private final Map<String, Relation> relations = new HashMap<>();
   private final Map<String, List<Fact>> facts = new HashMap<>();
 
   private Strata(Program program, Agenda agenda) {
     this.agenda = agenda;
+ rules = program.rules();
     program.relations().forEach(relation -> relations.put(relation.name(), relation));
     for (Fact fact : program.facts()) {
       facts.computeIfAbsent(fact.relation(), _ -> new ArrayList<>()).add(fact);
@@ -58,11 +61,37 @@ final class Strata {
     stratum.relations().forEach(name -> agenda.give(given(relation(name))));
     Scope scope = new Scope(agenda, stratum.relations().getFirst(), stratum.relations(), 0);
     List<Definition> group = lower(stratum, scope, name -> name);
-    if (scope.demands().isEmpty()) {
-      agenda.define(group);
-    } else {
+    if (!scope.demands().isEmpty()) {
       defineByRounds(stratum, scope.demands(), group);
+      return;
     }
+    Propagation.of(group)
+        .filter(propagation -> Symmetry.holds(propagation.links(), agenda, this::derivations))
+        .ifPresentOrElse(
+            propagation -> new Components(agenda).define(group.getFirst(), propagation),
+            () -> agenda.define(group));
+  }
+
+  /** The clauses that derive every row of a set, unless it takes aggregates to say what they are. */
+  private Optional<List<Clause>> derivations(String name) {
+    Relation relation = relations.get(name);
+    if (relation == null || relation.mark().improves()) {
+      return Optional.empty();
+    }
+    List<Clause> clauses = new ArrayList<>();
+    if (given(relation).rows() > 0) {
+      clauses.add(Clause.copying(name, givenName(relation), relation.types()));
+    }
+    for (Rule rule : rules) {
+      if (rule.head().relation().equals(name)) {
+        Translation.Translated translated = Translation.of(rule, each -> each);
+        if (!translated.body().aggregates().isEmpty()) {
+          return Optional.empty();
+        }
+        clauses.add(Simplifier.unify(new Clause(rule.number(), translated.variables(), translated.head(), translated.body().goals())));
+      }
+    }
+    return Optional.of(clauses);
   }
 
   /** Evaluates the stratum again until it asks its aggregates for no group that they lacked. */
@@ -84,7 +113,7 @@ final class Strata {
         for (Definition relation : group) {
           Clause copy =
               Clause.copying(relation.name(), names.apply(relation.name()), relation.sealedTypes());
-          agenda.define(List.of(Definition.of(Merge.SET, List.of(copy)).as(relation.form())));
+          agenda.define(Definition.of(Merge.SET, List.of(copy)).as(relation.form()));
         }
         return;
       }
@@ -122,7 +151,7 @@ final class Strata {
     List<Feed> feeds = new ArrayList<>();
     if (relation.isInput()) {
       for (Table table : situation.stored().getOrDefault(relation.name(), List.of())) {
-        feeds.add(Feed.OfTable.whole(table, true));
+        feeds.add(Feed.OfTable.loaded(table));
       }
     }
     for (RowBlock block : situation.supplied().getOrDefault(relation.name(), List.of())) {

@@ -63,7 +63,7 @@ final class Translation {
       goals.add(new Goal.Define(variable, left));
     }
     if (!(left instanceof Register || right instanceof Register)) {
-      goals.add(new Goal.Test(Expressions.compare(Operator.EQUAL, left, right)));
+      goals.add(new Goal.Test(Expressions.numeric(Operator.EQUAL, left, right)));
     }
   }
 

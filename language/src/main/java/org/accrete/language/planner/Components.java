@@ -1,0 +1,110 @@
+package org.accrete.language.planner;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.language.plan.Store.Merge;
+
+/**
+ * Plans the propagation of labels over symmetric links as the search for connected components that
+ * it is. Propagation itself joins every link at least once, takes as many hops as the graph is wide,
+ * and on a path with rising labels is quadratic. So a large graph is first made small: by setting
+ * its {@link Giant} component aside, if it is dense enough to have one, and by contracting {@link
+ * Cells} for as long as that takes.
+ */
+final class Components {
+  /** With this many links for each seed, the query is a lookup that should not touch the rest. */
+  private static final int LINKS_PER_SEED = 4096;
+
+  /** A graph that needed contracting may be a path, so it is taken this much further down. */
+  private static final int MARGIN = 16;
+
+  /** Each level keeps a 32nd of the vertices, so more than these means a hash that does not mix. */
+  private static final int MOST_LEVELS = 12;
+
+  private final Agenda agenda;
+
+  Components(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  /** Defines the labels, or needs what deciding how must wait for. */
+  void define(Definition labels, Propagation propagation) {
+    Definition links = Definition.of(Merge.SET, propagation.links());
+    Extent seeds =
+        agenda.need(agenda.define(Definition.of(Merge.SET, propagation.seeds()))).orElse(null);
+    if (seeds == null) {
+      return;
+    }
+    long largest =
+        links.clauses().stream()
+            .flatMap(clause -> clause.relationsRead().stream())
+            .flatMap(name -> agenda.known(name).stream())
+            .mapToLong(Extent::rows)
+            .max()
+            .orElse(0);
+    if (seeds.rows() * LINKS_PER_SEED < largest) {
+      agenda.define(labels);
+      return;
+    }
+    agenda
+        .need(agenda.define(links))
+        .ifPresent(
+            graph ->
+                defineFirst(
+                    new Labelling(
+                        labels, links.name(), merged(seeds, graph, labels)),
+                    graph));
+  }
+
+  /** The relation with each vertex's seed, unless that is simply the vertex. */
+  private Optional<String> merged(Extent seeds, Extent links, Definition labels) {
+    List<Feed> starts = links.feeds().stream().map(feed -> feed.select(List.of(0, 0))).toList();
+    List<Feed> ends = links.feeds().stream().map(feed -> feed.select(List.of(1, 1))).toList();
+    if (!seeds.feeds().isEmpty()
+        && Lists.concat(starts, ends).containsAll(seeds.feeds())
+        && (seeds.feeds().containsAll(starts) || seeds.feeds().containsAll(ends))) {
+      return Optional.empty();
+    }
+    Clause copy = Clause.copying(seeds.name() + ".best", seeds.name(), labels.types());
+    return Optional.of(
+        seeds.rows() > 2 * seeds.distinct(List.of(0))
+            ? agenda.define(Definition.of(labels.merge(), List.of(copy)))
+            : seeds.name());
+  }
+
+  private void defineFirst(Labelling problem, Extent links) {
+    long limit = agenda.situation().thresholds().propagatedEdges();
+    Optional<Giant> giant =
+        links.rows() > limit ? Giant.suspected(agenda, problem, links) : Optional.empty();
+    if (giant.isEmpty()) {
+      contract(problem, limit, 0);
+      return;
+    }
+    giant
+        .get()
+        .isLarge()
+        .ifPresent(large -> contract(large ? giant.get().setAside() : problem, limit, 0));
+  }
+
+  /** Defines the problem's labels now if its links are known, and those of each smaller one. */
+  private void contract(Labelling problem, long limit, int level) {
+    String name = problem.labels().name();
+    Runnable definer =
+        () -> {
+          problem.seeds().ifPresent(agenda::need);
+          Extent links = agenda.need(problem.links()).orElse(null);
+          if (links != null && links.rows() > limit && level < MOST_LEVELS) {
+            long further = agenda.situation().thresholds().propagatedEdges() / MARGIN;
+            contract(new Cells(agenda, problem).contract(), further, level + 1);
+          } else if (links != null) {
+            Atom head = Atom.of(name, problem.vertex("vertex"), problem.label());
+            Clause seeding = problem.seedsWhere(problem.links(), head);
+            agenda.define(problem.labels().with(List.of(seeding, problem.passing(name))));
+          }
+        };
+    agenda.defineLater(name, definer);
+    if (agenda.known(problem.links()).isPresent()) {
+      definer.run();
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package org.accrete.language.planner;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.program.Operator;
+
+/**
+ * Finds most of a dense graph's largest component by following only two links from each vertex, to
+ * its least and its greatest neighbour, out from a vertex of high degree. The other links among the
+ * vertices so reached cannot change a label, and are never read.
+ */
+final class Giant {
+  /** With fewer links to a vertex than this, following two of them saves too little. */
+  private static final int DENSE = 6;
+
+  /** Ample for a small world, and stops the search from walking down a long tail. */
+  private static final int MOST_HOPS = 48;
+
+  /** Setting fewer vertices aside than one in this many would copy most of the graph. */
+  private static final int WORTHWHILE = 2;
+
+  private final Agenda agenda;
+  private final Labelling problem;
+  private final Extent links;
+  private final Expression pivot;
+  private final String least;
+  private final String reached;
+
+  private Giant(Agenda agenda, Labelling problem, Extent links, Expression.Constant pivot) {
+    this.agenda = agenda;
+    this.links = links;
+    this.pivot = pivot;
+    // Links that were lost and derived again may show another pivot, and so another giant.
+    this.problem = problem.named(Long.toHexString(pivot.bits()));
+    least = defineNeighbour(Merge.MIN);
+    reached = defineReached(List.of(least, defineNeighbour(Merge.MAX)));
+  }
+
+  static Optional<Giant> suspected(Agenda agenda, Labelling problem, Extent links) {
+    return links.rows() >= DENSE * links.distinct(List.of(0))
+        ? links.commonest(0).map(pivot -> new Giant(agenda, problem, links, pivot))
+        : Optional.empty();
+  }
+
+  /** Empty until the search has run. */
+  Optional<Boolean> isLarge() {
+    return agenda
+        .need(reached)
+        .map(giant -> giant.rows() * WORTHWHILE > links.distinct(List.of(0)));
+  }
+
+  /** Defines the labels in terms of those of a graph in which the pivot stands for the giant. */
+  Labelling setAside() {
+    Register vertex = problem.vertex("vertex");
+    Register giant = problem.vertex("giant");
+    Register label = problem.label();
+    Goal isPivot = new Goal.Define(giant, pivot);
+    String seeds = problem.name("seeds_left");
+    Labelling rest =
+        problem.smaller(
+            agenda,
+            linksLeft(),
+            List.of(
+                problem.seedsIn(Atom.of(reached, vertex), Atom.of(seeds, giant, label), isPivot),
+                problem.seedsWhere(
+                    least, Atom.of(seeds, vertex, label), Labelling.absent(reached, vertex))));
+    Clause labelling =
+        problem.clause(
+            Atom.of(problem.name("giant_label"), label),
+            Labelling.match(rest.labels().name(), giant, label),
+            isPivot);
+    Definition labels = problem.labels();
+    Clause inheriting =
+        problem.clause(
+            Atom.of(labels.name(), vertex, label),
+            Labelling.match(reached, vertex),
+            Labelling.match(agenda.define(Definition.of(Merge.SET, List.of(labelling))), label));
+    Clause others = Clause.copying(labels.name(), rest.labels().name(), labels.types());
+    agenda.define(labels.with(List.of(inheriting, others)));
+    return rest;
+  }
+
+  /** An index of one link from each vertex, which is kept if the links' other indexes are. */
+  private String defineNeighbour(Merge merge) {
+    String purpose = merge.name().toLowerCase(Locale.ROOT) + "_neighbour";
+    String name = links.isShared() ? links.identity() + "." + purpose : problem.name(purpose);
+    Definition neighbour =
+        Definition.of(merge, List.of(Clause.copying(name, links.name(), links.types())));
+    return agenda.define(links.isShared() ? neighbour.kept(links.sources()) : neighbour);
+  }
+
+  private String defineReached(List<String> neighbours) {
+    Register from = problem.vertex("from");
+    Register to = problem.vertex("to");
+    Register hops = problem.number("hops");
+    Register more = problem.number("more");
+    String sparse = problem.name("sparse_links");
+    List<Clause> bothWays = new ArrayList<>();
+    for (String neighbour : neighbours) {
+      bothWays.add(problem.clause(Atom.of(sparse, from, to), Labelling.match(neighbour, from, to)));
+      bothWays.add(problem.clause(Atom.of(sparse, to, from), Labelling.match(neighbour, from, to)));
+    }
+    agenda.define(Definition.of(Merge.SET, bothWays));
+    Atom head = Atom.of(problem.name("giant"), to, more);
+    Clause start =
+        problem.clause(head, new Goal.Define(to, pivot), new Goal.Define(more, Expressions.number(0)));
+    Clause step =
+        problem.clause(
+            head,
+            Labelling.match(head.relation(), from, hops),
+            new Goal.Test(Expressions.numeric(Operator.LESS, hops, MOST_HOPS)),
+            Labelling.match(sparse, from, to),
+            new Goal.Define(more, Expressions.numeric(Operator.ADD, hops, 1)));
+    return agenda.define(Definition.of(Merge.MIN, List.of(start, step)));
+  }
+
+  private List<Clause> linksLeft() {
+    Register from = problem.vertex("from");
+    Register to = problem.vertex("to");
+    Register giant = problem.vertex("giant");
+    Clause missed =
+        problem.clause(
+            Atom.of(problem.name("missed"), from),
+            Labelling.match(least, from),
+            Labelling.absent(reached, from));
+    Goal outside = Labelling.match(agenda.define(Definition.of(Merge.SET, List.of(missed))), from);
+    Goal link = Labelling.match(problem.links(), from, to);
+    Goal intoGiant = Labelling.match(reached, to);
+    Goal isPivot = new Goal.Define(giant, pivot);
+    String left = problem.name("links_left");
+    return List.of(
+        problem.clause(Atom.of(left, from, to), outside, link, Labelling.absent(reached, to)),
+        problem.clause(Atom.of(left, from, giant), outside, link, intoGiant, isPivot),
+        problem.clause(Atom.of(left, giant, from), outside, link, intoGiant, isPivot));
+  }
+}

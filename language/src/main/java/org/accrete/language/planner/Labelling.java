@@ -1,0 +1,94 @@
+package org.accrete.language.planner;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+
+/**
+ * The problem of giving each vertex the best label among the seeds of its connected component, with
+ * a vocabulary for writing the clauses that solve it.
+ *
+ * @param prefix of the names that are made up for it
+ * @param labels the relation to be defined, with no clauses
+ * @param links symmetric
+ * @param seeds if absent, each vertex of a link is its own first label
+ */
+record Labelling(String prefix, Definition labels, String links, Optional<String> seeds, Variables variables) {
+  Labelling(Definition labels, String links, Optional<String> seeds) {
+    this(labels.name(), labels.with(List.of()), links, seeds, new Variables());
+  }
+
+  /** The same problem, with this word in the names that are made up for it. */
+  Labelling named(String word) {
+    return new Labelling(name(word), labels, links, seeds, variables);
+  }
+  /** Names a relation that is made up for this problem. */
+  String name(String purpose) {
+    return prefix + "." + purpose;
+  }
+
+  Register vertex(String name) {
+    return variables.named(name, labels.types().getFirst());
+  }
+
+  Register label() {
+    return variables.named("label", labels.types().getLast());
+  }
+
+  Register number(String name) {
+    return variables.named(name, Type.NUMBER);
+  }
+
+  Clause clause(Atom head, Goal... body) {
+    return new Clause(Clause.NO_RULE, variables, head, List.of(body));
+  }
+
+  /** A clause over the seeds of the vertices that the given relation starts with. */
+  Clause seedsIn(Atom vertices, Atom head, Goal... more) {
+    Register label = head.variables().getLast();
+    Goal seed = seeds.map(each -> match(each, vertices.at(0), label)).orElse(new Goal.Define(label, vertices.at(0)));
+    return new Clause(
+        Clause.NO_RULE,
+        variables,
+        head,
+        Lists.concat(List.of(new Goal.Match(vertices), seed), List.of(more)));
+  }
+
+  /** Derives the seeds that pass the tests. The relation starts with every vertex of a link. */
+  Clause seedsWhere(String vertices, Atom head, Goal... tests) {
+    List<Goal> seed =
+        seeds
+            .map(each -> List.of(match(each, head.at(0), head.at(1))))
+            .orElse(List.of(match(vertices, head.at(0)), new Goal.Define(head.at(1), head.at(0))));
+    return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
+  }
+
+  /** Passes the relation's labels along the links. */
+  Clause passing(String relation) {
+    Register from = vertex("from");
+    Register to = vertex("to");
+    Register label = label();
+    return clause(Atom.of(relation, to, label), match(relation, from, label), match(links, from, to));
+  }
+
+  /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
+  Labelling smaller(Agenda agenda, List<Clause> newLinks, List<Clause> newSeeds) {
+    Definition seeded = Definition.of(labels.merge(), newSeeds);
+    Definition shell =
+        new Definition(name("next"), seeded.types(), labels.merge(), new Definition.Free(), List.of());
+    return new Labelling(
+        shell,
+        agenda.define(Definition.of(Merge.SET, newLinks)),
+        Optional.of(agenda.define(seeded)));
+  }
+
+  static Goal match(String relation, Register... variables) {
+    return new Goal.Match(Atom.of(relation, variables));
+  }
+
+  static Goal absent(String relation, Register... variables) {
+    return new Goal.Absent(Atom.of(relation, variables));
+  }
+}

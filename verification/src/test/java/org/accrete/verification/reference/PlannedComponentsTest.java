@@ -1,0 +1,144 @@
+package org.accrete.verification.reference;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.accrete.language.Compiler;
+import org.accrete.language.planner.Next;
+import org.accrete.language.planner.Planner;
+import org.accrete.language.planner.Thresholds;
+import org.accrete.language.program.Program;
+import org.accrete.verification.programs.Example;
+import org.junit.jupiter.api.Test;
+
+/** Labels that are propagated over symmetric links, and only those, are found by contraction. */
+class PlannedComponentsTest {
+  private static final String DECLARATIONS =
+      """
+      .decl edge(x: TYPE, y: TYPE) .input edge
+      .decl seed(x: TYPE, label: TYPE) .input seed
+      .decl link(x: TYPE, y: TYPE)
+      .decl cc(x: TYPE, MARK label: TYPE) .output cc
+      """;
+  private static final String BOTH_WAYS =
+      "cc(y, c) :- cc(x, c), edge(x, y). cc(x, c) :- edge(x, y), cc(y, c).\n";
+  private static final String OVER_LINKS = "cc(y, c) :- cc(x, c), link(x, y).\n";
+  private static final String OWN_IDS = "cc(x, x), cc(y, y) :- edge(x, y).\n";
+  private static final String SEEDS = "cc(x, c) :- seed(x, c).\n";
+
+  private static final List<String> SYMMETRIC =
+      List.of(
+          OWN_IDS + BOTH_WAYS,
+          SEEDS + BOTH_WAYS,
+          "cc(x, y) :- edge(x, y).\n" + BOTH_WAYS,
+          "cc(x, x) :- edge(x, _).\n" + BOTH_WAYS,
+          OWN_IDS + OVER_LINKS + "link(x, y), link(y, x) :- edge(x, y).",
+          SEEDS + OVER_LINKS + "link(x, y) :- (edge(x, y) ; edge(y, x)), x != y.",
+          SEEDS + OVER_LINKS + "link(x, y) :- edge(x, y), x < y. link(y, x) :- link(x, y).",
+          OWN_IDS + "edge(y, x) :- edge(x, y). cc(y, c) :- cc(x, c), edge(x, y).",
+          SEEDS + "cc(y, c) :- cc(x, c), edge(x, y), x < y. cc(x, c) :- cc(y, c), edge(x, y), x < y.");
+
+  private static final List<String> NOT_SYMMETRIC =
+      List.of(
+          OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y).",
+          OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y), x < y.",
+          OWN_IDS + "cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)), !seed(y, _).",
+          OWN_IDS + OVER_LINKS + "link(x, y), link(y, x) :- edge(x, y). link(x, y) :- seed(x, y).",
+          OWN_IDS + OVER_LINKS + ".input link\nlink(x, y), link(y, x) :- edge(x, y), x != y.");
+
+  @Test
+  void answersAreTheReferences() {
+    List<String> programs = new ArrayList<>(SYMMETRIC);
+    programs.addAll(NOT_SYMMETRIC);
+    IntStream.range(0, programs.size() * 20)
+        .parallel()
+        .forEach(seed -> check(programs.get(seed % programs.size()), seed));
+  }
+
+  @Test
+  void onlySymmetricLinksAreContracted() {
+    SYMMETRIC.forEach(rules -> assertTrue(plan(rules).contains("claims"), rules));
+    NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("claims"), rules));
+  }
+
+  @Test
+  void pathsTakeFewJoinsWhateverTheirIds() {
+    int length = 30_000;
+    List<Integer> rising = IntStream.rangeClosed(0, length).boxed().toList();
+    List<Integer> shuffled = new ArrayList<>(rising);
+    Collections.shuffle(shuffled, new Random(1));
+    for (List<Integer> ids : List.of(rising, rising.reversed(), shuffled)) {
+      List<List<Value>> edges =
+          IntStream.range(0, length)
+              .mapToObj(at -> List.of(Value.of(ids.get(at)), Value.of(ids.get(at + 1))))
+              .toList();
+      assertTrue(joinsToLabel(edges, length + 1) <= 3L * 2 * length);
+    }
+  }
+
+  @Test
+  void mostLinksOfADenseGraphAreNeverJoined() {
+    int vertices = 2_000;
+    List<List<Value>> edges = pairs(new Random(1), 40_000, vertices, Value::of);
+    assertTrue(joinsToLabel(edges, vertices) < edges.size() / 2);
+  }
+
+  /** The graph is connected, and has a vertex 0. */
+  private static long joinsToLabel(List<List<Value>> edges, int vertices) {
+    Program program = Compiler.compile(Example.FILE, text(OWN_IDS + BOTH_WAYS, "number", "min"));
+    InterpretedQuery query = new InterpretedQuery(4, Thresholds.DEFAULT, new Random(1));
+    query.load("edge", program.relation("edge").types(), edges);
+    assertEquals(
+        Map.of(
+            "cc",
+            IntStream.range(0, vertices)
+                .mapToObj(vertex -> List.of(Value.of(vertex), Value.of(0)))
+                .collect(Collectors.toSet())),
+        query.rows(assertInstanceOf(Next.Done.class, query.run(program, 0))));
+    return query.joined;
+  }
+
+  private static void check(String rules, int seed) {
+    Random random = new Random(seed * 0x9E3779B97F4A7C15L);
+    boolean symbols = random.nextInt(3) == 0;
+    IntFunction<Value> id = vertex -> symbols ? Value.of("v" + vertex) : Value.of(vertex - 20);
+    int vertices = 20 + random.nextInt(150);
+    List<List<Value>> edges = pairs(random, vertices * 2 / 3, vertices, id);
+    edges.addAll(pairs(random, random.nextInt(3) * 2 * vertices, vertices * 2 / 3, id));
+    String text = text(rules, symbols ? "symbol" : "number", random.nextBoolean() ? "min" : "max");
+    Program program = Compiler.compile(Example.FILE, text);
+    Map<String, List<List<Value>>> inputs =
+        new TreeMap<>(Map.of("edge", edges, "seed", pairs(random, vertices / 4, vertices + 9, id)));
+    Outcome expected = Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE));
+    PlansAgreeTest.check(new Example(text, program, inputs, expected), seed);
+  }
+
+  private static List<List<Value>> pairs(Random random, int count, int of, IntFunction<Value> id) {
+    List<List<Value>> pairs = new ArrayList<>();
+    while (pairs.size() < count) {
+      pairs.add(List.of(id.apply(random.nextInt(of)), id.apply(random.nextInt(of))));
+    }
+    return pairs;
+  }
+
+  private static String plan(String rules) {
+    return Planner.explain(
+        Compiler.compile(Example.FILE, text(rules, "number", "min")),
+        new InterpretedQuery(4, Thresholds.DEFAULT, new Random(1)).situation());
+  }
+
+  private static String text(String rules, String type, String mark) {
+    return DECLARATIONS.replace("TYPE", type).replace("MARK", mark) + rules;
+  }
+}
