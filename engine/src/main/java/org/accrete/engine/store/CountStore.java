@@ -22,7 +22,7 @@ final class CountStore implements StoreState {
 
   CountStore(List<Type> types, boolean fires, Scratch scratch) {
     this.scratch = scratch;
-    witnesses = new RowStore(types, true, scratch);
+    witnesses = new RowStore(types, Store.Merge.SET, scratch);
     List<Type> counted = new ArrayList<>(types);
     counted.set(types.size() - 1, Type.NUMBER);
     counts = new ValueStore(counted, Store.Merge.COUNT, fires, scratch);

@@ -6,6 +6,7 @@ import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.table.Key;
+import org.accrete.language.plan.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,24 +17,35 @@ final class RowStore implements StoreState, Feed {
   private final List<Type> types;
   private final Scratch scratch;
   private final Rows rows;
+  private final int keyWidth;
   private final @Nullable KeyIndex index;
   private final Cursor cursor = new Cursor(this);
   private int saved;
   private int cutEnd;
 
-  RowStore(List<Type> types, boolean distinct, Scratch scratch) {
+  RowStore(List<Type> types, Store.Merge merge, Scratch scratch) {
     this.types = types;
     this.scratch = scratch;
     rows = new Rows(scratch.memory, types.size());
-    index = distinct ? new KeyIndex(rows, Key.leading(types, types.size()), scratch) : null;
+    keyWidth = merge == Store.Merge.FIRST ? types.size() - 1 : types.size();
+    index =
+        merge == Store.Merge.COLLECT
+            ? null
+            : new KeyIndex(rows, Key.leading(types, keyWidth), scratch);
   }
 
   @Override
   public void merge(long[][] columns, int count) {
     if (index == null) {
       rows.append(columns, count);
-    } else {
-      index.findOrAdd(columns, count, scratch.rows);
+      return;
+    }
+    int[] found = scratch.rows;
+    index.findOrAdd(columns, count, found);
+    for (int i = 0; keyWidth < rows.width() && i < count; i++) {
+      if (found[i] < 0) {
+        rows.set(~found[i], keyWidth, columns[keyWidth][i]);
+      }
     }
   }
 

@@ -15,8 +15,7 @@ public sealed interface StoreState extends AutoCloseable permits RowStore, Value
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, Scratch scratch) {
     return switch (merge) {
-      case SET -> new RowStore(types, true, scratch);
-      case COLLECT -> new RowStore(types, false, scratch);
+      case SET, FIRST, COLLECT -> new RowStore(types, merge, scratch);
       case MIN, MAX -> new ValueStore(types, merge, fires, scratch);
       case COUNT -> new CountStore(types, fires, scratch);
     };

@@ -11,7 +11,7 @@ import org.accrete.base.columns.Type;
  * @param name what errors and progress call it
  * @param types of the rows emitted to it; a {@link Merge#COUNT} store's last column is read and
  *     sealed as a number
- * @param route for {@code MIN}, {@code MAX} and {@code COUNT}, never by the last column
+ * @param route never by a last column that is merged
  * @param lookups the column lists by which {@link Step.ProbeStore} may search it; never a merged
  *     column
  * @param seal what becomes of it when the stage ends; if absent it is dropped
@@ -34,6 +34,11 @@ public record Store(
     MAX,
     /** Its last column is a witness, and the key's value is how many distinct ones it has. */
     COUNT,
+    /**
+     * It is kept if no row has its key, whatever its last column. Which row that is depends on the
+     * schedule, so only the planner uses this, where any will do.
+     */
+    FIRST,
     /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */
     COLLECT
   }

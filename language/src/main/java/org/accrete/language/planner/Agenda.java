@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
@@ -22,6 +23,7 @@ import org.accrete.language.plan.Table;
  */
 final class Agenda {
   private final Situation situation;
+  private final Indexes indexes;
   private final Map<String, Runnable> definers = new HashMap<>();
   private final Map<String, List<Definition>> groups = new HashMap<>();
   private final Map<String, Optional<Extent>> needed = new HashMap<>();
@@ -32,6 +34,7 @@ final class Agenda {
 
   Agenda(Situation situation) {
     this.situation = situation;
+    indexes = new Indexes(situation);
   }
 
   Situation situation() {
@@ -73,6 +76,20 @@ final class Agenda {
     return names.stream().map(this::need).filter(Optional::isEmpty).toList().isEmpty();
   }
 
+  /** Whether the relation can be probed by the key; if not, the stage builds an index for that. */
+  boolean needIndex(Extent extent, List<Integer> key) {
+    List<Integer> columns = Lists.upTo(extent.types().size());
+    Index index =
+        Stream.concat(
+                indexes.available(extent).stream(),
+                indexes.conceivable(extent, columns, key, List.of()).stream())
+            .filter(each -> each.key().equals(key) && each.columns().containsAll(columns))
+            .findFirst()
+            .orElseThrow();
+    indexes.request(index);
+    return index.isBuilt();
+  }
+
   /** The rows of a relation that has been needed, and was finished. */
   Optional<Extent> known(String name) {
     return needed.getOrDefault(name, Optional.empty());
@@ -88,7 +105,7 @@ final class Agenda {
 
   Stage stage() {
     Stage stage = new Stage();
-    Indexes indexes = new Indexes(situation);
+
     for (Job job : jobs.values()) {
       Moves moves = new Moves(job.inputs(), indexes, situation.partitions());
       GroupPlan.plan(job.group(), job.wanted(), moves, indexes, stage);
@@ -122,7 +139,8 @@ final class Agenda {
     }
     Job job = jobs.get(members.getFirst());
     job = job != null ? job : job(group, read);
-    Optional<Extent> view = Views.of(job.group().get(members.indexOf(name)), job.inputs(), situation);
+    Optional<Extent> view =
+        Views.of(job.group().get(members.indexOf(name)), job.inputs(), situation);
     if (view.isEmpty()) {
       jobs.put(members.getFirst(), job);
       job.wanted().add(name);
@@ -152,7 +170,9 @@ final class Agenda {
     switch (form.orElse(new Definition.Free())) {
       // Its table has the route of the rows that went in, which is not that of the rows it holds.
       case Definition.Reduced reduced when reduced.reduction().phase() == Reduction.Phase.PARTIAL ->
-          placed = new Table(table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics());
+          placed =
+              new Table(
+                  table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics());
       case Definition.Stored(Seal.Kept(List<Long> sources)) ->
           shared = Optional.of(new Feed.Shared(name, sources));
       default -> {}

@@ -29,7 +29,7 @@ final class Audit {
             List<Clause> clauses =
                 lowering.faults(name, List.of(), lowering.branches(translated.body()));
             Definition.Form stored = new Definition.Stored(new Seal.Working());
-agenda.define(new Definition(name, List.of(Type.NUMBER), Merge.MAX, stored, clauses));
+            agenda.define(new Definition(name, List.of(Type.NUMBER), Merge.MAX, stored, clauses));
           }
         });
     return name;

@@ -1,103 +1,79 @@
 package org.accrete.language.planner;
 
 import java.util.List;
-import org.accrete.base.columns.Type;
+import java.util.Optional;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.program.Operator;
 
 /**
- * Contracts a graph by a factor of 32, whatever its ids. One vertex in 32, by hash, is a centre, and
- * every other joins the cell of the nearest; a cell is then one vertex of a smaller graph.
+ * Contracts a graph by a factor of about 32, whatever its ids. One vertex in 32, by hash, is a
+ * centre. Cells grow from all the centres at once, each vertex joining the first to reach it, so a
+ * link is followed once each way. A cell is then one vertex of a smaller graph.
  *
- * <p>A claim on a vertex is one number: the distance in its top five bits and the centre's hash
- * below. Centres are the vertices whose hashes read as claims at the least distance, so no bits are
- * lost, and the least claim is found as shortest paths are. Correctness needs only that a cell is
- * connected and holds its centre, so it does not matter that distances stop growing at 31.
+ * <p>Which cell a vertex joins depends on the schedule. The answer does not: a cell lies within one
+ * component, and a component with a centre is covered by cells.
  */
-record Cells(Agenda agenda, Labelling problem) {
-  private static final int CENTRE_BITS = 59;
-  private static final long ONE_HOP = 1L << CENTRE_BITS;
+record Cells(Agenda agenda, Labelling problem, String cells) {
+  private static final long ONE_IN = 32;
+
+  /** Empty until the cells have been grown. Each level has centres of its own. */
+  static Optional<Cells> grow(Agenda agenda, Labelling problem, int level) {
+    String cells = problem.name("cells");
+    Register vertex = problem.vertex("vertex");
+    Register cell = problem.vertex("cell");
+    Expression hash = new Expression.Hash(List.of(vertex, Expressions.number(level)));
+    Expression lot = Expressions.numeric(Operator.BIT_AND, hash, ONE_IN - 1);
+    Clause centres =
+        problem.clause(
+            Atom.of(cells, vertex, vertex),
+            Labelling.match(problem.links(), vertex),
+            new Goal.Test(Expressions.numeric(Operator.EQUAL, lot, 0)));
+    agenda.define(
+        Definition.of(Merge.FIRST, List.of(centres, problem.passing(cells, cell))).stored());
+    // Cells that are lost will grow differently, so nothing made from the old ones may be reused.
+    return agenda
+        .need(cells)
+        .map(_ -> Long.toString(agenda.situation().table(cells).id()))
+        .map(version -> new Cells(agenda, problem.named(version), cells));
+  }
 
   /** Defines the labels in terms of those of the problem that it returns. */
   Labelling contract() {
-    String claims = defineClaims();
     Register vertex = problem.vertex("vertex");
-    Register claim = problem.number("claim");
-    Register cell = problem.number("cell");
+    Register cell = problem.vertex("cell");
     Register label = problem.label();
     Clause seeding =
         problem.seedsIn(
-            Atom.of(claims, vertex, claim),
-            Atom.of(problem.name("cell_seeds"), cell, label),
-            cellOf(cell, claim));
-    Labelling smaller = problem.smaller(agenda, linksBetweenCells(claims), List.of(seeding));
+            Atom.of(cells, vertex, cell), Atom.of(problem.name("cell_seeds"), cell, label));
+    Labelling smaller = problem.smaller(agenda, linksBetweenCells(), List.of(seeding));
     Definition labels = problem.labels();
     Clause inheriting =
         problem.clause(
             Atom.of(labels.name(), vertex, label),
-            Labelling.match(claims, vertex, claim),
-            cellOf(cell, claim),
+            Labelling.match(cells, vertex, cell),
             Labelling.match(smaller.labels().name(), cell, label));
-    Clause unclaimed = Clause.copying(labels.name(), defineUnclaimed(claims), labels.types());
-    agenda.define(labels.with(List.of(inheriting, unclaimed)));
+    Clause others = Clause.copying(labels.name(), defineOutside(), labels.types());
+    problem.conclude(agenda, inheriting, others);
     return smaller;
   }
 
-  private String defineClaims() {
-    String claims = problem.name("claims");
+  private List<Clause> linksBetweenCells() {
     Register from = problem.vertex("from");
     Register to = problem.vertex("to");
-    Register claim = problem.number("claim");
-    Register further = problem.number("further");
-    Expression grows = Expressions.numeric(Operator.LESS, claim, Long.MAX_VALUE - ONE_HOP + 1);
-    Expression hop = Expressions.numeric(Operator.SHIFT_LEFT, grows, CENTRE_BITS);
-    Clause spreading =
-        problem.clause(
-            Atom.of(claims, to, further),
-            Labelling.match(claims, from, claim),
-            Labelling.match(problem.links(), from, to),
-            new Goal.Define(further, Expressions.numeric(Operator.ADD, claim, hop)));
-    return agenda.define(Definition.of(Merge.MIN, List.of(centres(claims), spreading)));
-  }
-
-  /** Hashing is one-to-one on numbers. Symbols can share a hash, so one is elected for each. */
-  private Clause centres(String claims) {
-    Register vertex = problem.vertex("centre");
-    Register claim = problem.number("claim");
-    Clause candidates =
-        problem.clause(
-            Atom.of(claims, vertex, claim),
-            Labelling.match(problem.links(), vertex),
-            new Goal.Define(claim, new Expression.Hash(List.of(vertex))),
-            new Goal.Test(Expressions.numeric(Operator.LESS, claim, Long.MIN_VALUE + ONE_HOP)));
-    if (vertex.type() != Type.SYMBOL) {
-      return candidates;
-    }
-    Clause electing = candidates.deriving(problem.name("centres"), List.of(claim, vertex));
-    String elected = agenda.define(Definition.of(Merge.MIN, List.of(electing)));
-    return problem.clause(candidates.head(), Labelling.match(elected, claim, vertex));
-  }
-
-  private List<Clause> linksBetweenCells(String claims) {
-    Register from = problem.vertex("from");
-    Register to = problem.vertex("to");
-    Register fromClaim = problem.number("from_claim");
-    Register toClaim = problem.number("to_claim");
-    Register here = problem.number("here");
-    Register there = problem.number("there");
+    Register here = problem.vertex("here");
+    Register there = problem.vertex("there");
     Clause crossing =
         problem.clause(
             Atom.of(problem.name("borders"), here, there),
             Labelling.match(problem.links(), from, to),
             new Goal.Test(Expressions.numeric(Operator.LESS, from, to)),
-            Labelling.match(claims, from, fromClaim),
-            Labelling.match(claims, to, toClaim),
-            cellOf(here, fromClaim),
-            cellOf(there, toClaim),
+            Labelling.match(cells, from, here),
+            Labelling.match(cells, to, there),
             new Goal.Test(Expressions.numeric(Operator.NOT_EQUAL, here, there)));
-    Goal border = Labelling.match(agenda.define(Definition.of(Merge.SET, List.of(crossing))), here, there);
+    String borders = agenda.define(Definition.of(Merge.SET, List.of(crossing)));
+    Goal border = Labelling.match(borders, here, there);
     String links = problem.name("cell_links");
     return List.of(
         problem.clause(Atom.of(links, here, there), border),
@@ -105,19 +81,14 @@ record Cells(Agenda agenda, Labelling problem) {
   }
 
   /** A component with no centre is almost surely small, so its labels are just propagated. */
-  private String defineUnclaimed(String claims) {
-    String unclaimed = problem.name("unclaimed");
+  private String defineOutside() {
+    String outside = problem.name("outside_cells");
     Register vertex = problem.vertex("vertex");
+    Register label = problem.label();
     Clause seeding =
         problem.seedsWhere(
-            problem.links(),
-            Atom.of(unclaimed, vertex, problem.label()),
-            Labelling.absent(claims, vertex));
+            problem.links(), Atom.of(outside, vertex, label), Labelling.absent(cells, vertex));
     return agenda.define(
-        Definition.of(problem.labels().merge(), List.of(seeding, problem.passing(unclaimed))));
-  }
-
-  private static Goal cellOf(Register cell, Register claim) {
-    return new Goal.Define(cell, Expressions.numeric(Operator.BIT_AND, claim, ONE_HOP - 1));
+        Definition.of(problem.labels().merge(), List.of(seeding, problem.passing(outside, label))));
   }
 }

@@ -6,10 +6,10 @@ import org.accrete.language.plan.Store.Merge;
 
 /**
  * Plans the propagation of labels over symmetric links as the search for connected components that
- * it is. Propagation itself joins every link at least once, takes as many hops as the graph is wide,
- * and on a path with rising labels is quadratic. So a large graph is first made small: by setting
- * its {@link Giant} component aside, if it is dense enough to have one, and by contracting {@link
- * Cells} for as long as that takes.
+ * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
+ * wide, and on a path with rising labels is quadratic. So a large graph is first made small: by
+ * setting its {@link Giant} component aside, if it is dense enough to have one, and by contracting
+ * {@link Cells} for as long as that takes.
  */
 final class Components {
   /** With this many links for each seed, the query is a lookup that should not touch the rest. */
@@ -18,7 +18,7 @@ final class Components {
   /** A graph that needed contracting may be a path, so it is taken this much further down. */
   private static final int MARGIN = 16;
 
-  /** Each level keeps a 32nd of the vertices, so more than these means a hash that does not mix. */
+  /** Each level keeps about a 32nd of the vertices, so more than these are never needed. */
   private static final int MOST_LEVELS = 12;
 
   private final Agenda agenda;
@@ -48,12 +48,8 @@ final class Components {
     }
     agenda
         .need(agenda.define(links))
-        .ifPresent(
-            graph ->
-                defineFirst(
-                    new Labelling(
-                        labels, links.name(), merged(seeds, graph, labels)),
-                    graph));
+        .ifPresent(graph ->
+            defineFirst(new Labelling(labels, links.name(), merged(seeds, graph, labels)), graph));
   }
 
   /** The relation with each vertex's seed, unless that is simply the vertex. */
@@ -95,11 +91,13 @@ final class Components {
           Extent links = agenda.need(problem.links()).orElse(null);
           if (links != null && links.rows() > limit && level < MOST_LEVELS) {
             long further = agenda.situation().thresholds().propagatedEdges() / MARGIN;
-            contract(new Cells(agenda, problem).contract(), further, level + 1);
+            Cells.grow(agenda, problem, level)
+                .ifPresent(cells -> contract(cells.contract(), further, level + 1));
           } else if (links != null) {
             Atom head = Atom.of(name, problem.vertex("vertex"), problem.label());
             Clause seeding = problem.seedsWhere(problem.links(), head);
-            agenda.define(problem.labels().with(List.of(seeding, problem.passing(name))));
+            agenda.define(
+                problem.labels().with(List.of(seeding, problem.passing(name, head.at(1)))));
           }
         };
     agenda.defineLater(name, definer);

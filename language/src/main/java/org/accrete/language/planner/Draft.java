@@ -148,9 +148,7 @@ final class Draft {
     steps.add(new Step.Exists(index.table().id(), key, found.index()));
     steps.add(
         new Step.Filter(
-            goal instanceof Goal.Match
-                ? found
-                : Expressions.numeric(Operator.EQUAL, found, 0)));
+            goal instanceof Goal.Match ? found : Expressions.numeric(Operator.EQUAL, found, 0)));
     pending.remove(goal);
     settle();
   }

@@ -81,7 +81,10 @@ final class Extent {
   /** The value that the sample shows most often in a column, unless it is a symbol. */
   Optional<Expression.Constant> commonest(int column) {
     Type type = types.get(column);
-    return skew().commonest(column).filter(_ -> type != Type.SYMBOL).map(bits -> new Expression.Constant(bits, type));
+    return skew()
+        .commonest(column)
+        .filter(_ -> type != Type.SYMBOL)
+        .map(bits -> new Expression.Constant(bits, type));
   }
 
   boolean spreadsEvenly(List<Integer> columns) {
@@ -91,7 +94,8 @@ final class Extent {
 
   /** Whether its indexes are the same for every query, and so are worth keeping. */
   boolean isShared() {
-    return feeds.stream().allMatch(feed -> feed instanceof Feed.OfTable table && table.shared().isPresent());
+    return feeds.stream()
+        .allMatch(feed -> feed instanceof Feed.OfTable table && table.shared().isPresent());
   }
 
   List<Table> tables() {
@@ -114,7 +118,8 @@ final class Extent {
     }
     String structure =
         Lists.ofKind(Feed.OfTable.class, feeds).stream()
-            .map(feed -> feed.shared().orElseThrow().identity() + "(" + Lists.commas(feed.columns()) + ")")
+            .map(feed ->
+                feed.shared().orElseThrow().identity() + "(" + Lists.commas(feed.columns()) + ")")
             .sorted()
             .collect(joining("+"));
     return keptName(structure);

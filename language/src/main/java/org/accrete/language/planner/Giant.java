@@ -47,8 +47,11 @@ final class Giant {
         : Optional.empty();
   }
 
-  /** Empty until the search has run. */
+  /** Empty until the search has run. The index is built first, to pick the neighbours from. */
   Optional<Boolean> isLarge() {
+    if (!agenda.needIndex(links, List.of(0))) {
+      return Optional.empty();
+    }
     return agenda
         .need(reached)
         .map(giant -> giant.rows() * WORTHWHILE > links.distinct(List.of(0)));
@@ -81,7 +84,7 @@ final class Giant {
             Labelling.match(reached, vertex),
             Labelling.match(agenda.define(Definition.of(Merge.SET, List.of(labelling))), label));
     Clause others = Clause.copying(labels.name(), rest.labels().name(), labels.types());
-    agenda.define(labels.with(List.of(inheriting, others)));
+    problem.conclude(agenda, inheriting, others);
     return rest;
   }
 
@@ -108,7 +111,8 @@ final class Giant {
     agenda.define(Definition.of(Merge.SET, bothWays));
     Atom head = Atom.of(problem.name("giant"), to, more);
     Clause start =
-        problem.clause(head, new Goal.Define(to, pivot), new Goal.Define(more, Expressions.number(0)));
+        problem.clause(
+            head, new Goal.Define(to, pivot), new Goal.Define(more, Expressions.number(0)));
     Clause step =
         problem.clause(
             head,

@@ -132,7 +132,7 @@ final class GroupPlan {
             && (seal.reduction().isPresent() || derived < possible * Moves.MANY_REPEATS);
     return stage.add(
         new Store(
-            name,
+            Stage.shown(name),
             relation.types(),
             collects ? Merge.COLLECT : relation.merge(),
             route,
@@ -146,7 +146,7 @@ final class GroupPlan {
     List<Type> types = relation.sealedTypes();
     Store store =
         new Store(
-            relation.name(),
+            Stage.shown(relation.name()),
             types,
             relation.merge() == Merge.COUNT ? Merge.MAX : relation.merge(),
             new Route.Hashed(route),

@@ -15,15 +15,17 @@ import org.accrete.language.plan.Store.Merge;
  * @param links symmetric
  * @param seeds if absent, each vertex of a link is its own first label
  */
-record Labelling(String prefix, Definition labels, String links, Optional<String> seeds, Variables variables) {
+record Labelling(
+    String prefix, Definition labels, String links, Optional<String> seeds, Variables variables) {
   Labelling(Definition labels, String links, Optional<String> seeds) {
     this(labels.name(), labels.with(List.of()), links, seeds, new Variables());
   }
 
-  /** The same problem, with this word in the names that are made up for it. */
-  Labelling named(String word) {
-    return new Labelling(name(word), labels, links, seeds, variables);
+  /** The same problem, with names that are made up for it marked as of this version. */
+  Labelling named(String version) {
+    return new Labelling(prefix + Stage.VERSION + version, labels, links, seeds, variables);
   }
+
   /** Names a relation that is made up for this problem. */
   String name(String purpose) {
     return prefix + "." + purpose;
@@ -48,7 +50,10 @@ record Labelling(String prefix, Definition labels, String links, Optional<String
   /** A clause over the seeds of the vertices that the given relation starts with. */
   Clause seedsIn(Atom vertices, Atom head, Goal... more) {
     Register label = head.variables().getLast();
-    Goal seed = seeds.map(each -> match(each, vertices.at(0), label)).orElse(new Goal.Define(label, vertices.at(0)));
+    Goal seed =
+        seeds
+            .map(each -> match(each, vertices.at(0), label))
+            .orElse(new Goal.Define(label, vertices.at(0)));
     return new Clause(
         Clause.NO_RULE,
         variables,
@@ -65,19 +70,25 @@ record Labelling(String prefix, Definition labels, String links, Optional<String
     return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
   }
 
+  /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
+  void conclude(Agenda agenda, Clause... clauses) {
+    agenda.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
+  }
+
   /** Passes the relation's labels along the links. */
-  Clause passing(String relation) {
+  Clause passing(String relation, Register label) {
     Register from = vertex("from");
     Register to = vertex("to");
-    Register label = label();
-    return clause(Atom.of(relation, to, label), match(relation, from, label), match(links, from, to));
+    return clause(
+        Atom.of(relation, to, label), match(relation, from, label), match(links, from, to));
   }
 
   /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
   Labelling smaller(Agenda agenda, List<Clause> newLinks, List<Clause> newSeeds) {
     Definition seeded = Definition.of(labels.merge(), newSeeds);
     Definition shell =
-        new Definition(name("next"), seeded.types(), labels.merge(), new Definition.Free(), List.of());
+        new Definition(
+            name("reduced"), seeded.types(), labels.merge(), new Definition.Free(), List.of());
     return new Labelling(
         shell,
         agenda.define(Definition.of(Merge.SET, newLinks)),

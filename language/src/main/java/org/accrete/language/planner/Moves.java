@@ -181,7 +181,7 @@ final class Moves {
     }
     if (goal instanceof Goal.Match match && !index.key().containsAll(atom.columns())) {
       double fanOut = found * index.rows() / index.keys();
-      draft.estimate(flow -> flow.times(fanOut).spendOnEach(1));
+      draft.estimate(flow -> flow.times(fanOut).spendOnEach(Flow.PROBE));
       draft.probe(match, index);
     } else {
       double passing = Math.min(Flow.PASSING, goal instanceof Goal.Match ? found : 1);

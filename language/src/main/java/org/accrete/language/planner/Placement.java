@@ -106,12 +106,17 @@ final class Placement {
     return staysPut ? draft.flow().cost() : draft.flow().outlook();
   }
 
-  /** Routing a set to suit a relation that it merely feeds could gather it under a few keys. */
+  /** Routing what a join makes to suit a relation that it merely feeds could make a hub. */
   private boolean onlyForwardsSet(Firing firing) {
     return firing instanceof Firing.Linear(Clause clause, Goal.Match(Atom atom))
         && clause.relationsRead().size() == 1
         && !atom.relation().equals(clause.head().relation())
-        && Objects.requireNonNull(relations.get(atom.relation())).merge() == Merge.SET;
+        && Objects.requireNonNull(relations.get(atom.relation())).merge() == Merge.SET
+        && firings.stream()
+            .map(Firing::clause)
+            .anyMatch(each ->
+                each.head().relation().equals(atom.relation())
+                    && each.body().stream().filter(Goal::multiplies).count() > 1);
   }
 
   private static Optional<List<Integer>> headRoute(Draft draft) {

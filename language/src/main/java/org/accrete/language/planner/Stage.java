@@ -23,12 +23,20 @@ import org.accrete.language.plan.Table;
 
 /** A {@link StagePlan} being put together, with what is needed besides to explain it. */
 final class Stage {
+  /** Begins a part of a relation's name that is only there to tell versions apart. */
+  static final String VERSION = "~";
+
   private final Map<Long, Table> inputs = new TreeMap<>();
   private final Map<Long, String> inputNames = new HashMap<>();
   private final List<Store> stores = new ArrayList<>();
   private final List<Double> expectedRows = new ArrayList<>();
   private final List<Pipeline> pipelines = new ArrayList<>();
   private final List<List<String>> registerNames = new ArrayList<>();
+
+  /** What people are shown of a relation's name. */
+  static String shown(String name) {
+    return name.replaceAll(VERSION + "\\w+|^" + Extent.KEPT + ".*\\.", "");
+  }
 
   int nextStore() {
     return stores.size();
@@ -47,7 +55,7 @@ final class Stage {
 
   void read(Table table, String name) {
     inputs.put(table.id(), table);
-    inputNames.putIfAbsent(table.id(), name);
+    inputNames.putIfAbsent(table.id(), shown(name));
   }
 
   List<Source> scan(Extent extent, List<Binding> bindings) {
@@ -77,7 +85,7 @@ final class Stage {
     Seal.Role role = extent.isShared() ? new Seal.Kept(extent.sources()) : new Seal.Working();
     Store store =
         new Store(
-            "index of " + extent.name(),
+            "index of " + shown(extent.name()),
             table.types(),
             index.rows() * Moves.MANY_REPEATS < extent.rows() ? Merge.SET : Merge.COLLECT,
             table.route(),

@@ -24,13 +24,13 @@ import org.accrete.language.program.Stratum;
  */
 final class Strata {
   private final Agenda agenda;
- private final List<Rule> rules;
+  private final List<Rule> rules;
   private final Map<String, Relation> relations = new HashMap<>();
   private final Map<String, List<Fact>> facts = new HashMap<>();
 
   private Strata(Program program, Agenda agenda) {
     this.agenda = agenda;
- rules = program.rules();
+    rules = program.rules();
     program.relations().forEach(relation -> relations.put(relation.name(), relation));
     for (Fact fact : program.facts()) {
       facts.computeIfAbsent(fact.relation(), _ -> new ArrayList<>()).add(fact);
@@ -72,7 +72,9 @@ final class Strata {
             () -> agenda.define(group));
   }
 
-  /** The clauses that derive every row of a set, unless it takes aggregates to say what they are. */
+  /**
+   * The clauses that derive every row of a set, unless it takes aggregates to say what they are.
+   */
   private Optional<List<Clause>> derivations(String name) {
     Relation relation = relations.get(name);
     if (relation == null || relation.mark().improves()) {
@@ -88,7 +90,13 @@ final class Strata {
         if (!translated.body().aggregates().isEmpty()) {
           return Optional.empty();
         }
-        clauses.add(Simplifier.unify(new Clause(rule.number(), translated.variables(), translated.head(), translated.body().goals())));
+        clauses.add(
+            Simplifier.unify(
+                new Clause(
+                    rule.number(),
+                    translated.variables(),
+                    translated.head(),
+                    translated.body().goals())));
       }
     }
     return Optional.of(clauses);

@@ -11,7 +11,8 @@ final class Views {
   private Views() {}
 
   /** The relation as columns of finished ones, if its clauses do no more than select those. */
-  static Optional<Extent> of(Definition definition, Map<String, Extent> inputs, Situation situation) {
+  static Optional<Extent> of(
+      Definition definition, Map<String, Extent> inputs, Situation situation) {
     boolean plain = definition.merge() == Merge.SET && definition.form() instanceof Definition.Free;
     if (definition.form() instanceof Definition.Stored
         || !(plain || definition.clauses().isEmpty())) {
@@ -44,5 +45,4 @@ final class Views {
   private static boolean isSwap(List<Integer> columns) {
     return Lists.pick(columns, columns).equals(Lists.upTo(columns.size()));
   }
-
 }

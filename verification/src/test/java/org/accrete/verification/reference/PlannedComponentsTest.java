@@ -47,7 +47,9 @@ class PlannedComponentsTest {
           SEEDS + OVER_LINKS + "link(x, y) :- (edge(x, y) ; edge(y, x)), x != y.",
           SEEDS + OVER_LINKS + "link(x, y) :- edge(x, y), x < y. link(y, x) :- link(x, y).",
           OWN_IDS + "edge(y, x) :- edge(x, y). cc(y, c) :- cc(x, c), edge(x, y).",
-          SEEDS + "cc(y, c) :- cc(x, c), edge(x, y), x < y. cc(x, c) :- cc(y, c), edge(x, y), x < y.");
+          SEEDS
+              + "cc(y, c) :- cc(x, c), edge(x, y), x < y. cc(x, c) :- cc(y, c), edge(x, y), x <"
+              + " y.");
 
   private static final List<String> NOT_SYMMETRIC =
       List.of(
@@ -68,8 +70,8 @@ class PlannedComponentsTest {
 
   @Test
   void onlySymmetricLinksAreContracted() {
-    SYMMETRIC.forEach(rules -> assertTrue(plan(rules).contains("claims"), rules));
-    NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("claims"), rules));
+    SYMMETRIC.forEach(rules -> assertTrue(plan(rules).contains("cells"), rules));
+    NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("cells"), rules));
   }
 
   @Test
@@ -83,7 +85,8 @@ class PlannedComponentsTest {
           IntStream.range(0, length)
               .mapToObj(at -> List.of(Value.of(ids.get(at)), Value.of(ids.get(at + 1))))
               .toList();
-      assertTrue(joinsToLabel(edges, length + 1) <= 3L * 2 * length);
+      long joins = joinsToLabel(edges, length + 1);
+      assertTrue(joins <= 3L * 2 * length, joins + " joins");
     }
   }
 

@@ -156,7 +156,8 @@ final class StageInterpreter {
     Map<List<Value>, List<Value>> held = facts.computeIfAbsent(place, _ -> new LinkedHashMap<>());
     List<Value> old = held.get(key);
     int better = merge == Store.Merge.MIN ? -1 : 1;
-    if (old == null || (!whole && fact.getLast().compareTo(old.getLast()) * better > 0)) {
+    boolean improves = !whole && merge != Store.Merge.FIRST;
+    if (old == null || (improves && fact.getLast().compareTo(old.getLast()) * better > 0)) {
       held.put(key, fact);
       waiting.add(() -> fire(place, fact));
     }
