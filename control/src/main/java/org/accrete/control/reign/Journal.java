@@ -1,11 +1,12 @@
 package org.accrete.control.reign;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -24,6 +25,7 @@ import org.accrete.control.state.Entry;
 import org.accrete.control.state.Key;
 import org.accrete.control.state.Ledger;
 import org.accrete.language.plan.Table;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's working state: everything committed, and then its own edits on their way there.
@@ -34,6 +36,10 @@ import org.accrete.language.plan.Table;
  */
 public final class Journal {
   private static final long COMMIT_PATIENCE_NANOS = 20_000_000_000L;
+  private static final long READ_PATIENCE_NANOS = 20_000_000;
+
+  /** One trip to a quorum, which settles the first so many of the waiting actions. */
+  private record Round(boolean commits, long began, Edits shared, int actions) {}
 
   private final Ledger ledger;
   private final Consensus consensus;
@@ -45,11 +51,11 @@ public final class Journal {
   private final long inheritedMillis;
   private final ClusterClock time;
   private final Map<Key, Optional<Entry>> unsent = new LinkedHashMap<>();
-  private List<Runnable> waiting = new ArrayList<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
   private long version;
   private long published = Message.Update.ANY;
   private long editCount;
-  private OptionalLong inFlightSince = OptionalLong.empty();
+  private @Nullable Round round;
   private boolean failed;
 
   /** Starts from what the ledger holds now. Committed updates go to {@code publisher}. */
@@ -133,27 +139,33 @@ public final class Journal {
 
   /** Whether the reign is over. */
   public boolean failed() {
-    return failed || clock.nanos() - inFlightSince.orElse(clock.nanos()) > COMMIT_PATIENCE_NANOS;
+    return failed || (round != null && clock.nanos() - round.began > COMMIT_PATIENCE_NANOS);
   }
 
-  /** Sends the next batch, unless one is on its way. */
+  /**
+   * Starts the next round, unless a commit is on its way. A round that only reads needs no disk,
+   * but nothing waits behind it: an edit, or a little delay, has it overtaken by a commit.
+   */
   public void flush() {
-    if (failed || inFlightSince.isPresent() || (unsent.isEmpty() && waiting.isEmpty())) {
+    if (failed || (round != null && round.commits)) {
       return;
     }
-    Edits edits = takeUnsent();
-    Edits shared = (published == Message.Update.ANY ? state.everything() : edits).shared();
-    List<Runnable> actions = waiting;
-    waiting = new ArrayList<>();
-    inFlightSince = OptionalLong.of(clock.nanos());
-    CompletableFuture<Void> round =
-        edits.isEmpty()
-            ? consensus.confirm()
-            : consensus.propose(
-                Codec.encode(Change.class, new Change(++version, author, time.now(), edits)));
+    if (!unsent.isEmpty() || (round != null && clock.nanos() - round.began > READ_PATIENCE_NANOS)) {
+      Edits edits = takeUnsent();
+      Edits shared = (published == Message.Update.ANY ? state.everything() : edits).shared();
+      Change change = new Change(++version, author, time.now(), edits);
+      begin(true, shared, consensus.propose(Codec.encode(Change.class, change)));
+    } else if (round == null && !waiting.isEmpty()) {
+      begin(false, Edits.NONE, consensus.confirm());
+    }
+  }
+
+  private void begin(boolean commits, Edits shared, CompletableFuture<Void> outcome) {
+    Round next = new Round(commits, clock.nanos(), shared, waiting.size());
+    round = next;
     var _ =
-        round.whenComplete(
-            (_, failure) -> controlThread.execute(() -> finish(failure == null, shared, actions)));
+        outcome.whenComplete(
+            (_, failure) -> controlThread.execute(() -> finish(next, failure == null)));
   }
 
   private Edits takeUnsent() {
@@ -164,16 +176,21 @@ public final class Journal {
     return new Edits(puts, removals);
   }
 
-  private void finish(boolean completed, Edits shared, List<Runnable> actions) {
-    inFlightSince = OptionalLong.empty();
+  private void finish(Round finished, boolean completed) {
+    if (!finished.equals(round)) {
+      return;
+    }
+    round = null;
     if (!completed || !ledger.isAt(version, author)) {
       failed = true;
       return;
     }
-    if (!shared.isEmpty()) {
-      publisher.accept(new Message.Update(published, version, shared));
+    if (!finished.shared.isEmpty()) {
+      publisher.accept(new Message.Update(published, version, finished.shared));
       published = version;
     }
-    actions.forEach(Runnable::run);
+    for (int action = 0; action < finished.actions; action++) {
+      waiting.remove().run();
+    }
   }
 }

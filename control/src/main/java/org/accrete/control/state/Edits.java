@@ -4,6 +4,8 @@ import java.util.List;
 
 /** Entries to put and keys to remove. No key occurs twice. */
 public record Edits(List<Entry> puts, List<Key> removals) {
+  public static final Edits NONE = new Edits(List.of(), List.of());
+
   /** Those that workers are told. */
   public Edits shared() {
     return new Edits(

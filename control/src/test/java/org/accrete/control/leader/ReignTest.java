@@ -3,7 +3,6 @@ package org.accrete.control.leader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.List;
 import java.util.Optional;
 import org.accrete.base.wire.Codec;
 import org.accrete.control.api.Caller;
@@ -31,8 +30,8 @@ class ReignTest {
 
   @Test
   void aLeaderThatWasDeposedUnawaresAnswersNothing() {
-    Edits none = new Edits(List.of(), List.of());
-    Change rival = new Change(court.ledger.whole().version() + 1, -1, Moment.ORIGIN, none);
+
+    Change rival = new Change(court.ledger.whole().version() + 1, -1, Moment.ORIGIN, Edits.NONE);
     court.ledger.apply(Codec.encode(Change.class, rival));
     assertEquals(Optional.empty(), court.send(new Request.ListDatasets()).get());
   }
