@@ -6,8 +6,8 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
@@ -15,11 +15,11 @@ import org.accrete.engine.port.Orders.Replicas;
 
 /** Answers questions about the latest manifest. */
 final class Ledger {
-  /** One table's parts, split by partition only for the partitions that this node asks about. */
-  private record Listing(List<Part> parts, Map<Integer, Set<Part>> byPartition) {}
-
   private final NodeId self;
-  private final Map<Long, Listing> listings = new HashMap<>();
+
+  /** By table and partition, for only the partitions that this node has asked about. */
+  private final Map<Long, Map<Integer, Set<Part>>> listings = new HashMap<>();
+
   private Manifest manifest = Manifest.UNKNOWN;
   private Set<Integer> placed = Set.of();
 
@@ -31,19 +31,27 @@ final class Ledger {
     return manifest;
   }
 
-  void update(Manifest next) {
+  /** Returns the tables of which this node may now have to hold other parts than before. */
+  Set<Long> update(Manifest next) {
+    Manifest previous = manifest;
     manifest = next;
-    listings.entrySet().removeIf(old -> !old.getValue().parts().equals(partsOf(old.getKey())));
-    placed = new LinkedHashSet<>();
-    IntStream.range(0, next.placement().size()).filter(this::owns).forEach(placed::add);
-    for (int partition = 0; partition < next.placement().size(); partition++) {
-      if (next.placement().get(partition).followers().contains(self)) {
-        placed.add(partition);
+    Set<Long> changed = new TreeSet<>();
+    addDifferences(previous, next, changed);
+    addDifferences(next, previous, changed);
+    changed.forEach(listings::remove);
+    if (!next.placement().equals(previous.placement())) {
+      placed = new TreeSet<>();
+      for (int partition = 0; partition < next.placement().size(); partition++) {
+        if (owns(partition) || next.placement().get(partition).followers().contains(self)) {
+          placed.add(partition);
+        }
       }
+      changed.addAll(next.committed().keySet());
     }
+    return changed;
   }
 
-  /** The partitions that this node should hold, those that it owns first. */
+  /** The partitions that this node should hold. */
   Set<Integer> placed() {
     return placed;
   }
@@ -57,17 +65,16 @@ final class Ledger {
   }
 
   Set<Part> committed(long table, int partition) {
-    if (!manifest.committed().containsKey(table)) {
+    List<Part> parts = manifest.committed().get(table);
+    if (parts == null) {
       return Set.of();
     }
-    Listing listing =
-        listings.computeIfAbsent(table, _ -> new Listing(partsOf(table), new HashMap<>()));
-    return listing
-        .byPartition()
+    return listings
+        .computeIfAbsent(table, _ -> new HashMap<>())
         .computeIfAbsent(
             partition,
             _ ->
-                listing.parts().stream()
+                parts.stream()
                     .filter(part -> part.partition() == partition)
                     .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
@@ -114,7 +121,12 @@ final class Ledger {
     return partition >= 0 && partition < manifest.placement().size();
   }
 
-  private List<Part> partsOf(long table) {
-    return manifest.committed().getOrDefault(table, List.of());
+  private static void addDifferences(Manifest one, Manifest other, Set<Long> tables) {
+    one.committed()
+        .forEach((table, parts) -> {
+          if (!parts.equals(other.committed().get(table))) {
+            tables.add(table);
+          }
+        });
   }
 }

@@ -81,7 +81,7 @@ final class PartFiles {
 
   private static void expect(Part part, long bytes, int checksum) throws Damaged {
     if (bytes != part.bytes() || checksum != part.checksum()) {
-      throw new Damaged(name(part) + " does not match its length and checksum");
+      throw new Damaged("it does not match its length and checksum");
     }
   }
 

@@ -175,7 +175,11 @@ final class PartStore {
   }
 
   private void distrust(Part part, IOException failure) {
-    LOG.log(System.Logger.Level.WARNING, "fetching a part again: {0}", failure.getMessage());
+    LOG.log(
+        System.Logger.Level.WARNING,
+        "{0} is unusable, and will be fetched again if it is needed: {1}",
+        PartFiles.name(part),
+        failure);
     if (failure instanceof PartFiles.Damaged) {
       abandon(part);
     } else {

@@ -17,6 +17,7 @@ import org.accrete.base.table.Part;
  */
 final class Patrol {
   private static final long LISTING_NANOS = 5 * SECOND;
+  private static final long LISTING_NANOS_PER_FILE = SECOND / 1000;
   private static final int REREAD_AFTER_SECONDS = 600;
   private static final long REREAD_BYTES_PER_SECOND = 4 << 20;
 
@@ -53,8 +54,8 @@ final class Patrol {
     long now = world.nanos();
     if (!listing && now - nextListingNanos >= 0) {
       listing = true;
-      nextListingNanos = now + LISTING_NANOS;
       List<Part> believed = store.olderThan(0);
+      nextListingNanos = now + LISTING_NANOS + believed.size() * LISTING_NANOS_PER_FILE;
       world.fetch(files::list, seen -> compare(believed, seen), _ -> listing = false);
     }
     suspects.removeIf(part -> !store.has(part) || store.verify(part));

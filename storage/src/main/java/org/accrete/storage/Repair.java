@@ -1,7 +1,7 @@
 package org.accrete.storage;
 
 import java.util.Collections;
-import java.util.Iterator;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
@@ -22,9 +22,9 @@ final class Repair {
   private final Ledger ledger;
   private final PartStore store;
   private final Intake intake;
-  private final Set<Part> missing = new LinkedHashSet<>();
+
   private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
-  private final Map<Long, Integer> missingByTable = new TreeMap<>();
+  private final Map<Long, Set<Part>> missingByTable = new TreeMap<>(Comparator.reverseOrder());
 
   Repair(Ledger ledger, PartStore store, Intake intake) {
     this.ledger = ledger;
@@ -32,12 +32,11 @@ final class Repair {
     this.intake = intake;
   }
 
-  /** Starts again from the ledger's manifest. */
-  void takeStock() {
-    missing.clear();
-    missingByPartition.clear();
-    missingByTable.clear();
-    for (long table : new TreeSet<>(ledger.manifest().committed().keySet()).reversed()) {
+  /** Looks afresh at these tables, committed or not any more. */
+  void takeStock(Set<Long> tables) {
+    for (long table : tables) {
+      missingByTable.getOrDefault(table, Set.of()).forEach(part -> count(part, -1));
+      missingByTable.remove(table);
       for (int partition : ledger.placed()) {
         ledger.committed(table, partition).forEach(this::reconsider);
       }
@@ -52,14 +51,17 @@ final class Repair {
     }
     int underWay = 0;
     int stuck = 0;
-    Iterator<Part> each = missing.iterator();
-    while (each.hasNext() && underWay < MAX_UNDER_WAY && stuck < MAX_STUCK) {
-      Part part = each.next();
-      intake.wish(part, Download.Urgency.REPAIR);
-      if (intake.isStuck(part)) {
-        stuck++;
-      } else {
-        underWay++;
+    for (Set<Part> missing : missingByTable.values()) {
+      for (Part part : missing) {
+        if (underWay == MAX_UNDER_WAY || stuck == MAX_STUCK) {
+          return;
+        }
+        intake.wish(part, Download.Urgency.REPAIR);
+        if (intake.isStuck(part)) {
+          stuck++;
+        } else {
+          underWay++;
+        }
       }
     }
   }
@@ -75,15 +77,18 @@ final class Repair {
   }
 
   private void reconsider(Part part) {
+    Set<Part> missing = missingByTable.computeIfAbsent(part.table(), _ -> new LinkedHashSet<>());
     boolean sound = store.isSound(part);
     if (sound ? missing.remove(part) : missing.add(part)) {
-      count(missingByPartition, part.partition(), sound ? -1 : 1);
-      count(missingByTable, part.table(), sound ? -1 : 1);
+      count(part, sound ? -1 : 1);
+    }
+    if (missing.isEmpty()) {
+      missingByTable.remove(part.table());
     }
   }
 
-  private static <K> void count(Map<K, Integer> counts, K key, int change) {
-    counts.merge(key, change, Integer::sum);
-    counts.remove(key, 0);
+  private void count(Part part, int change) {
+    missingByPartition.merge(part.partition(), change, Integer::sum);
+    missingByPartition.remove(part.partition(), 0);
   }
 }

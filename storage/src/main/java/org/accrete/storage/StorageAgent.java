@@ -82,8 +82,7 @@ final class StorageAgent implements Agent {
     if (next.version() < previous.version()) {
       return;
     }
-    ledger.update(next);
-    repair.takeStock();
+    repair.takeStock(ledger.update(next));
     if (!next.placement().equals(previous.placement())) {
       disposal.placementChanged();
     }

@@ -122,6 +122,19 @@ class RepairTest {
   }
 
   @Test
+  void aPartitionBecomesWholeWhenWhatItLacksIsDropped() {
+    cluster.node(2).disk.full = true;
+    cluster.place(0, 2);
+    cluster.runFor(2);
+    assertEquals(Set.of(), cluster.node(2).storage.holdings().whole());
+    cluster.committed.clear();
+    cluster.announce();
+    cluster.runFor(1);
+    assertEquals(Set.of(0), cluster.node(2).storage.holdings().whole());
+    assertEquals(Set.of(), cluster.node(2).storage.holdings().lacking());
+  }
+
+  @Test
   void aDroppedTableIsDeleted() {
     cluster.committed.clear();
     cluster.announce();
