@@ -18,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 /** Spark in local mode: the module {@code benchmarks/spark}, in a JDK 17 process of its own. */
 record Spark(Settings settings) implements Peer {
   private static final List<String> OPENED_PACKAGES =
-      List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
+      List.of("java.io", "java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
 
   @Override
   public String name() {

@@ -92,9 +92,13 @@ final class Trial {
 
   private void loseMachines(double faultFreeSeconds) throws IOException, InterruptedException {
     for (int hits = 0, misses = 0; hits < settings.repeats; ) {
-      if (report.add(withLoss(faultFreeSeconds)).sort() == Sort.LOST) {
+      Run run = report.add(withLoss(faultFreeSeconds));
+      if (run.sort() == Sort.LOST) {
         hits++;
-      } else if (++misses > MOST_MISSES + hits) {
+      } else if (++misses <= MOST_MISSES + hits) {
+        // Runs get faster as the nodes warm up, and a miss is the newest fault-free time.
+        faultFreeSeconds = Math.min(faultFreeSeconds, run.seconds());
+      } else {
         throw Failure.badInput(
             "the query keeps ending before a loss can touch it. Use more --rows.");
       }

@@ -1,11 +1,13 @@
 package org.accrete.spark;
 
+import java.io.Serializable;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.graphx.Edge;
 import org.apache.spark.graphx.EdgeDirection;
+import org.apache.spark.graphx.EdgeTriplet;
 import org.apache.spark.graphx.Graph;
 import org.apache.spark.graphx.PartitionStrategy;
 import org.apache.spark.graphx.Pregel;
@@ -15,6 +17,9 @@ import org.apache.spark.sql.Encoders;
 import org.apache.spark.sql.Row;
 import org.apache.spark.sql.SparkSession;
 import org.apache.spark.storage.StorageLevel;
+import scala.Function1;
+import scala.Function2;
+import scala.Function3;
 import scala.Tuple2;
 import scala.collection.Iterator;
 import scala.reflect.ClassTag;
@@ -23,6 +28,15 @@ import scala.reflect.ClassTag;
 final class Graphs {
   private static final ClassTag<Object> LONG = ClassTag.Long();
   private static final long UNREACHED = Long.MAX_VALUE;
+
+  /** Spark ships functions to its executors, and Scala's are not serializable by themselves. */
+  private interface Shipped2 extends Function2<Object, Object, Object>, Serializable {}
+
+  private interface Shipped3 extends Function3<Object, Object, Object, Object>, Serializable {}
+
+  private interface Sender
+      extends Function1<EdgeTriplet<Object, Object>, Iterator<Tuple2<Object, Object>>>,
+          Serializable {}
 
   private final SparkSession spark;
   private final Graph<Object, Object> graph;
@@ -44,27 +58,30 @@ final class Graphs {
 
   Map<String, Dataset<Row>> shortestPaths(Dataset<Row> source) {
     Set<Long> sources = new HashSet<>(source.as(Encoders.LONG()).collectAsList());
-    Graph<Object, Object> start =
-        graph.mapVertices((id, old) -> sources.contains(id) ? 0L : UNREACHED, LONG, null);
+    Shipped2 initial = (id, old) -> sources.contains(id) ? 0L : UNREACHED;
+    Shipped2 shorter = (left, right) -> Math.min((long) left, (long) right);
+    Shipped3 accept = (id, known, offer) -> shorter.apply(known, offer);
+    Sender send = Graphs::offer;
     Graph<Object, Object> distances =
         Pregel.apply(
-            start,
+            graph.mapVertices(initial, LONG, null),
             (Object) UNREACHED,
             Integer.MAX_VALUE,
             EdgeDirection.Out(),
-            (id, known, offer) -> Math.min((long) known, (long) offer),
-            edge -> offer(edge.dstId(), (long) edge.srcAttr(), (long) edge.attr, (long) edge.dstAttr()),
-            (left, right) -> Math.min((long) left, (long) right),
+            accept,
+            send,
+            shorter,
             LONG,
             LONG,
             LONG);
     return Map.of("distance", rows(distances).where("value <> " + UNREACHED));
   }
 
-  private static Iterator<Tuple2<Object, Object>> offer(
-      long vertex, long near, long weight, long known) {
-    return near != UNREACHED && near + weight < known
-        ? Iterator.single(new Tuple2<>(vertex, near + weight))
+  private static Iterator<Tuple2<Object, Object>> offer(EdgeTriplet<Object, Object> edge) {
+    long near = (long) edge.srcAttr();
+    long length = near + (long) edge.attr();
+    return near != UNREACHED && length < (long) edge.dstAttr()
+        ? Iterator.single(new Tuple2<>(edge.dstId(), length))
         : Iterator.empty();
   }
 

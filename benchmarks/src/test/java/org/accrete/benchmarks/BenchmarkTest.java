@@ -1,0 +1,52 @@
+package org.accrete.benchmarks;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayOutputStream;
+import java.io.PrintStream;
+import java.util.List;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.cluster.api.Json;
+import org.junit.jupiter.api.Test;
+
+/** The whole command, small: real processes, DuckDB and the direct algorithms must all agree. */
+class BenchmarkTest {
+  private final ByteArrayOutputStream out = new ByteArrayOutputStream();
+  private final ByteArrayOutputStream err = new ByteArrayOutputStream();
+
+  private void benchmark(int exitCode, String arguments) {
+    assertEquals(
+        exitCode,
+        Benchmark.run(
+            new PrintStream(out, true, UTF_8),
+            new PrintStream(err, true, UTF_8),
+            arguments.split(" ")),
+        () -> out.toString(UTF_8) + err.toString(UTF_8));
+  }
+
+  @Test
+  void everyWorkloadIsAnsweredExactlyByAll() {
+    String all =
+        Stream.of(Workload.values()).map(Workload::toString).collect(Collectors.joining(","));
+    benchmark(
+        0,
+        "--seed 1 --rows 30k --set snapshots=30 --nodes 2 --threads 1 --memory 512M --loss none"
+            + " --repeats 1 --peers duckdb --text --json --workloads "
+            + all);
+    List<Run> exact =
+        out.toString(UTF_8)
+            .lines()
+            .filter(line -> line.contains("\"verdict\""))
+            .map(line -> Json.decode(Run.class, line.getBytes(UTF_8)))
+            .filter(run -> run.verdict() == Run.Verdict.EXACT)
+            .toList();
+    assertEquals(4 * Workload.values().length, exact.size(), "two runs each of two systems");
+  }
+
+  @Test
+  void anOptionThatNoWorkloadTakesIsRefused() {
+    benchmark(2, "--workloads lineage --hub 5");
+  }
+}
