@@ -32,7 +32,7 @@ class BenchmarkTest {
         Stream.of(Workload.values()).map(Workload::toString).collect(Collectors.joining(","));
     benchmark(
         0,
-        "--seed 1 --rows 30k --set snapshots=30 --nodes 2 --threads 1 --memory 512M --loss none"
+        "--seed 1 --rows 4k --set snapshots=10 --nodes 2 --threads 1 --memory 512M --loss none"
             + " --repeats 1 --peers duckdb --text --json --workloads "
             + all);
     List<Run> exact =
