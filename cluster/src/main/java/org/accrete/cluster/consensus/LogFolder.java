@@ -23,13 +23,18 @@ record LogFolder(Path root) {
     return root.resolve("damaged");
   }
 
+  /** A file that the operator makes to say that this disk has not been rolled back. */
+  Path voucher() {
+    return root.resolve("trust-this-disk");
+  }
+
   /** Whether an empty log here is a loss, and not a cluster's first start. */
   boolean hadLog() {
     return Files.exists(damaged());
   }
 
-  boolean isFull() throws IOException {
-    return Files.getFileStore(root).getUsableSpace() < WORKING_BYTES;
+  boolean isFull() {
+    return root.toFile().exists() && root.toFile().getUsableSpace() < WORKING_BYTES;
   }
 
   /** Sets space aside if there is plenty, and gives it up if there is none. */
@@ -38,8 +43,7 @@ record LogFolder(Path root) {
     Path reserve = root.resolve("reserve");
     if (isFull()) {
       Files.deleteIfExists(reserve);
-    } else if (!Files.exists(reserve)
-        && Files.getFileStore(root).getUsableSpace() > 4L * RESERVE_BYTES) {
+    } else if (!Files.exists(reserve) && root.toFile().getUsableSpace() > 4L * RESERVE_BYTES) {
       Files.write(reserve, new byte[RESERVE_BYTES]);
     }
   }

@@ -44,7 +44,7 @@ final class Probation {
   }
 
   synchronized boolean witnessed() {
-    return witnesses.size() >= quorums.witnesses();
+    return proven || witnesses.size() >= quorums.witnesses();
   }
 
   /** Whether a leader or candidate of this term is no older than any that was known before. */

@@ -1,6 +1,7 @@
 package org.accrete.cluster.consensus;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -86,9 +87,10 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     }
     List<NodeId> missing = current.missing();
     String remedy =
-        caughtUp()
+        current.replica().probation().proven()
             ? ""
-            : ", and %s cannot vote until they do; restart them, if need be with empty disks"
+            : (", and %s has restarted and cannot vote until they do. Start them, if need be with"
+                    + " empty disks, or see 'A coordinator that is gone' in docs/operations.md")
                 .formatted(fellows.self());
     return Optional.of("the coordinators " + missing + " do not answer" + remedy)
         .filter(_ -> !missing.isEmpty());
@@ -157,7 +159,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       try (Replica replica = open()) {
         live(new Watch(fellows, replica));
       } catch (IOException e) {
-        complain("the coordinators' log in " + folder.root() + " is out of use: " + cause(e));
+        String cause = folder.isFull() ? "the disk is full; free some space" : cause(e);
+        complain("the coordinators' log in " + folder.root() + " is out of use: " + cause);
         LockSupport.parkNanos(REOPEN_NANOS);
       }
     }
@@ -184,9 +187,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     watch = current;
     try {
       while (!closed) {
-        Optional<String> failure = current.replica().failure();
-        if (failure.isPresent()) {
-          throw new IOException(failure.get());
+        current.replica().mustBeAlive();
+        Probation probation = current.replica().probation();
+        if (Files.deleteIfExists(folder.voucher()) && !probation.proven()) {
+          LOG.warning("voting at once, on the operator's word that this disk is not an old one");
+          probation.admit(probation.life());
         }
         LockSupport.parkNanos(current.round());
       }

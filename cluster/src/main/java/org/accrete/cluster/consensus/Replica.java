@@ -74,12 +74,12 @@ final class Replica implements AutoCloseable {
         .map(id -> Peers.node(id.toByteString()));
   }
 
-  /** Why this life is over, if it is. */
-  Optional<String> failure() {
-    return reader
-        .failure()
-        .map(Throwable::toString)
-        .or(() -> Optional.of("its server stopped").filter(_ -> !division.getInfo().isAlive()));
+  /** Throws the reason, if this life is over. */
+  void mustBeAlive() throws IOException {
+    Optional<Throwable> failure = reader.failure();
+    if (failure.isPresent() || !division.getInfo().isAlive()) {
+      throw new IOException("its server stopped", failure.orElse(null));
+    }
   }
 
   Standing standing(boolean leaderless) {

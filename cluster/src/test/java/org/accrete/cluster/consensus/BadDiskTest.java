@@ -128,6 +128,21 @@ class BadDiskTest {
     }
   }
 
+  @Test
+  void theOperatorCanVouchForADiskWhenTheThirdIsGoneForGood() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.stop(2);
+      group.commit("kept");
+      group.close();
+      for (int member = 0; member < 2; member++) {
+        Files.createFile(new LogFolder(group.folder(member)).voucher());
+        group.start(member);
+      }
+      assertEquals(List.of("kept"), group.confirmed(0));
+      assertFalse(Files.exists(new LogFolder(group.folder(0)).voucher()), "it counts only once");
+    }
+  }
+
   private Path backUp(Group group, int member) throws IOException {
     Path copy = root.resolve("backup");
     group.stop(member);
