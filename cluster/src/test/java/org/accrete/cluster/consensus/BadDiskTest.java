@@ -79,14 +79,16 @@ class BadDiskTest {
       int deposed = group.leader();
       int victim = (deposed + 1) % 3;
       Path old = backUp(group, victim);
+      // All of this must be over before the deposed leader notices that nobody follows it.
       group.cutOff(deposed);
+      group.reportBroken(deposed);
       group.commit("precious");
-      group.stop((deposed + 2) % 3);
-      befall(group, victim, Fate.ROLLED_BACK, old);
-      group.heal();
+      group.cutOff((deposed + 2) % 3);
+      group.start(victim, old);
+      group.reconnect(deposed);
 
       assertFalse(Group.succeeds(group.consensus(deposed).propose("rival".getBytes(UTF_8))));
-      group.start((deposed + 2) % 3);
+      group.heal();
       assertEquals(List.of("early", "precious"), group.confirmed(deposed));
     }
   }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,6 +15,8 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
@@ -53,6 +56,7 @@ final class Group implements AutoCloseable {
   private final Path root;
   private final List<NodeId> ids;
   private final Map<Integer, Member> running = new ConcurrentHashMap<>();
+  private final List<RaftConsensus> lives = new ArrayList<>();
   private final Set<Integer> cut = ConcurrentHashMap.newKeySet();
 
   Group(Path root, int size) {
@@ -67,22 +71,36 @@ final class Group implements AutoCloseable {
   }
 
   void start(int member) {
-    Network network = (to, _, frame) -> deliver(member, ids.indexOf(to), frame);
-    RaftConsensus consensus = new RaftConsensus(folder(member), ids.get(member), ids, network);
+    start(member, folder(member));
+  }
+
+  /** Takes the member's place at once. Its earlier life, if any, is heard no more. */
+  void start(int member, Path folder) {
     Entries entries = new Entries();
+    Network network = (to, _, frame) -> deliver(member, entries, ids.indexOf(to), frame);
+    RaftConsensus consensus = new RaftConsensus(folder, ids.get(member), ids, network);
+    lives.add(consensus);
     running.put(member, new Member(consensus, entries));
     consensus.start(entries);
   }
 
   void stop(int member) {
     Member stopped = Objects.requireNonNull(running.remove(member));
-    running.values().forEach(other -> other.consensus().unreachable(ids.get(member)));
+    reportBroken(member);
     stopped.consensus().close();
+  }
+
+  void reportBroken(int member) {
+    running.values().forEach(other -> other.consensus().unreachable(ids.get(member)));
   }
 
   /** Silently drops everything to and from a member. */
   void cutOff(int member) {
     cut.add(member);
+  }
+
+  void reconnect(int member) {
+    cut.remove(member);
   }
 
   void heal() {
@@ -139,13 +157,16 @@ final class Group implements AutoCloseable {
 
   @Override
   public void close() {
-    List.copyOf(running.keySet()).forEach(this::stop);
+    running.clear();
+    try (ExecutorService closing = Executors.newVirtualThreadPerTaskExecutor()) {
+      lives.forEach(life -> closing.execute(life::close));
+    }
   }
 
-  private void deliver(int from, int to, byte[] frame) {
+  private void deliver(int from, Entries life, int to, byte[] frame) {
     Member sender = running.get(from);
     Member receiver = running.get(to);
-    if (sender == null || cut.contains(from) || cut.contains(to)) {
+    if (sender == null || sender.entries() != life || cut.contains(from) || cut.contains(to)) {
       return;
     }
     if (receiver == null) {
