@@ -1,0 +1,35 @@
+#!/usr/bin/env bash
+# A cluster for the length of one Slurm job, with a node on each machine:
+#
+#   sbatch --nodes 16 --time 8:00:00 accrete.sbatch [OPTIONS FOR EVERY NODE]
+#
+# ACCRETE is the command, and CREDENTIALS a folder; every machine must see both.
+# The data lives on each machine's own disk, under LOCAL_DISK, and ends with the job.
+#
+#SBATCH --job-name=accrete
+#SBATCH --exclusive
+#SBATCH --ntasks-per-node=1
+#SBATCH --no-kill
+set -euo pipefail
+
+accrete=${ACCRETE:-accrete}
+credentials=${CREDENTIALS:-$HOME/.accrete/credentials}
+data=${LOCAL_DISK:-/tmp}/accrete-$SLURM_JOB_ID
+port=${PORT:-7400}
+
+mapfile -t machines < <(scontrol show hostnames "$SLURM_JOB_NODELIST")
+count=$((${#machines[@]} < 3 ? 1 : 3))
+coordinators=$(printf "%s:$port," "${machines[@]:0:count}")
+coordinators=${coordinators%,}
+
+"$accrete" credentials "$credentials"
+echo "export ACCRETE_CLUSTER=https://$coordinators ACCRETE_CREDENTIALS=$credentials"
+
+# A step for each machine, so that losing one does not end the others.
+for machine in "${machines[@]}"; do
+  srun --nodes=1 --ntasks=1 --nodelist="$machine" --output="accrete-$SLURM_JOB_ID-$machine.log" \
+    "$accrete" node --data "$data" --listen "0.0.0.0:$port" --advertise "$machine" \
+    --coordinators "$coordinators" --credentials "$credentials" \
+    --expect-nodes "${#machines[@]}" "$@" &
+done
+wait
