@@ -8,5 +8,5 @@ maven() {
   # The flags silence what JDK 25 has to say about Maven's own libraries.
   (cd "$root" &&
     MAVEN_OPTS="--enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow ${MAVEN_OPTS:-}" \
-      mvn --batch-mode --no-transfer-progress --threads 1C "$@")
+      mvn --batch-mode -Djansi.mode=strip -Djansi.noreset=true --no-transfer-progress --threads 1C "$@")
 }

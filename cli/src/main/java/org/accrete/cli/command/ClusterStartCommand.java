@@ -67,8 +67,8 @@ final class ClusterStartCommand extends Subcommand {
     ClusterFolder folder = new ClusterFolder(Path.of(named));
     LocalCluster cluster = folder.exists() ? reopen(folder) : create(folder);
     ClusterStatus status = cluster.start(terminal());
-    if (!status.redundant() && terminal().json()) {
-      terminal().warn(Reports.copies(status));
+    if (terminal().json()) {
+      Reports.weakness(status).ifPresent(terminal()::warn);
     }
     terminal().result(status, Reports.cluster(status));
     terminal().note("To use it: export ACCRETE_CLUSTER=" + cluster.folder().path());

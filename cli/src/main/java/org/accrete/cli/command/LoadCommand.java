@@ -75,9 +75,7 @@ final class LoadCommand extends Subcommand {
     long startNanos = System.nanoTime();
     Dataset loaded = load.apply(client.load(dataset, append, terminal.meter("Loading " + dataset)));
     terminal.note("Loaded in " + Units.seconds((System.nanoTime() - startNanos) / 1e9) + ".");
-    if (!cluster.redundant()) {
-      terminal.warn(Reports.copies(cluster));
-    }
+    Reports.weakness(cluster).ifPresent(terminal::warn);
     terminal.result(loaded, Reports.datasets(List.of(loaded)));
     return DONE;
   }

@@ -28,7 +28,7 @@ public final class InputFiles {
   @Option(
       names = "--from",
       paramLabel = "RELATION=FILES",
-      description = "Read a relation from this file or glob instead. The ending tells the format.")
+      description = "Read a relation from this file or glob instead. ")
   private Map<String, String> files = new LinkedHashMap<>();
 
   @Option(

@@ -2,10 +2,12 @@ package org.accrete.cli.terminal;
 
 import static java.util.stream.Collectors.joining;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import org.accrete.cluster.api.ClusterStatus;
 import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Output;
@@ -35,16 +37,32 @@ public final class Reports {
         + "\nEpoch "
         + cluster.epoch()
         + ". "
-        + copies(cluster)
+        + weakness(cluster).orElseGet(() -> copies(cluster))
         + "\nConsole: "
         + cluster.url();
   }
 
-  /** How safe the cluster's data is. */
-  public static String copies(ClusterStatus cluster) {
+  /** Why the loss of some one host would be too much for this cluster, if it would. */
+  public static Optional<String> weakness(ClusterStatus cluster) {
     if (!cluster.redundant()) {
-      return "This cluster has one host, so it has no redundancy: if that is lost, so is the data.";
+      return Optional.of(
+          "This cluster has one host, so it has no redundancy: if that is lost, so is the data.");
     }
+    List<String> hosts =
+        cluster.nodes().stream()
+            .filter(ClusterStatus.Member::coordinator)
+            .map(ClusterStatus.Member::host)
+            .toList();
+    return hosts.stream()
+        .filter(host -> 2 * Collections.frequency(hosts, host) > hosts.size())
+        .findFirst()
+        .map(host ->
+            "Most coordinators are on "
+                + host
+                + ", so the cluster cannot survive its loss. That takes three hosts.");
+  }
+
+  private static String copies(ClusterStatus cluster) {
     return cluster.underReplicated() == 0
         ? "Everything is on two hosts."
         : "Waiting for a second copy: "
