@@ -32,7 +32,11 @@ public final class Digest {
       }
       Hashing.extendAll(hashes, values, -1L, block.rows());
     }
-    return Arrays.stream(hashes).sum();
+    long digest = 0;
+    for (long hash : hashes) {
+      digest += hash;
+    }
+    return digest;
   }
 
   /** The form that users see. */

@@ -37,13 +37,18 @@ public final class Packing {
       }
       return;
     }
-    long base = rows == 0 ? 0 : values[0];
-    long top = base;
+    // Two bounds on the range, each far cheaper than finding the least and the greatest: the bits
+    // in which values differ from the first, and how far from it they lie.
+    long first = rows == 0 ? 0 : values[0];
+    long differing = 0;
+    long distance = 0;
     for (int row = 0; row < rows; row++) {
-      base = Math.min(base, values[row]);
-      top = Math.max(top, values[row]);
+      long offset = values[row] - first;
+      differing |= values[row] ^ first;
+      distance |= (offset << 1) ^ (offset >> 63);
     }
-    int width = width(top - base);
+    int width = Math.min(width(differing), width(distance));
+    long base = width == width(differing) ? first & ~mask(width) : first - (mask(width) >>> 1) - 1;
     out.putByte(width).putLong(base);
     int at = out.claim(rows * width);
     byte[] bytes = out.array();

@@ -1,17 +1,37 @@
 package org.accrete.base.memory;
 
-/** Rows of one width off the heap, numbered in order of arrival. A row's values are adjacent. */
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+
+/**
+ * Rows of one width off the heap, numbered in order of arrival. A row's values are adjacent.
+ *
+ * <p>They lie in pages, so growing copies nothing and wastes at most a page; only the first page
+ * starts small. Loops over one row's few columns are written out, because the compiler's general
+ * loop costs several times what it does here.
+ */
 public final class Rows implements AutoCloseable {
   /** Row numbers are ints, and hash tables need a spare bit or two beside them. */
   public static final int MAX_ROWS = 1 << 29;
 
-  private final Words words;
+  private static final int PAGE_BITS = 14;
+  private static final int PAGE_ROWS = 1 << PAGE_BITS;
+
+  private final Memory memory;
   private final int width;
+  private final long rowBytes;
+  private final List<MemorySegment> pages = new ArrayList<>();
+  private long[] addresses = new long[1];
+  private int capacity;
   private int size;
 
   public Rows(Memory memory, int width) {
-    this.words = new Words(memory);
+    this.memory = memory;
     this.width = width;
+    rowBytes = (long) width * Long.BYTES;
   }
 
   public int size() {
@@ -22,20 +42,23 @@ public final class Rows implements AutoCloseable {
     return width;
   }
 
+  public long bytes() {
+    return capacity * rowBytes;
+  }
+
   public long get(int row, int column) {
-    return words.get((long) row * width + column);
+    return Native.getLong(address(row) + offset(column));
   }
 
   public void set(int row, int column, long value) {
-    words.set((long) row * width + column, value);
+    Native.putLong(address(row) + offset(column), value);
   }
 
   /** Adds rows for the caller to fill, and returns the number of the first. */
   public int extend(int count) {
-    if (count > MAX_ROWS - size) {
-      throw new MemoryExhausted("one partition cannot hold more than " + MAX_ROWS + " rows");
+    if (count > capacity - size) {
+      grow(count);
     }
-    words.reserve((long) (size + count) * width);
     size += count;
     return size - count;
   }
@@ -43,38 +66,67 @@ public final class Rows implements AutoCloseable {
   /** Adds {@code columns[..][0..count)}. */
   public void append(long[][] columns, int count) {
     int first = extend(count);
-    for (int column = 0; column < width; column++) {
-      long[] values = columns[column];
-      for (int i = 0; i < count; i++) {
-        set(first + i, column, values[i]);
+    for (int done = 0, run; done < count; done += run) {
+      run = Math.min(count - done, leftInPage(first + done));
+      for (int column = 0; column < width; column++) {
+        long[] values = columns[column];
+        long at = address(first + done) + offset(column);
+        for (int i = done; i < done + run; i++, at += rowBytes) {
+          Native.putLong(at, values[i]);
+        }
       }
     }
   }
 
   /** Reads one column of consecutive rows. */
   public void read(int column, int firstRow, int count, long[] out) {
-    for (int i = 0; i < count; i++) {
-      out[i] = get(firstRow + i, column);
+    Objects.checkFromIndexSize(firstRow, count, size);
+    for (int done = 0, run; done < count; done += run) {
+      run = Math.min(count - done, leftInPage(firstRow + done));
+      long at = address(firstRow + done) + offset(column);
+      for (int i = done; i < done + run; i++, at += rowBytes) {
+        out[i] = Native.getLong(at);
+      }
     }
   }
 
   /** Reads one column of the rows named. */
   public void gather(int column, int[] rows, int count, long[] out) {
+    long offset = offset(column);
     for (int i = 0; i < count; i++) {
-      out[i] = get(rows[i], column);
+      out[i] = Native.getLong(address(rows[i]) + offset);
     }
   }
 
-  /** Overwrites a row with one of {@code source}'s. */
+  /** Writes {@code values[chosen[i]]} into one column of row {@code firstRow + i}. */
+  public void write(int column, int firstRow, long[] values, int[] chosen, int count) {
+    long offset = offset(column);
+    for (int i = 0; i < count; i++) {
+      Native.putLong(address(firstRow + i) + offset, values[chosen[i]]);
+    }
+  }
+
+  /** Overwrites a row with one of {@code source}'s, which is as wide. */
   public void copy(int row, Rows source, int sourceRow) {
-    for (int column = 0; column < width; column++) {
-      set(row, column, source.get(sourceRow, column));
+    long to = address(row);
+    long from = source.address(sourceRow);
+    if (width > 0) {
+      Native.putLong(to, Native.getLong(from));
+    }
+    if (width > 1) {
+      Native.putLong(to + 8, Native.getLong(from + 8));
+    }
+    if (width > 2) {
+      Native.putLong(to + 16, Native.getLong(from + 16));
+    }
+    for (long at = 24; at < rowBytes; at += Long.BYTES) {
+      Native.putLong(to + at, Native.getLong(from + at));
     }
   }
 
   /** Returns a copy, which the caller must close. */
-  public Rows copy(Memory memory) {
-    Rows copy = new Rows(memory, width);
+  public Rows copy(Memory into) {
+    Rows copy = new Rows(into, width);
     try {
       copy.extend(size);
     } catch (MemoryExhausted e) {
@@ -97,18 +149,66 @@ public final class Rows implements AutoCloseable {
     return true;
   }
 
-  /** Forgets all but the first rows, and keeps the memory. */
+  /** Forgets all but the first rows, and keeps the memory and what is in it. */
   public void truncate(int rows) {
     size = Math.min(size, rows);
   }
 
-  public long bytes() {
-    return words.bytes();
-  }
-
+  /** Frees the memory and leaves no rows. */
   @Override
   public void close() {
     size = 0;
-    words.close();
+    freePages();
+  }
+
+  private long address(int row) {
+    Objects.checkIndex(row, capacity);
+    return addresses[row >>> PAGE_BITS] + (row & (PAGE_ROWS - 1)) * rowBytes;
+  }
+
+  private long offset(int column) {
+    return (long) Objects.checkIndex(column, width) * Long.BYTES;
+  }
+
+  private static int leftInPage(int row) {
+    return PAGE_ROWS - (row & (PAGE_ROWS - 1));
+  }
+
+  private void grow(int more) {
+    if (more > MAX_ROWS - size) {
+      throw new MemoryExhausted("one partition cannot hold more than " + MAX_ROWS + " rows");
+    }
+    int needed = size + more;
+    if (capacity < PAGE_ROWS) {
+      int rows = Math.clamp(Integer.highestOneBit(needed) * 4L, 8, PAGE_ROWS);
+      MemorySegment first = allocate(rows);
+      if (!pages.isEmpty()) {
+        first.copyFrom(pages.getFirst());
+      }
+      freePages();
+      add(first, rows);
+    }
+    while (capacity < needed) {
+      add(allocate(PAGE_ROWS), PAGE_ROWS);
+    }
+  }
+
+  private MemorySegment allocate(int rows) {
+    return memory.allocate(Math.max(Long.BYTES, rows * rowBytes));
+  }
+
+  private void add(MemorySegment page, int rows) {
+    if (pages.size() == addresses.length) {
+      addresses = Arrays.copyOf(addresses, addresses.length * 2);
+    }
+    addresses[pages.size()] = page.address();
+    pages.add(page);
+    capacity += rows;
+  }
+
+  private void freePages() {
+    capacity = 0;
+    pages.forEach(memory::free);
+    pages.clear();
   }
 }

@@ -12,13 +12,14 @@ import org.accrete.base.memory.Native;
  * @param stride bytes from one value to the next
  */
 record Field(long offset, int stride, int count, long base, int width) {
-  /** A field in memory. Files end in a spare word, so that whole words can be read and written. */
+  /** A field in memory. Files end in a spare word, so that whole words can be read. */
   static final class Placed {
     private final long address;
     private final long stride;
     private final long base;
     private final long mask;
     private final int count;
+    private final int width;
 
     Placed(Field field, long fileAddress) {
       address = fileAddress + field.offset;
@@ -26,16 +27,44 @@ record Field(long offset, int stride, int count, long base, int width) {
       base = field.base;
       mask = Packing.mask(field.width);
       count = field.count;
+      width = field.width;
     }
 
     long get(int index) {
       return base + (Native.getLong(address + Objects.checkIndex(index, count) * stride) & mask);
     }
 
-    /** Overwrites the bytes that follow as well, so a file must be written from front to back. */
-    void set(int index, long value) {
-      if (mask != 0) {
-        Native.putLong(address + Objects.checkIndex(index, count) * stride, value - base);
+    /** Reads consecutive values. */
+    void read(int from, int length, long[] out, int outStart) {
+      long at = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      for (int i = outStart; i < outStart + length; i++, at += stride) {
+        out[i] = base + (Native.getLong(at) & mask);
+      }
+    }
+
+    /** Writes consecutive values, in as few stores each as their width allows. */
+    void write(int from, long[] values, int length) {
+      long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      for (int done = 0, size = Long.BYTES; size > 0; done += width & size, size /= 2) {
+        if ((width & size) != 0) {
+          writeBytes(start + done, values, length, done * Byte.SIZE, size);
+        }
+      }
+    }
+
+    private void writeBytes(long start, long[] values, int length, int shift, int size) {
+      long at = start;
+      for (int i = 0; i < length; i++, at += stride) {
+        long bits = (values[i] - base) >>> shift;
+        if (size == Long.BYTES) {
+          Native.putLong(at, bits);
+        } else if (size == Integer.BYTES) {
+          Native.putInt(at, (int) bits);
+        } else if (size == Short.BYTES) {
+          Native.putShort(at, (short) bits);
+        } else {
+          Native.putByte(at, (byte) bits);
+        }
       }
     }
   }

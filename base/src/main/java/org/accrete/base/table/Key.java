@@ -27,12 +27,13 @@ public final class Key {
     return columns;
   }
 
-  public long hash(Rows rows, int row) {
-    long hash = Hashing.SEED;
+  /** Hashes consecutive rows, with {@code values} as room to work in. */
+  public void hashAll(Rows rows, int firstRow, int count, long[] values, long[] hashes) {
+    Arrays.fill(hashes, 0, count, Hashing.SEED);
     for (int i = 0; i < columns.length; i++) {
-      hash = Hashing.extend(hash, rows.get(row, columns[i]) & portableBits[i]);
+      rows.read(columns[i], firstRow, count, values);
+      Hashing.extendAll(hashes, values, portableBits[i], count);
     }
-    return hash;
   }
 
   /** Hashes the rows {@code values[..][0..count)}. */

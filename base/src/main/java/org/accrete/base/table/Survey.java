@@ -1,6 +1,7 @@
 package org.accrete.base.table;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.base.columns.Digest;
@@ -31,12 +32,16 @@ public final class Survey {
     int oneIn = rows.size() == 1 ? 1 : Math.max(SAMPLE_ONE_IN, rows.size() / PART_SAMPLE_ROWS);
     long winning = Long.MAX_VALUE / oneIn;
     long digest = 0;
-    long[][] block = new long[types.size()][Math.min(BLOCK_ROWS, rows.size())];
+    long[] hashes = new long[Math.min(BLOCK_ROWS, rows.size())];
+    long[][] block = new long[types.size()][hashes.length];
     for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
       int count = Math.min(BLOCK_ROWS, rows.size() - first);
       for (int column = 0; column < block.length; column++) {
         rows.read(column, first, count, block[column]);
-        sketch(block[column], count, types.get(column).portableBits(), sketches.get(column));
+        // Not the routing hash, whose high bits are nearly constant within a partition.
+        Arrays.fill(hashes, ~Hashing.SEED);
+        Hashing.extendAll(hashes, block[column], types.get(column).portableBits(), count);
+        sketch(hashes, count, sketches.get(column));
       }
       digest += Digest.of(new RowBlock(types, block, count, symbols));
       for (int i = 0; i < count; i++) {
@@ -49,12 +54,10 @@ public final class Survey {
     return new Statistics(rows.size(), digest, sketches, sample);
   }
 
-  private static void sketch(long[] values, int count, long portableBits, byte[] registers) {
+  private static void sketch(long[] hashes, int count, byte[] registers) {
     for (int i = 0; i < count; i++) {
-      // Not the routing hash, whose high bits are nearly constant within a partition.
-      long hash = Hashing.extend(~Hashing.SEED, values[i] & portableBits);
-      int register = (int) hash & (registers.length - 1);
-      int rank = Long.numberOfLeadingZeros(hash) + 1;
+      int register = (int) hashes[i] & (registers.length - 1);
+      int rank = Long.numberOfLeadingZeros(hashes[i]) + 1;
       if (rank > registers[register]) {
         registers[register] = (byte) rank;
       }

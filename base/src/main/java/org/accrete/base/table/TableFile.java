@@ -112,10 +112,7 @@ public final class TableFile {
 
   /** Consecutive values as stored: by group for a key column, and by row for any other. */
   public void readStored(int column, int from, int count, long[] out, int outStart) {
-    Field.Placed field = columns[column];
-    for (int i = 0; i < count; i++) {
-      out[outStart + i] = field.get(from + i);
-    }
+    columns[column].read(from, count, out, outStart);
     translate(column, out, outStart, count);
   }
 

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.accrete.base.columns.Packing;
 import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Selection;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
@@ -17,15 +18,21 @@ import org.accrete.base.memory.Rows;
 /** Lays rows out as {@link Header} describes, each column in as few bytes as its range needs. */
 public final class TableWriter {
   private static final int GROUPS_PER_BUCKET = 2;
+  private static final int BLOCK_ROWS = 1024;
 
   private final Rows rows;
   private final List<Type> types;
   private final List<Integer> keyColumns;
   private final Key key;
   private final int[] payload;
-  private final boolean[] isSymbol;
   private final Symbols symbols;
   private final Map<Long, Integer> symbolPlaces = new LinkedHashMap<>();
+
+  /** One block of rows, and which of them begin groups. */
+  private final long[][] block;
+
+  private final int[] leaders;
+  private final long[] numbers;
   private long size;
 
   private record Extent(long base, int width) {}
@@ -37,10 +44,10 @@ public final class TableWriter {
     this.symbols = symbols;
     key = new Key(types, keyColumns);
     payload = IntStream.range(0, types.size()).filter(c -> !keyColumns.contains(c)).toArray();
-    isSymbol = new boolean[types.size()];
-    for (int column = 0; column < isSymbol.length; column++) {
-      isSymbol[column] = types.get(column) == Type.SYMBOL;
-    }
+    int blockRows = Math.min(BLOCK_ROWS, rows.size());
+    block = new long[types.size()][blockRows];
+    leaders = new int[blockRows];
+    numbers = new long[blockRows];
     size = Header.bytes(types.size(), keyColumns.size());
   }
 
@@ -62,39 +69,62 @@ public final class TableWriter {
       Symbols symbols,
       Memory memory) {
     TableWriter writer = new TableWriter(rows, types, key, symbols);
-    Header header = writer.layOut();
+    Header header = writer.measure();
     MemorySegment file = memory.allocate(writer.size + Long.BYTES);
     header.write(file);
-    writer.writeBuckets(header, file.address());
-    writer.writeGroups(header, file.address());
-    writer.writePayload(header, file.address());
-    writer.writeSymbols(header, file);
+    writer.fill(header, file.address());
+    writer.writeSymbols(header.symbolStarts(), file);
     return new TableImage(file, statistics, memory);
   }
 
-  private Header layOut() {
+  /** The first pass counts the groups, and finds each column's range. */
+  private Header measure() {
+    long[] least = new long[block.length];
+    long[] greatest = new long[block.length];
+    Arrays.fill(least, Long.MAX_VALUE);
+    Arrays.fill(greatest, Long.MIN_VALUE);
     int groups = 0;
-    for (int row = 0; row < rows.size(); row = endOfGroup(row)) {
-      groups++;
+    for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
+      int count = readBlock(first);
+      groups += findLeaders(first, count);
+      for (int column = 0; column < block.length; column++) {
+        long[] values = stored(column, count);
+        for (int i = 0; i < count; i++) {
+          // These branches are almost never taken, which makes them quicker than min and max.
+          if (values[i] < least[column]) {
+            least[column] = values[i];
+          }
+          if (values[i] > greatest[column]) {
+            greatest[column] = values[i];
+          }
+        }
+      }
     }
+    return layOut(
+        groups,
+        IntStream.range(0, block.length)
+            .mapToObj(c -> new Extent(least[c], Packing.width(greatest[c] - least[c])))
+            .toList());
+  }
+
+  private Header layOut(int groups, List<Extent> extents) {
     int bucketBits = Key.bitsFor(groups / GROUPS_PER_BUCKET);
     Field buckets = place((1 << bucketBits) + 1, List.of(upTo(groups))).getFirst();
 
-    List<Extent> groupRecord =
-        new ArrayList<>(List.of(upTo(groups < rows.size() ? rows.size() : 0)));
-    keyColumns.forEach(column -> groupRecord.add(extent(column)));
-    List<Extent> rowRecord = Arrays.stream(payload).mapToObj(this::extent).toList();
+    List<Extent> groupRecord = new ArrayList<>();
+    groupRecord.add(upTo(groups < rows.size() ? rows.size() : 0));
+    keyColumns.forEach(column -> groupRecord.add(extents.get(column)));
+    List<Extent> rowRecord = Arrays.stream(payload).mapToObj(extents::get).toList();
     List<Field> fields = new ArrayList<>();
-    if (payloadFollowsKey(groups)) {
+    if (keyColumns.isEmpty()) {
+      fields.addAll(place(groups + 1, groupRecord));
+      rowRecord.forEach(extent -> fields.addAll(place(rows.size(), List.of(extent))));
+    } else if (groups == rows.size()) {
       groupRecord.addAll(rowRecord);
-      fields.addAll(place(groups, groupRecord));
+      fields.addAll(place(groups + 1, groupRecord));
     } else {
       fields.addAll(place(groups + 1, groupRecord));
-      if (keyColumns.isEmpty()) {
-        rowRecord.forEach(extent -> fields.addAll(place(rows.size(), List.of(extent))));
-      } else {
-        fields.addAll(place(rows.size(), rowRecord));
-      }
+      fields.addAll(place(rows.size(), rowRecord));
     }
     Field starts = fields.removeFirst();
     Field[] columns = new Field[types.size()];
@@ -115,10 +145,6 @@ public final class TableWriter {
         symbolStarts);
   }
 
-  private boolean payloadFollowsKey(int groups) {
-    return groups == rows.size() && !keyColumns.isEmpty();
-  }
-
   /** Appends {@code count} records to the file's layout, and returns their fields. */
   private List<Field> place(int count, List<Extent> record) {
     int stride = record.stream().mapToInt(Extent::width).sum();
@@ -136,95 +162,78 @@ public final class TableWriter {
     return new Extent(0, Packing.width(greatest));
   }
 
-  private Extent extent(int column) {
-    long least = rows.size() == 0 ? 0 : stored(0, column);
-    long greatest = least;
-    for (int row = 1; row < rows.size(); row++) {
-      long value = stored(row, column);
-      least = Math.min(least, value);
-      greatest = Math.max(greatest, value);
-    }
-    return new Extent(least, Packing.width(greatest - least));
-  }
-
-  private long stored(int row, int column) {
-    long value = rows.get(row, column);
-    return isSymbol[column] ? symbolPlaces.computeIfAbsent(value, _ -> symbolPlaces.size()) : value;
-  }
-
-  private int endOfGroup(int start) {
-    int end = keyColumns.isEmpty() ? rows.size() : start + 1;
-    while (end < rows.size() && rows.agree(start, end, key.columns())) {
-      end++;
-    }
-    return end;
-  }
-
-  private void writeBuckets(Header header, long address) {
-    Field.Placed buckets = new Field.Placed(header.buckets(), address);
-    int bucket = 0;
-    for (int row = 0, group = 0; row < rows.size(); row = endOfGroup(row), group++) {
-      for (int last = Key.bucket(key.hash(rows, row), header.bucketBits()); bucket <= last; ) {
-        buckets.set(bucket++, group);
-      }
-    }
-    while (bucket < header.buckets().count()) {
-      buckets.set(bucket++, header.groups());
-    }
-  }
-
-  private void writeGroups(Header header, long address) {
+  /** The second pass writes everything but the symbols. */
+  private void fill(Header header, long address) {
     Field.Placed starts = new Field.Placed(header.starts(), address);
-    Field.Placed[] columns = placed(header, address);
-    boolean withPayload = payloadFollowsKey(header.groups());
-    for (int row = 0, group = 0; row < rows.size(); row = endOfGroup(row), group++) {
-      starts.set(group, row);
-      writeRecord(columns, key.columns(), group, row);
-      if (withPayload) {
-        writeRecord(columns, payload, group, row);
-      }
-    }
-    starts.set(header.groups(), rows.size());
-  }
-
-  private void writePayload(Header header, long address) {
-    Field.Placed[] columns = placed(header, address);
-    if (keyColumns.isEmpty()) {
+    Directory directory = new Directory(new Field.Placed(header.buckets(), address), header);
+    int group = 0;
+    for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
+      int count = readBlock(first);
+      int groups = findLeaders(first, count);
       for (int column : payload) {
-        for (int row = 0; row < rows.size(); row++) {
-          columns[column].set(row, stored(row, column));
-        }
+        placed(header, column, address).write(first, stored(column, count), count);
       }
-    } else if (!payloadFollowsKey(header.groups())) {
-      for (int row = 0; row < rows.size(); row++) {
-        writeRecord(columns, payload, row, row);
+      for (int column : key.columns()) {
+        Selection.gather(block[column], leaders, groups, block[column]);
       }
+      key.hashAll(block, groups, numbers);
+      directory.add(numbers, groups);
+      for (int column : key.columns()) {
+        placed(header, column, address).write(group, stored(column, groups), groups);
+      }
+      for (int i = 0; i < groups; i++) {
+        numbers[i] = (long) first + leaders[i];
+      }
+      starts.write(group, numbers, groups);
+      group += groups;
     }
+    starts.write(group, new long[] {rows.size()}, 1);
+    directory.finish();
   }
 
-  private void writeRecord(Field.Placed[] fields, int[] columns, int position, int row) {
-    for (int column : columns) {
-      fields[column].set(position, stored(row, column));
+  private int readBlock(int first) {
+    int count = Math.min(BLOCK_ROWS, rows.size() - first);
+    for (int column = 0; column < block.length; column++) {
+      rows.read(column, first, count, block[column]);
     }
+    return count;
   }
 
-  private void writeSymbols(Header header, MemorySegment file) {
-    Field field = header.symbolStarts();
-    Field.Placed starts = new Field.Placed(field, file.address());
-    long at = field.offset() + (long) field.stride() * field.count();
-    int place = 0;
-    for (long id : symbolPlaces.keySet()) {
+  private int findLeaders(int first, int count) {
+    Arrays.fill(numbers, 0);
+    for (int column : key.columns()) {
+      long[] values = block[column];
+      for (int i = 1; i < count; i++) {
+        numbers[i] |= values[i] ^ values[i - 1];
+      }
+    }
+    numbers[0] = first > 0 && rows.agree(first - 1, first, key.columns()) ? 0 : 1;
+    return Selection.nonZero(numbers, count, leaders);
+  }
+
+  /** A column of the block, with its symbols replaced by their places in the file. */
+  private long[] stored(int column, int count) {
+    long[] values = block[column];
+    if (types.get(column) == Type.SYMBOL) {
+      for (int i = 0; i < count; i++) {
+        values[i] = symbolPlaces.computeIfAbsent(values[i], _ -> symbolPlaces.size());
+      }
+    }
+    return values;
+  }
+
+  private void writeSymbols(Field field, MemorySegment file) {
+    long[] starts = new long[field.count()];
+    starts[0] = field.offset() + (long) field.stride() * field.count();
+    symbolPlaces.forEach((id, place) -> {
       byte[] bytes = symbols.bytes(id);
-      starts.set(place++, at);
-      file.asSlice(at).copyFrom(MemorySegment.ofArray(bytes));
-      at += bytes.length;
-    }
-    starts.set(place, at);
+      file.asSlice(starts[place]).copyFrom(MemorySegment.ofArray(bytes));
+      starts[place + 1] = starts[place] + bytes.length;
+    });
+    new Field.Placed(field, file.address()).write(0, starts, starts.length);
   }
 
-  private static Field.Placed[] placed(Header header, long address) {
-    return header.columns().stream()
-        .map(field -> new Field.Placed(field, address))
-        .toArray(Field.Placed[]::new);
+  private static Field.Placed placed(Header header, int column, long address) {
+    return new Field.Placed(header.columns().get(column), address);
   }
 }

@@ -27,7 +27,6 @@ final class Sender implements AutoCloseable {
   private final int batchRows;
   private final long[][] buffers;
   private final int[] counts;
-  private final int[] chosen;
   private final int[] targets;
   private int generation;
   private boolean holdsRows;
@@ -51,7 +50,6 @@ final class Sender implements AutoCloseable {
     buffers = new long[partitions][];
     Arrays.fill(buffers, NO_BUFFER);
     counts = new int[partitions];
-    chosen = new int[vectorRows];
     targets = new int[vectorRows];
   }
 
@@ -64,17 +62,17 @@ final class Sender implements AutoCloseable {
       flush();
       generation = rowsGeneration;
     }
-    int kept =
-        siftable && cache != null
-            ? cache.sift(columns, count, chosen)
-            : SentCache.chooseAll(count, chosen);
-    if (kept == 0) {
-      return;
+    if (siftable && cache != null && cache.wants(count)) {
+      sort(cache.survivors(), cache.sift(columns, count), from);
+    } else {
+      sort(columns, count, from);
     }
-    holdsRows = true;
+  }
+
+  private void sort(long[][] columns, int count, int from) {
+    holdsRows |= count > 0;
     router.route(columns, count, from, targets);
-    for (int i = 0; i < kept; i++) {
-      int row = chosen[i];
+    for (int row = 0; row < count; row++) {
       if (targets[row] != Router.ALL) {
         buffer(targets[row], columns, row);
       } else {
@@ -101,7 +99,17 @@ final class Sender implements AutoCloseable {
       buffer = Arrays.copyOf(buffer, Math.min(batchRows * width, at * 4 + 8 * width));
       buffers[partition] = buffer;
     }
-    for (int column = 0; column < width; column++) {
+    // Written out, since a general loop over so few columns costs more than the copying.
+    if (width > 0) {
+      buffer[at] = columns[0][row];
+    }
+    if (width > 1) {
+      buffer[at + 1] = columns[1][row];
+    }
+    if (width > 2) {
+      buffer[at + 2] = columns[2][row];
+    }
+    for (int column = 3; column < width; column++) {
       buffer[at + column] = columns[column][row];
     }
     if (++counts[partition] == batchRows) {

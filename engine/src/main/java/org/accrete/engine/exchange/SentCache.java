@@ -1,9 +1,11 @@
 package org.accrete.engine.exchange;
 
+import java.util.Arrays;
 import org.accrete.base.columns.Hashing;
+import org.accrete.base.columns.Selection;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
-import org.accrete.base.memory.Words;
+import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
 import org.accrete.engine.store.Ranking;
 import org.accrete.language.plan.Store;
@@ -22,13 +24,17 @@ final class SentCache implements AutoCloseable {
   private final int keyWidth;
   private final int width;
   private final @Nullable Ranking ranking;
-  private final Words slots;
+  private final Span slots;
   private final int slotBits;
-  private final long[] places;
+  private final long[] hashes;
+  private final int[] places;
+  private final long[] held;
   private final long[] differences;
+  private final int[] chosen;
+  private final long[][] survivors;
 
   /** A slot of zeros means nothing, except in the one slot where a key of zeros belongs. */
-  private final long placeOfZeros;
+  private final int placeOfZeros;
 
   private boolean placeOfZerosUsed;
   private long restingRows;
@@ -43,10 +49,14 @@ final class SentCache implements AutoCloseable {
     ranking = ranked ? Ranking.of(channel.types().getLast(), channel.merge()) : null;
     keyWidth = ranked ? width - 1 : width;
     key = Key.leading(channel.types(), keyWidth);
-    slots = new Words(memory);
+    slots = new Span(memory);
     slotBits = Key.bitsFor(afterRows * WORDS_PER_ROW_AWAITED / (2 * Math.max(1, width)) + 1);
-    places = new long[vectorRows];
+    hashes = new long[vectorRows];
+    places = new int[vectorRows];
+    held = new long[vectorRows];
     differences = new long[vectorRows];
+    chosen = new int[vectorRows];
+    survivors = new long[width][vectorRows];
     restingRows = afterRows;
     long hashOfZeros = Hashing.SEED;
     for (int column = 0; column < keyWidth; column++) {
@@ -55,54 +65,43 @@ final class SentCache implements AutoCloseable {
     placeOfZeros = place(hashOfZeros);
   }
 
-  /** Names the rows that are worth sending, takes them for sent, and says how many they are. */
-  int sift(long[][] columns, int count, int[] chosen) {
-    if (restingRows > 0) {
-      restingRows -= count;
-      return chooseAll(count, chosen);
-    }
-    slots.reserve((long) width << slotBits);
-    key.hashAll(columns, count, places);
+  /** Whether the next {@code count} rows should be sifted. */
+  boolean wants(int count) {
+    restingRows -= count;
+    return restingRows < 0;
+  }
+
+  /** Puts the rows that are worth sending in {@link #survivors}, as sent, and says how many. */
+  int sift(long[][] columns, int count) {
+    slots.reserve(width << slotBits);
+    key.hashAll(columns, count, hashes);
     for (int i = 0; i < count; i++) {
-      places[i] = place(places[i]);
-      differences[i] = 0;
+      places[i] = place(hashes[i]);
     }
     compare(columns, count);
-    int kept = 0;
-    for (int i = 0; i < count; i++) {
-      chosen[kept] = i;
-      kept += differences[i] != 0 ? 1 : 0;
-    }
+    int kept = Selection.nonZero(differences, count, chosen);
     for (int column = 0; column < width; column++) {
-      long[] values = columns[column];
-      for (int i = 0; i < kept; i++) {
-        slots.set(places[chosen[i]] + column, values[chosen[i]]);
-      }
+      remember(columns[column], column, kept);
     }
     judge(count, count - kept);
     return kept;
   }
 
-  static int chooseAll(int count, int[] chosen) {
-    for (int i = 0; i < count; i++) {
-      chosen[i] = i;
-    }
-    return count;
+  long[][] survivors() {
+    return survivors;
   }
 
   private void compare(long[][] columns, int count) {
+    Arrays.fill(differences, 0, count, 0);
     for (int column = 0; column < keyWidth; column++) {
-      long[] values = columns[column];
-      for (int i = 0; i < count; i++) {
-        differences[i] |= slots.get(places[i] + column) ^ values[i];
-      }
+      Selection.addDifferences(recall(column, count), columns[column], count, differences);
     }
     Ranking order = ranking;
     if (order != null) {
       long[] values = columns[keyWidth];
+      long[] sent = recall(keyWidth, count);
       for (int i = 0; i < count; i++) {
-        long sent = order.rank(slots.get(places[i] + keyWidth));
-        differences[i] |= order.rank(values[i]) < sent ? 1 : 0;
+        differences[i] |= Selection.isLess(order.rank(values[i]), order.rank(sent[i]));
       }
     }
     if (!placeOfZerosUsed) {
@@ -115,8 +114,23 @@ final class SentCache implements AutoCloseable {
     }
   }
 
-  private long place(long hash) {
-    return (long) Key.bucket(hash, slotBits) * width;
+  private long[] recall(int column, int count) {
+    for (int i = 0; i < count; i++) {
+      held[i] = slots.get(places[i] + column);
+    }
+    return held;
+  }
+
+  private void remember(long[] values, int column, int kept) {
+    long[] into = survivors[column];
+    for (int i = 0; i < kept; i++) {
+      into[i] = values[chosen[i]];
+      slots.set(places[chosen[i]] + column, into[i]);
+    }
+  }
+
+  private int place(long hash) {
+    return Key.bucket(hash, slotBits) * width;
   }
 
   private void judge(int rows, int hits) {

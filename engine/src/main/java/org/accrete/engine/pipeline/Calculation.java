@@ -1,6 +1,7 @@
 package org.accrete.engine.pipeline;
 
 import java.util.Collection;
+import org.accrete.base.columns.Selection;
 import org.accrete.engine.expression.Evaluator;
 import org.accrete.language.plan.Fault;
 
@@ -45,15 +46,12 @@ final class Calculation implements Operator {
         }
       }
     } else if (isTest) {
-      for (int row = 0; row < rows; row++) {
-        kept[count] = row;
-        count += result[row] != 0 ? 1 : 0;
-      }
+      count = Selection.nonZero(result, rows, kept);
     } else {
       count = rows;
     }
     if (count < rows) {
-      Vector.gather(live, kept, count, live);
+      Selection.gather(live, kept, count, live);
       vector.rows = count;
     }
     return false;

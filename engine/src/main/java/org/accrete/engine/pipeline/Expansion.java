@@ -1,6 +1,7 @@
 package org.accrete.engine.pipeline;
 
 import java.util.Collection;
+import org.accrete.base.columns.Selection;
 
 /**
  * An operator that makes any number of rows from each one, and carries the live registers along.
@@ -32,7 +33,7 @@ abstract class Expansion implements Operator {
   @Override
   public final boolean advance(Site site, int generation) {
     output.rows = expand();
-    Vector.gather(carriedFrom, parents, output.rows, carriedTo);
+    Selection.gather(carriedFrom, parents, output.rows, carriedTo);
     return current < input.rows;
   }
 }

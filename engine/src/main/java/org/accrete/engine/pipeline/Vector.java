@@ -33,15 +33,4 @@ final class Vector {
   Vector sibling() {
     return new Vector(registers.length, capacity);
   }
-
-  /** Copies the chosen rows of each column. Copying a column onto itself needs rising rows. */
-  static void gather(long[][] from, int[] chosen, int count, long[][] to) {
-    for (int column = 0; column < from.length; column++) {
-      long[] source = from[column];
-      long[] target = to[column];
-      for (int i = 0; i < count; i++) {
-        target[i] = source[chosen[i]];
-      }
-    }
-  }
 }

@@ -1,7 +1,8 @@
 package org.accrete.engine.store;
 
+import org.accrete.base.columns.Selection;
 import org.accrete.base.memory.Rows;
-import org.accrete.base.memory.Words;
+import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
 
 /**
@@ -10,6 +11,10 @@ import org.accrete.base.table.Key;
  * <p>A slot is one int: the row's number plus one in the bits that address the table, and more of
  * the key's hash in the rest. So the index costs 6 to 12 bytes a row, rarely reads a row that does
  * not match, and leaves the rows where they are when it grows.
+ *
+ * <p>The time goes into waiting for memory. So a batch is searched in passes, and those that miss
+ * the cache have no branches, which lets the processor overlap the misses: fetch the slots, pick
+ * each key's likely row, compare the rows. Only the keys that are left over go one by one.
  */
 final class KeyIndex implements AutoCloseable {
   static final int ABSENT = -1;
@@ -18,7 +23,7 @@ final class KeyIndex implements AutoCloseable {
   private final Key key;
   private final int keyWidth;
   private final Scratch scratch;
-  private final Words slots;
+  private final Span slots;
   private int mask = -1;
   private int limit;
 
@@ -33,104 +38,136 @@ final class KeyIndex implements AutoCloseable {
     this.key = key;
     this.keyWidth = key.columns().length;
     this.scratch = scratch;
-    this.slots = new Words(scratch.memory);
+    this.slots = new Span(scratch.memory);
   }
 
   /**
-   * Gives each key's row. A key that was absent gets a row, of which only the key is filled in, and
-   * is given as the complement of its number.
+   * Gives each key's row. Absent keys get new rows, numbered in order of their first appearance, of
+   * which only the key is filled in. Returns how many; the start of {@code scratch.chosen} says
+   * where they first appeared.
    */
-  void findOrAdd(long[][] keys, int count, int[] found) {
+  int findOrAdd(long[][] keys, int count, int[] found) {
     if (rows.size() + count > limit) {
       grow(rows.size() + count);
     }
-    long[] hashes = prefetch(keys, count, found);
-    for (int i = 0; i < count; i++) {
-      int hash = (int) hashes[i];
-      int row = probe(hash, keys, i);
+    int[] chosen = scratch.chosen;
+    int unsettled = findLikely(keys, count, found);
+    int known = rows.size();
+    int added = 0;
+    for (int next = 0; next < unsettled; next++) {
+      int i = chosen[next];
+      int hash = (int) scratch.hashes[i];
+      int row = probe(hash, keys, i, known);
       if (row < 0) {
-        int slot = ~row;
-        row = rows.extend(1);
-        for (int column = 0; column < keyWidth; column++) {
-          rows.set(row, column, keys[column][i]);
-        }
-        slots.setInt(slot, (hash & ~mask) | (row + 1));
-        row = ~row;
+        slots.setInt(~row, (hash & ~mask) | (known + added + 1));
+        row = known + added;
+        chosen[added++] = i;
       }
       found[i] = row;
     }
+    rows.extend(added);
+    for (int column = 0; column < keyWidth; column++) {
+      rows.write(column, known, keys[column], chosen, added);
+    }
+    return added;
   }
 
   /** Gives each key's row, or {@link #ABSENT}. */
   void find(long[][] keys, int count, int[] found) {
-    long[] hashes = prefetch(keys, count, found);
-    for (int i = 0; i < count; i++) {
-      found[i] = rows.size() == 0 ? ABSENT : Math.max(ABSENT, probe((int) hashes[i], keys, i));
+    if (mask < 0) {
+      grow(0);
+    }
+    int unsettled = findLikely(keys, count, found);
+    for (int next = 0; next < unsettled; next++) {
+      int i = scratch.chosen[next];
+      found[i] = Math.max(ABSENT, probe((int) scratch.hashes[i], keys, i, rows.size()));
     }
   }
 
+  /** Settles the keys whose likely row is theirs. Lists the others in {@code scratch.chosen}. */
+  private int findLikely(long[][] keys, int count, int[] found) {
+    long[] hashes = scratch.hashes;
+    long[] doubts = scratch.doubts;
+    key.hashAll(keys, count, hashes);
+    touchSlots(hashes, count);
+    int candidates = pickLikely(hashes, count, found, doubts);
+    for (int column = 0; candidates > 0 && column < keyWidth; column++) {
+      rows.gather(column, found, count, scratch.values);
+      Selection.addDifferences(scratch.values, keys[column], count, doubts);
+    }
+    return Selection.nonZero(doubts, count, scratch.chosen);
+  }
+
+  private void touchSlots(long[] hashes, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += slots.getInt((int) hashes[i] & mask);
+    }
+    touched = sum;
+  }
+
+  /** Looks at a key's first three slots. With no likely row there, it gives row 0 and a doubt. */
+  private int pickLikely(long[] hashes, int count, int[] likely, long[] doubts) {
+    int any = 0;
+    for (int i = 0; i < count; i++) {
+      int hash = (int) hashes[i];
+      int entry = Math.max(ifTagged(hash, 0), Math.max(ifTagged(hash, 1), ifTagged(hash, 2)));
+      likely[i] = Math.max(0, entry - 1);
+      doubts[i] = (entry - 1) >>> 31;
+      any |= entry;
+    }
+    return any;
+  }
+
+  /** The row plus one in a slot near the hash's, if the slot's spare bits agree; otherwise 0. */
+  private int ifTagged(int hash, int distance) {
+    int entry = slots.getInt((hash + distance) & mask);
+    return entry & mask & (int) ((Integer.toUnsignedLong((entry ^ hash) & ~mask) - 1) >> 63);
+  }
+
   /** Returns the key's row, or the complement of the free slot where it belongs. */
-  private int probe(int hash, long[][] keys, int i) {
+  private int probe(int hash, long[][] keys, int i, int known) {
     for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
       int entry = slots.getInt(slot);
       if (entry == 0) {
         return ~slot;
-      } else if (((entry ^ hash) & ~mask) == 0 && holds((entry & mask) - 1, keys, i)) {
+      } else if (((entry ^ hash) & ~mask) == 0 && holds((entry & mask) - 1, keys, i, known)) {
         return (entry & mask) - 1;
       }
     }
   }
 
-  private boolean holds(int row, long[][] keys, int i) {
+  /** Rows from {@code known} on are being added, and are still in the batch. */
+  private boolean holds(int row, long[][] keys, int i, int known) {
     for (int column = 0; column < keyWidth; column++) {
-      if (rows.get(row, column) != keys[column][i]) {
+      long held = row < known ? rows.get(row, column) : keys[column][scratch.chosen[row - known]];
+      if (held != keys[column][i]) {
         return false;
       }
     }
     return true;
   }
 
-  /** Hashes the keys and reads what probing will, without branches, so that the misses overlap. */
-  private long[] prefetch(long[][] keys, int count, int[] likely) {
-    long[] hashes = scratch.hashes;
-    key.hashAll(keys, count, hashes);
-    if (rows.size() > scratch.vectorRows && rows.width() > 0) {
-      for (int i = 0; i < count; i++) {
-        int hash = (int) hashes[i];
-        int entry = slots.getInt(hash & mask);
-        int matches = (int) ((Integer.toUnsignedLong((entry ^ hash) & ~mask) - 1) >> 63);
-        likely[i] = Math.max(0, (entry & mask & matches) - 1);
-      }
-      long sum = 0;
-      for (int i = 0; i < count; i++) {
-        sum += rows.get(likely[i], 0);
-      }
-      touched = sum;
-    }
-    return hashes;
-  }
-
   private void grow(int needed) {
-    int size = 1 << Key.bitsFor(needed + needed / 2 + 2);
+    int size = 1 << Key.bitsFor(needed + needed / 2 + 4);
     mask = size - 1;
     limit = size / 3 * 2;
     slots.clearInts(size);
-    long[] hashes = scratch.hashes;
-    for (int first = 0; first < rows.size(); first += hashes.length) {
-      int count = Math.min(hashes.length, rows.size() - first);
-      long sum = 0;
-      for (int i = 0; i < count; i++) {
-        hashes[i] = key.hash(rows, first + i);
-        sum += slots.getInt(hashes[i] & mask);
+    for (int first = 0; first < rows.size(); first += scratch.vectorRows) {
+      int count = Math.min(scratch.vectorRows, rows.size() - first);
+      key.hashAll(rows, first, count, scratch.values, scratch.hashes);
+      touchSlots(scratch.hashes, count);
+      insertDistinct(scratch.hashes, first, count);
+    }
+  }
+
+  private void insertDistinct(long[] hashes, int firstRow, int count) {
+    for (int i = 0; i < count; i++) {
+      int slot = (int) hashes[i] & mask;
+      while (slots.getInt(slot) != 0) {
+        slot = (slot + 1) & mask;
       }
-      touched = sum;
-      for (int i = 0; i < count; i++) {
-        int slot = (int) hashes[i] & mask;
-        while (slots.getInt(slot) != 0) {
-          slot = (slot + 1) & mask;
-        }
-        slots.setInt(slot, ((int) hashes[i] & ~mask) | (first + i + 1));
-      }
+      slots.setInt(slot, ((int) hashes[i] & ~mask) | (firstRow + i + 1));
     }
   }
 

@@ -3,7 +3,7 @@ package org.accrete.engine.store;
 import java.util.List;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Rows;
-import org.accrete.base.memory.Words;
+import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
 
 /**
@@ -19,7 +19,7 @@ public final class Lookup implements AutoCloseable {
   private final Scratch scratch;
   private final Rows heads;
   private final KeyIndex index;
-  private final Words older;
+  private final Span older;
   private int indexed;
 
   public Lookup(Rows facts, List<Type> types, List<Integer> columns, Scratch scratch) {
@@ -29,7 +29,7 @@ public final class Lookup implements AutoCloseable {
     heads = new Rows(scratch.memory, columns.size() + 1);
     List<Type> keyTypes = columns.stream().map(types::get).toList();
     index = new KeyIndex(heads, Key.leading(keyTypes, columns.size()), scratch);
-    older = new Words(scratch.memory);
+    older = new Span(scratch.memory);
   }
 
   /** Gives the newest fact with each key, or {@link #END}. */
@@ -58,11 +58,13 @@ public final class Lookup implements AutoCloseable {
       for (int k = 0; k < head; k++) {
         facts.read(columns.get(k), indexed, count, keys[k]);
       }
-      index.findOrAdd(keys, count, scratch.rows);
+      int added = index.findOrAdd(keys, count, scratch.rows);
+      for (int row = heads.size() - added; row < heads.size(); row++) {
+        heads.set(row, head, END);
+      }
       for (int i = 0; i < count; i++, indexed++) {
-        int row = scratch.rows[i];
-        older.setInt(indexed, row < 0 ? END : (int) heads.get(row, head));
-        heads.set(row < 0 ? ~row : row, head, indexed);
+        older.setInt(indexed, (int) heads.get(scratch.rows[i], head));
+        heads.set(scratch.rows[i], head, indexed);
       }
     }
   }

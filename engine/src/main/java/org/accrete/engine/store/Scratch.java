@@ -18,7 +18,9 @@ public final class Scratch {
   final int vectorRows;
   final long[] hashes;
   final long[] values;
+  final long[] doubts;
   final int[] rows;
+  final int[] chosen;
   private long[][] columns = new long[0][];
 
   public Scratch(Memory memory, Symbols symbols, int vectorRows) {
@@ -27,7 +29,9 @@ public final class Scratch {
     this.vectorRows = vectorRows;
     hashes = new long[vectorRows];
     values = new long[vectorRows];
+    doubts = new long[vectorRows];
     rows = new int[vectorRows];
+    chosen = new int[vectorRows];
   }
 
   /** At least this many columns of a vector's length. */

@@ -1,7 +1,7 @@
 package org.accrete.engine.store;
 
 import org.accrete.base.memory.Rows;
-import org.accrete.base.memory.Words;
+import org.accrete.base.memory.Span;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +19,7 @@ final class Stamps implements Pending, AutoCloseable {
   private final @Nullable Ranking ranking;
   private final Unsaved unsaved;
   private final Scratch scratch;
-  private final Words stamps;
+  private final Span stamps;
   private final BestFirstQueue queue;
   private int[] taken = new int[0];
   private int takenCount;
@@ -31,7 +31,7 @@ final class Stamps implements Pending, AutoCloseable {
     this.ranking = ranking;
     this.unsaved = unsaved;
     this.scratch = scratch;
-    stamps = new Words(scratch.memory);
+    stamps = new Span(scratch.memory);
     queue = new BestFirstQueue(scratch.memory);
   }
 

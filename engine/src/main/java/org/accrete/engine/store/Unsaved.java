@@ -1,16 +1,16 @@
 package org.accrete.engine.store;
 
 import org.accrete.base.memory.Memory;
-import org.accrete.base.memory.Words;
+import org.accrete.base.memory.Span;
 
 /** A bit for each fact that has changed since the backup was last sent it. */
 final class Unsaved implements AutoCloseable {
-  private final Words bits;
+  private final Span bits;
   private int next;
   private int end;
 
   Unsaved(Memory memory) {
-    bits = new Words(memory);
+    bits = new Span(memory);
   }
 
   void reserve(int facts) {

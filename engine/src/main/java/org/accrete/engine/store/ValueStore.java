@@ -2,8 +2,10 @@ package org.accrete.engine.store;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import org.accrete.base.columns.ByteSink;
+import org.accrete.base.columns.Selection;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.table.Key;
@@ -48,34 +50,51 @@ final class ValueStore implements StoreState {
 
   @Override
   public void merge(long[][] columns, int count) {
-    int[] found = findOrAdd(columns, count);
+    int[] found = scratch.rows;
+    int[] chosen = scratch.chosen;
     long[] values = columns[valueColumn];
-    for (int i = 0; i < count; i++) {
-      int row = found[i];
-      if (row < 0) {
-        improve(~row, values[i]);
-      } else if (isBetter(values[i], rows.get(row, valueColumn))) {
-        improve(row, values[i]);
+    int added = findOrAdd(columns, count);
+    for (int i = 0; i < added; i++) {
+      improve(found[chosen[i]], values[chosen[i]]);
+    }
+    int promising = choosePromising(values, count);
+    for (int i = 0; i < promising; i++) {
+      int row = found[chosen[i]];
+      if (isBetter(values[chosen[i]], rows.get(row, valueColumn))) {
+        improve(row, values[chosen[i]]);
       }
     }
   }
 
-  /** Adds one to each key's value, which starts at zero. */
+  /** Most values improve nothing, and are ruled out here without a branch. */
+  private int choosePromising(long[] values, int count) {
+    long[] held = scratch.values;
+    rows.gather(valueColumn, scratch.rows, count, held);
+    if (symbolic) {
+      Arrays.fill(held, 0, count, 1);
+    } else {
+      for (int i = 0; i < count; i++) {
+        held[i] = Selection.isLess(ranking.rank(values[i]), ranking.rank(held[i]));
+      }
+    }
+    return Selection.nonZero(held, count, scratch.chosen);
+  }
+
+  /** Adds one to each key's value. A row that has never been written to holds zero. */
   void increment(long[][] keys, int count) {
-    int[] found = findOrAdd(keys, count);
+    findOrAdd(keys, count);
     for (int i = 0; i < count; i++) {
-      int row = found[i];
-      improve(row < 0 ? ~row : row, row < 0 ? 1 : rows.get(row, valueColumn) + 1);
+      improve(scratch.rows[i], rows.get(scratch.rows[i], valueColumn) + 1);
     }
   }
 
-  private int[] findOrAdd(long[][] keys, int count) {
-    index.findOrAdd(keys, count, scratch.rows);
+  private int findOrAdd(long[][] keys, int count) {
+    int added = index.findOrAdd(keys, count, scratch.rows);
     unsaved.reserve(rows.size());
     if (fires) {
       stamps.reserve();
     }
-    return scratch.rows;
+    return added;
   }
 
   private boolean isBetter(long value, long present) {
@@ -146,7 +165,6 @@ final class ValueStore implements StoreState {
     } else {
       findOrAdd(columns, count);
       for (int i = 0; i < count; i++) {
-        found[i] = found[i] < 0 ? ~found[i] : found[i];
         rows.set(found[i], valueColumn, columns[valueColumn][i]);
       }
     }

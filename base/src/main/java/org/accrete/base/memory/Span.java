@@ -1,0 +1,80 @@
+package org.accrete.base.memory;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One zero-filled stretch of memory off the heap, read as longs or as twice as many ints. */
+public final class Span implements AutoCloseable {
+  private final Memory memory;
+  private @Nullable MemorySegment segment;
+  private long address;
+  private int longs;
+
+  public Span(Memory memory) {
+    this.memory = memory;
+  }
+
+  public long get(int index) {
+    return Native.getLong(address + (long) Objects.checkIndex(index, longs) * Long.BYTES);
+  }
+
+  public void set(int index, long value) {
+    Native.putLong(address + (long) Objects.checkIndex(index, longs) * Long.BYTES, value);
+  }
+
+  public int getInt(int index) {
+    return Native.getInt(address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES);
+  }
+
+  public void setInt(int index, int value) {
+    Native.putInt(address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES, value);
+  }
+
+  /** Adds one to an int, and returns what it was. */
+  public int increment(int index) {
+    int before = getInt(index);
+    setInt(index, before + 1);
+    return before;
+  }
+
+  /** Makes room for this many longs, and keeps the contents. */
+  public void reserve(int needed) {
+    if (needed > longs) {
+      int size = Math.max(needed, longs + longs / 2);
+      MemorySegment grown = memory.allocate((long) size * Long.BYTES);
+      if (segment != null) {
+        grown.copyFrom(segment);
+      }
+      close();
+      segment = grown;
+      address = grown.address();
+      longs = size;
+    }
+  }
+
+  /** Makes room for this many ints, and keeps the contents. */
+  public void reserveInts(int needed) {
+    reserve((needed + 1) / 2);
+  }
+
+  /** Makes room for this many ints, all zero. */
+  public void clearInts(int needed) {
+    if (segment != null && needed <= 2 * longs) {
+      segment.asSlice(0, (long) needed * Integer.BYTES).fill((byte) 0);
+    } else {
+      close();
+      reserveInts(needed);
+    }
+  }
+
+  /** Frees the memory and leaves the span empty. */
+  @Override
+  public void close() {
+    longs = 0;
+    if (segment != null) {
+      memory.free(segment);
+      segment = null;
+    }
+  }
+}
