@@ -51,5 +51,9 @@ The round trip is thread wake-ups, not bytes: TLS came out ahead only because th
 less. BoringSSL was not tried, since one TLS link already fills most of a 10 Gbit network.
 
 TCP doubles its wait after each lost packet, so a connection that has sat out a partition stays quiet long after it heals.
-On Linux a link whose data has gone unacknowledged for 4 seconds (8 for bulk) is closed, reported and dialled again. When
+On Linux a link whose data has gone unacknowledged for 4 seconds (8 for facts and copies) is closed, reported and dialled again. When
 a link ends, the node also dials unasked: a refusal proves that the peer's process is gone, with no heartbeat to wait for.
+
+With loopback taken down in a network namespace for 1, 3.5, 7, 14 and 30 seconds, the first urgent frame arrived 0.3 to 0.8
+seconds after it came back. The first frame of facts took 0.4 to 1.3 seconds, but 3.1 after the 3.5-second cut, which is long
+enough for TCP to back off and too short for us to give up. Packet loss was not tried: the kernel there has no `netem`.

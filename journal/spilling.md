@@ -33,3 +33,7 @@ exceed it. Pages idle for 20 to 40 seconds go back to the system. A node's first
 
 A spilled GiB took 278 to 2,237 ms to create and touch, and then 1,010 ms for the random updates while it stayed in the page
 cache.
+
+Four nodes of `--memory 512m` indexed 48 million edges and ran shortest paths and components, with up to 132 spill files on the
+node that was watched; its anonymous memory peaked at 332 MiB. The machine had memory to spare, so those files stayed cached.
+How slow a spilled query is when the kernel really evicts them has not been measured.

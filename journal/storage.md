@@ -25,7 +25,7 @@ placement in which it holds nothing. So a spare copy goes only when the current 
 at least as new. `RepairTest` has that case.
 
 **Repair yields.** It is held to 128 MiB/s a node (a guess at a tenth of a fast network, not tuned), takes the newest tables
-first, and shrinks to one chunk while a reader is waiting for a part. The folder is listed every five seconds and files are
+first, and shrinks to one chunk while a reader is waiting for a part. The folder is listed every few seconds and files are
 read again at 4 MiB/s, so a copy that vanishes or rots under a running node is replaced.
 
 **Space comes back through the collector.** The engine reads parts through mappings that stay valid while reachable.
@@ -50,3 +50,26 @@ machine. `dd` with an fsync wrote 1.9 GB/s to that disk.
 
 One large part is slow because its chunks are written in order and the fsync starts only after the last. A node seals
 about three parts for each of its threads at once, so we left that alone.
+
+While loading 32 million edges of text into four nodes, the disk, network and storage threads took 38% of one node's
+2.0 CPU seconds. The client took 10 to 30 CPU seconds, so it sets the pace. Checking a cached part at its first opening costs
+0.1 seconds a GiB. That reads every column, which a wide table larger than memory pays for once at the disk's speed; a
+checksum for each column would avoid it.
+
+An owner writes 8 MiB at a time and a follower 256 KiB. On Linux 7.3 with ext4 only the first gives huge pages in the
+mapping: 30 million random reads of 512 MiB took 0.46 to 0.53 seconds against 0.75 to 1.2, but the write took 0.7 to 1.7
+seconds against 0.3 to 0.4. The owner's copy is the one that queries read, so both stayed as they are.
+
+## What went wrong
+
+- Each manifest made a node take stock of every table. With 1,600 kept results that was 1.3 ms, four times a lookup, and the
+  top item in a lookup's profile. Now only the tables that changed are looked at.
+- Parts first shared a connection and a queue with facts. On a node with a small heap, a large seal could have overflowed the
+  queue and so started an epoch. This was found by adding up the windows, not by a failure. They now have separate connections.
+
+## Tried on processes
+
+Four nodes, one of them on a 200 MB volume: a load and an index that did not fit each failed with a message that names the
+node and the folder, the space came back, and small queries ran before and after. With 48 million edges, every part of a stopped
+node was corrupted, and later every part of a running node deleted. Shortest paths gave the same digest each time, also after
+a further kill, and the 860 MB were copied again within about 15 seconds.

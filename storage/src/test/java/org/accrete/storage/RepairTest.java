@@ -64,6 +64,38 @@ class RepairTest {
   }
 
   @Test
+  void aFollowerNeverCountsABadCopyAsWhole() throws IOException {
+    cluster.node(0).disk.corrupt(part);
+    cluster.node(1).kill();
+    cluster.place(0, 2);
+    cluster.runFor(10);
+    assertEquals(Set.of(), cluster.node(2).storage.holdings().whole());
+  }
+
+  @Test
+  void aFileThatAKilledProcessNeverSyncedIsSyncedBeforeItCounts() {
+    cluster.node(1).disk.unsynced.add(PartFiles.name(part));
+    cluster.node(1).restart();
+    cluster.announce();
+    cluster.runUntil(() -> cluster.node(1).storage.holdings().whole().contains(0));
+    assertEquals(List.of(0, 1), cluster.holders(part));
+  }
+
+  @Test
+  void nodesThatAreDroppingTheirCopiesDoNotVouchForThem() {
+    cluster.place(0, 1, 2);
+    cluster.runFor(10);
+    cluster.place(0, 1);
+    Manifest withoutTwo = cluster.announce();
+    cluster.node(3).disk.full = true;
+    cluster.place(2, 3);
+    cluster.node(2).restart();
+    cluster.node(2).storage.update(withoutTwo);
+    cluster.runFor(30);
+    assertEquals(List.of(0, 1, 2), cluster.holders(part));
+  }
+
+  @Test
   void filesThatRotOrVanishUnderARunningNodeAreReplaced() throws IOException {
     cluster.node(1).disk.corrupt(part);
     cluster.runFor(700);
