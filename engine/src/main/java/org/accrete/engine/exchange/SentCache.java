@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * It is direct-mapped, so busy keys stay in it, and it stands aside while it rarely helps.
  */
 final class SentCache implements AutoCloseable {
-  private static final int WORDS_PER_ROW_AWAITED = 64;
+  private static final int WORDS_PER_ROW_AWAITED = 128;
   private static final int TRIAL_ROWS = 1 << 17;
   private static final int WORTHWHILE_ONE_IN = 8;
 
