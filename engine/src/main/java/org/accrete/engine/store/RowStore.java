@@ -40,12 +40,9 @@ final class RowStore implements StoreState, Feed {
       rows.append(columns, count);
       return;
     }
-    int[] found = scratch.rows;
-    index.findOrAdd(columns, count, found);
-    for (int i = 0; keyWidth < rows.width() && i < count; i++) {
-      if (found[i] < 0) {
-        rows.set(~found[i], keyWidth, columns[keyWidth][i]);
-      }
+    int added = index.findOrAdd(columns, count, scratch.rows);
+    if (keyWidth < rows.width()) {
+      rows.write(keyWidth, rows.size() - added, columns[keyWidth], scratch.chosen, added);
     }
   }
 
