@@ -50,6 +50,9 @@ Two nodes in one process, on loopback, warm:
 The round trip is thread wake-ups, not bytes: TLS came out ahead only because the machine was busier and its cores slept
 less. BoringSSL was not tried, since one TLS link already fills most of a 10 Gbit network.
 
+A profile of lineage showed the network threads clearing memory: on a node with a small heap, Netty's default allocator
+made a fresh buffer for each large read. With its pooled allocator such a node streamed 1.9 to 2.4 GB/s instead of 1.3 to 1.5.
+
 TCP doubles its wait after each lost packet, so a connection that has sat out a partition stays quiet long after it heals.
 On Linux a link whose data has gone unacknowledged for 4 seconds (8 for facts and copies) is closed, reported and dialled again. When
 a link ends, the node also dials unasked: a refusal proves that the peer's process is gone, with no heartbeat to wait for.

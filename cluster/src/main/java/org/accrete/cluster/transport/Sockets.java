@@ -2,6 +2,8 @@ package org.accrete.cluster.transport;
 
 import io.netty.bootstrap.Bootstrap;
 import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
@@ -45,6 +47,11 @@ final class Sockets implements AutoCloseable {
   private static final AdaptiveRecvByteBufAllocator READ_BUFFERS =
       new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, 256 << 10);
 
+  /**
+   * On a small node Netty's default allocator makes and clears a fresh buffer for each large read.
+   */
+  private static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
+
   private final EventLoopGroup loops;
   private final Optional<SSLContext> tls;
 
@@ -75,6 +82,7 @@ final class Sockets implements AutoCloseable {
             .group(loop)
             .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
             .disableResolver()
+            .option(ChannelOption.ALLOCATOR, BUFFERS)
             .option(ChannelOption.TCP_NODELAY, true)
             .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
@@ -92,6 +100,7 @@ final class Sockets implements AutoCloseable {
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.ALLOCATOR, BUFFERS)
             .childOption(ChannelOption.TCP_NODELAY, true)
             .childOption(ChannelOption.SO_KEEPALIVE, true)
             .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
