@@ -6,6 +6,7 @@ import java.time.InstantSource;
 import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.logging.Logger;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.process.DataFolder;
@@ -48,7 +49,8 @@ record Core(
             network,
             disk,
             memory,
-            consensus);
+            consensus,
+            Logger.getLogger(Node.class.getName())::info);
     ExecutorService readers =
         Executors.newFixedThreadPool(
             2 * settings.threads(), Thread.ofPlatform().name("reader-", 0).daemon().factory());

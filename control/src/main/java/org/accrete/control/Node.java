@@ -58,7 +58,11 @@ public final class Node implements Network.Receiver {
   private final Service service;
   private final Optional<Candidacy> candidacy;
 
-  /** Starts a node. A coordinator's consensus may start later, with {@link #stateMachine}. */
+  /**
+   * Starts a node. A coordinator's consensus may start later, with {@link #stateMachine}.
+   *
+   * @param log takes a line for each thing of note that this node commits as leader
+   */
   public Node(
       NodeSettings settings,
       Scheduler scheduler,
@@ -66,7 +70,8 @@ public final class Node implements Network.Receiver {
       Network network,
       Disk disk,
       Memory memory,
-      Optional<Consensus> consensus) {
+      Optional<Consensus> consensus,
+      Consumer<String> log) {
     self = settings.identity(consensus.isPresent());
     timings = settings.tuning().timings();
     post = new Post(network);
@@ -106,7 +111,8 @@ public final class Node implements Network.Receiver {
         new Gateway(
             calls, new Uploads(calls, scheduler, memory, storage), storage, foreman::manifest);
     candidacy =
-        consensus.map(log -> new Candidacy(office(settings, scheduler, wallClock, log), relay));
+        consensus.map(
+            quorum -> new Candidacy(office(settings, scheduler, wallClock, quorum, log), relay));
     mailbox.open(scheduler, "control", new Control());
   }
 
@@ -176,7 +182,11 @@ public final class Node implements Network.Receiver {
   }
 
   private Office office(
-      NodeSettings settings, Scheduler scheduler, InstantSource wallClock, Consensus consensus) {
+      NodeSettings settings,
+      Scheduler scheduler,
+      InstantSource wallClock,
+      Consensus consensus,
+      Consumer<String> log) {
     Mailbox planning = new Mailbox();
     planning.open(
         scheduler,
@@ -206,7 +216,8 @@ public final class Node implements Network.Receiver {
         ledger,
         mailbox,
         planning,
-        engine::progress);
+        engine::progress,
+        log);
   }
 
   private final class Control implements Agent {

@@ -7,7 +7,8 @@ import java.util.List;
  *
  * @param indexes how many tables are kept for queries over it
  */
-public record Dataset(String name, String owner, List<Stored> relations, int indexes, long indexBytes) {
+public record Dataset(
+    String name, String owner, List<Stored> relations, int indexes, long indexBytes) {
 
   /**
    * One relation of a data set.

@@ -31,7 +31,11 @@ final class Views {
 
   static Dataset dataset(DatasetStatus status) {
     return new Dataset(
-        status.name(), status.owner(), status.relations().stream().map(Views::stored).toList(), status.indexes(), status.indexBytes());
+        status.name(),
+        status.owner(),
+        status.relations().stream().map(Views::stored).toList(),
+        status.indexes(),
+        status.indexBytes());
   }
 
   static Problem problem(ProgramError error) {

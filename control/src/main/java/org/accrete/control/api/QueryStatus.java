@@ -9,6 +9,8 @@ import org.accrete.engine.port.Progress;
  *
  * @param submittedAtMillis the leader's wall clock at submission
  * @param reason why it is queued, recovering, stalled, failed or cancelled; otherwise empty
+ * @param tuplesJoined with work done twice; it and {@code bytesSent} leave out the share that a
+ *     lost leader had done of the stage then running
  * @param outputs empty unless it is complete
  * @param stages those that have sealed, then the one that is running
  */

@@ -93,6 +93,7 @@ public final class Datasets {
       List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
       byName.put(heading.relation(), new Dataset.Stored(old.heading(), more));
     }
+    journal.announce(caller.analyst() + " added to data set " + name);
     journal.put(new Dataset(name, dataset.owner(), List.copyOf(byName.values())));
   }
 
@@ -102,6 +103,7 @@ public final class Datasets {
     if (state.find(Receipt.class, request).isEmpty()) {
       Dataset dataset = named(name);
       caller.mustOwn(dataset.owner(), "data set " + name);
+      journal.announce(caller.analyst() + " dropped data set " + name);
       journal.remove(dataset);
       journal.put(new Receipt(request, 0, journal.millis()));
     }

@@ -75,14 +75,19 @@ final class Detector {
     }
   }
 
-  /** Probes a member that has been silent for a while, and those that may be lost with it. */
+  /**
+   * Probes a member that has been silent for a while, its children, whom nobody else is watching
+   * now, and the rest of its host. Those are taken to have fallen silent with it.
+   */
   void accuse(NodeId node, long silentNanos) {
     suspect(node)
         .filter(suspect -> !suspect.accused)
         .ifPresent(suspect -> {
           suspect.accused = true;
           suspect.silentSince = Math.min(suspect.silentSince, clock.nanos() - silentNanos);
-          hostmates(node).forEach(this::probe);
+          hostmates(node)
+              .flatMap(mate -> suspect(mate).stream())
+              .forEach(mate -> mate.silentSince = Math.min(mate.silentSince, suspect.silentSince));
           new Tree(roster.get(), timings.fanOut()).children(node).forEach(this::probe);
         });
   }
@@ -147,15 +152,12 @@ final class Detector {
       post.send(suspects.keySet(), new Message.Probe());
     }
     long limit = patience.nanos(now);
-    Map<NodeId, Loss> losses = new TreeMap<>();
-    suspects.forEach((node, suspect) -> {
-      if (isGone(node, suspect, now) || isSilent(suspect, now, limit)) {
-        Stream.concat(Stream.of(node), hostmates(node))
-            .forEach(lost -> lossWithHost(lost, now, limit).ifPresent(l -> losses.put(lost, l)));
-      }
-    });
-    if (!losses.isEmpty()) {
-      return List.copyOf(losses.values());
+    if (suspects.entrySet().stream()
+        .anyMatch(
+            s -> isGone(s.getKey(), s.getValue(), now) || isSilent(s.getValue(), now, limit))) {
+      return suspects.entrySet().stream()
+          .flatMap(suspect -> loss(suspect.getKey(), suspect.getValue(), now, limit).stream())
+          .toList();
     }
     return disputes.settle(roster.get(), now, limit, this::answersPromptly).stream().toList();
   }
@@ -166,15 +168,15 @@ final class Detector {
             || hostmates(node).map(suspects::get).allMatch(m -> m == null || m.refusedAt <= now));
   }
 
+  /** However long others have waited, the leader's own probes get some time. */
   private boolean isSilent(Suspect suspect, long now, long limit) {
-    return now - suspect.silentSince >= limit
-        && now - suspect.probedSince >= 2 * timings.heartbeatNanos();
+    long leastProbing = suspect.accused ? 2 * timings.heartbeatNanos() : timings.suspicionNanos();
+    return now - suspect.silentSince >= limit && now - suspect.probedSince >= leastProbing;
   }
 
-  /** Once one node of a host is lost, the others there are given less of a chance. */
-  private Optional<Loss> lossWithHost(NodeId node, long now, long limit) {
-    Suspect suspect = suspects.get(node);
-    if (suspect == null || (suspect.refusedAt > now && !isSilent(suspect, now, limit / 2))) {
+  /** Once an epoch must start anyway, those that are nearly out of time go in it too. */
+  private Optional<Loss> loss(NodeId node, Suspect suspect, long now, long limit) {
+    if (suspect.refusedAt > now && !isSilent(suspect, now, limit - timings.heartbeatNanos())) {
       return Optional.empty();
     }
     String cause = suspect.refusedAt <= now ? " died" : " went silent";

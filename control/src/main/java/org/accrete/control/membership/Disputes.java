@@ -1,8 +1,10 @@
 package org.accrete.control.membership;
 
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.port.Timings;
@@ -10,7 +12,8 @@ import org.accrete.control.state.Roster;
 
 /**
  * Pairs of members that both answer the leader, but not each other. No stage can finish with both
- * in it, so one has to go: the one in the most disputes.
+ * in it, so one has to go: the one in the most disputes, or else the one that went last time, so
+ * that the two do not take turns.
  */
 final class Disputes {
   private record Pair(NodeId accuser, NodeId accused) {}
@@ -19,6 +22,7 @@ final class Disputes {
 
   private final Timings timings;
   private final Map<Pair, Span> open = new LinkedHashMap<>();
+  private final Set<NodeId> losers = new HashSet<>();
 
   Disputes(Timings timings) {
     this.timings = timings;
@@ -50,10 +54,15 @@ final class Disputes {
     NodeId leader = roster.epoch().leader();
     boolean accuserGoes =
         pair.accused.equals(leader)
-            || (!pair.accuser.equals(leader) && opponents(pair.accuser) > opponents(pair.accused));
+            || (!pair.accuser.equals(leader) && blame(pair.accuser) > blame(pair.accused));
     NodeId loser = accuserGoes ? pair.accuser : pair.accused;
+    losers.add(loser);
     NodeId other = accuserGoes ? pair.accused : pair.accuser;
     return new Detector.Loss(loser, "node " + loser + " was cut off from " + other, agoNanos, true);
+  }
+
+  private long blame(NodeId node) {
+    return 2 * opponents(node) + (losers.contains(node) ? 1 : 0);
   }
 
   private long opponents(NodeId node) {

@@ -137,7 +137,7 @@ public final class Membership {
   /** Starts an epoch with the same members. */
   public void startEpoch(String cause, long faultMillis) {
     journal.put(state.epoch().next());
-    faults.occurred(cause, faultMillis);
+    fault(cause, faultMillis);
   }
 
   public boolean isJoining(NodeId node) {
@@ -172,13 +172,15 @@ public final class Membership {
             .anyMatch(node -> detector.doubts(node) && !door.isWaiting(node))) {
       return;
     }
-    mustering = false;
-    faults.occurred("leader " + predecessor + " was replaced", takeoverFaultMillis);
+    if (state.epoch().number() > 0) {
+      fault("leader " + predecessor + " was replaced", takeoverFaultMillis);
+    }
     List<Identity> joiners = new ArrayList<>(door.open(journal.millis()));
     if (!isMember(office.self())) {
       joiners.add(office.self());
     }
     change(losses, joiners);
+    mustering = false;
   }
 
   private void change(List<Detector.Loss> losses, List<Identity> joiners) {
@@ -187,8 +189,8 @@ public final class Membership {
     for (Identity joiner : joiners) {
       if (before.isLive(joiner.id())) {
         restarted.add(joiner.id());
-        long silentMillis = detector.silence(joiner.id()) / 1_000_000;
-        faults.occurred("node " + joiner.id() + " restarted", journal.millis() - silentMillis);
+        long heardMillis = journal.millis() - detector.silence(joiner.id()) / 1_000_000;
+        fault("node " + joiner.id() + " restarted", mustering ? takeoverFaultMillis : heardMillis);
       }
       admit(joiner);
     }
@@ -198,6 +200,7 @@ public final class Membership {
     boolean redundant = next.redundant() || after.hosts(after.liveIds().stream()) > 1;
     journal.put(new Epoch(next.number(), next.leader(), next.audit(), redundant));
     seating.membersChanged(restarted, !joiners.isEmpty());
+    journal.announce("epoch " + next.number() + " has " + after.live().size() + " nodes");
   }
 
   private void admit(Identity joiner) {
@@ -208,6 +211,7 @@ public final class Membership {
       detector.misjudged(office.timings().silenceNanos() + outMillis * 1_000_000);
     }
     journal.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
+    journal.announce("node " + joiner.id() + " joined");
     detector.forget(joiner.id());
     census.forget(joiner.id());
     admitAtMillis = journal.millis() + MILLIS_BETWEEN_ADMISSIONS;
@@ -223,7 +227,12 @@ public final class Membership {
     detector.forget(loss.node());
     census.forget(loss.node());
     door.evicted(loss, journal.millis());
-    faults.occurred(loss.cause(), journal.millis() - loss.agoNanos() / 1_000_000);
+    fault(loss.cause(), journal.millis() - loss.agoNanos() / 1_000_000);
+  }
+
+  private void fault(String cause, long atMillis) {
+    journal.announce(cause);
+    faults.occurred(cause, atMillis);
   }
 
   /** If either end has died instead, its eviction will start the epoch. */

@@ -121,6 +121,7 @@ public final class Seating {
       boolean ownersChange =
           moving.stream()
               .anyMatch(seats -> !seats.owner().equals(now.get(seats.partition()).owner()));
+      journal.announce(moving.size() + " partitions moved, to even out the load");
       moving = List.of();
       seat(target, ownersChange);
     }

@@ -16,6 +16,8 @@ import org.accrete.control.state.Seats;
 
 /** Counts the seats that each live node has, and gives new ones to those that have fewest. */
 final class Tally {
+  private static final double ROUNDING_ERROR = 1e-6;
+
   private static final class Holder {
     final Member member;
     final int workers;
@@ -23,6 +25,7 @@ final class Tally {
     final Map<String, Integer> backsByHost = new HashMap<>();
     int owned;
     int backed;
+    int share = -1;
 
     Holder(Member member) {
       this.member = member;
@@ -37,6 +40,7 @@ final class Tally {
   private final Map<NodeId, Holder> live = new LinkedHashMap<>();
   private final List<Holder> willing;
   private final Map<String, Integer> workersByHost = new HashMap<>();
+  private final Map<String, Integer> ownedByHost = new LinkedHashMap<>();
   private final int workers;
 
   Tally(List<Member> members) {
@@ -58,6 +62,7 @@ final class Tally {
 
   void countOwner(NodeId owner) {
     holder(owner).owned++;
+    ownedByHost.merge(holder(owner).member.host(), 1, Integer::sum);
   }
 
   void countBackup(NodeId owner, NodeId backup) {
@@ -70,7 +75,7 @@ final class Tally {
     Holder least =
         Collections.min(
             willing, Comparator.comparingDouble(node -> (node.owned + 0.5) / node.workers));
-    least.owned++;
+    countOwner(least.member.id());
     return least.member.id();
   }
 
@@ -86,6 +91,7 @@ final class Tally {
     int here = workersByHost.getOrDefault(owner.member.host(), 0);
     int others = workers - (here < workers ? here : owner.workers);
     return (here == workers || apart(owner, backup))
+        && backup.backed < share(backup)
         && owner.backedBy(backup) < Math.ceilDiv(owner.owned * backup.workers, others);
   }
 
@@ -137,6 +143,23 @@ final class Tally {
             .map(node -> node.member.id());
     least.ifPresent(backup -> countBackup(owner.member.id(), backup));
     return least;
+  }
+
+  /** How many partitions the node would back if every host scattered its own perfectly. */
+  private int share(Holder backup) {
+    if (backup.share < 0) {
+      double share = 0;
+      for (Map.Entry<String, Integer> host : ownedByHost.entrySet()) {
+        int others = workers - workersByHost.getOrDefault(host.getKey(), 0);
+        if (others == 0) {
+          return Integer.MAX_VALUE;
+        } else if (!host.getKey().equals(backup.member.host())) {
+          share += (double) host.getValue() * backup.workers / others;
+        }
+      }
+      backup.share = (int) Math.ceil(share - ROUNDING_ERROR);
+    }
+    return backup.share;
   }
 
   private static boolean apart(Holder one, Holder other) {

@@ -66,6 +66,13 @@ final class Endings {
   private void end(Run run, QueryStatus.State ending, String reason, Map<String, Long> answers) {
     histories.recovered(run);
     Showing showing = state.get(Showing.class, run.id());
+    journal.announce(
+        "query %d of %s ended after %d ms: %s"
+            .formatted(
+                run.id(),
+                run.analyst(),
+                journal.millis() - run.submission.atMillis(),
+                reason.isEmpty() ? "complete" : reason));
     journal.remove(showing);
     journal.remove(state.get(Work.class, run.id()));
     journal.put(run.submission.ended());

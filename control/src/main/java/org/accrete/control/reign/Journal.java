@@ -46,6 +46,7 @@ public final class Journal {
   private final Scheduler clock;
   private final Executor controlThread;
   private final Consumer<Message.Update> publisher;
+  private final Consumer<String> log;
   private final long author;
   private final Catalogue state = new Catalogue();
   private final long inheritedMillis;
@@ -65,6 +66,7 @@ public final class Journal {
     this.clock = office.scheduler();
     this.controlThread = office.controlThread();
     this.publisher = publisher;
+    this.log = office.log();
     this.author = author;
     Change whole = ledger.whole();
     state.apply(whole.edits());
@@ -135,6 +137,11 @@ public final class Journal {
    */
   public void afterCommit(Runnable action) {
     waiting.add(action);
+  }
+
+  /** Writes a line in the operator's log, once what it tells of is committed. */
+  public void announce(String news) {
+    afterCommit(() -> log.accept(news));
   }
 
   /** Whether the reign is over. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.LongFunction;
 import java.util.function.Supplier;
 import org.accrete.base.world.NodeId;
@@ -40,7 +41,8 @@ public record Office(
     Ledger ledger,
     Executor controlThread,
     Executor planningThread,
-    LongFunction<Optional<Progress>> progress) {
+    LongFunction<Optional<Progress>> progress,
+    Consumer<String> log) {
 
   /** Runs a computation on the planning thread, and wakes the control agent when it is done. */
   public <T> CompletableFuture<T> plan(Supplier<T> computation) {

@@ -93,7 +93,8 @@ final class Court implements Consensus {
             ledger,
             tasks::add,
             tasks::add,
-            _ -> Optional.empty());
+            _ -> Optional.empty(),
+            _ -> {});
     leader = nextLeader();
     NODES.forEach(this::start);
   }

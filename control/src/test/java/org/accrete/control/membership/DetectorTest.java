@@ -42,6 +42,15 @@ class DetectorTest {
   }
 
   @Test
+  void theLastLeadersHostIsNotWaitedForAllOverAgain() {
+    silent.addAll(ids(3, 4));
+    detector.accuse(Members.id(3), 1_300_000_000);
+    assertEquals(ids(3), run(210, () -> {}));
+    detector.forget(Members.id(3));
+    assertEquals(ids(4), run(200, () -> {}));
+  }
+
+  @Test
   void aNodeThatAnswersTheLeaderIsNotLostOnOneComplaint() {
     accuse(1, 4);
     assertEquals(ids(), run(10_000, () -> {}));

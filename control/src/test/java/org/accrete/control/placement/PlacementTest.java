@@ -113,6 +113,14 @@ class PlacementTest {
   }
 
   @Test
+  void anAddedNodeTakesAboutItsShareOfBackupsToo() {
+    List<Member> members = Members.of(8, 2, 1);
+    List<NodeId> last = List.of(members.getLast().id());
+    List<Seats> after = Placement.balanced(Placement.fresh(56, members.subList(0, 7)), members);
+    assertEquals(7, after.stream().filter(seats -> seats.followers().equals(last)).count(), 2);
+  }
+
+  @Test
   void aReturningNodeIsSeatedWhereItStillHasFiles() {
     List<Member> members = Members.of(16, 1, 2);
     NodeId back = members.getFirst().id();

@@ -95,7 +95,8 @@ final class Machine implements SimulatedNetwork.Endpoint {
             network,
             disk,
             memory,
-            replica.map(Consensus.class::cast));
+            replica.map(Consensus.class::cast),
+            news -> cluster.timeline.tell(id + ": " + news));
     replica.ifPresent(it -> it.drive(node.stateMachine()));
     life = new Life(lives, process, memory, node);
   }
