@@ -112,7 +112,6 @@ public final class NodeProcess implements AutoCloseable {
     Switchboard switchboard = new Switchboard(core.node(), core.reader().calls(), consensus);
     own(transport).listen(door.address(), switchboard, switchboard, http::accept);
     consensus.ifPresent(coordinator -> coordinator.start(core.node().stateMachine()));
-    consensus.ifPresent(coordinator -> own(new Chronicle(core.node().service(), coordinator)));
     core.threads().release();
     LOG.info(
         "%s %s of host %s answers at %s, with %d threads and its data in %s"

@@ -80,6 +80,7 @@ final class Runs {
 
   void add(Submission submission, Compiled compiled) {
     long query = submission.query();
+    journal.announce("query " + query + " of " + submission.caller().analyst() + " was submitted");
     journal.put(submission);
     journal.put(new Work(query, Map.of(), Set.of()));
     journal.put(History.empty(query));
