@@ -2,6 +2,7 @@ package org.accrete.control.placement;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +118,8 @@ class PlacementTest {
     List<Member> members = Members.of(8, 2, 1);
     List<NodeId> last = List.of(members.getLast().id());
     List<Seats> after = Placement.balanced(Placement.fresh(56, members.subList(0, 7)), members);
-    assertEquals(7, after.stream().filter(seats -> seats.followers().equals(last)).count(), 2);
+    long backed = after.stream().filter(seats -> seats.followers().equals(last)).count();
+    assertTrue(Math.abs(backed - 7) <= 2, "it backs " + backed);
   }
 
   @Test
