@@ -124,7 +124,7 @@ final class Agenda {
     }
     List<Definition> group = groups.get(name);
     if (group == null) {
-      return Optional.empty();
+      return known(name);
     }
     List<String> members = group.stream().map(Definition::name).toList();
     List<String> read =
@@ -163,19 +163,22 @@ final class Agenda {
   }
 
   private Extent extentOf(String name, Table table) {
-    Optional<Definition.Form> form =
-        groups.getOrDefault(name, List.of()).stream().findFirst().map(Definition::form);
-    Table placed = table;
     Optional<Feed.Shared> shared = Optional.empty();
-    switch (form.orElse(new Definition.Free())) {
-      // Its table has the route of the rows that went in, which is not that of the rows it holds.
-      case Definition.Reduced reduced when reduced.reduction().phase() == Reduction.Phase.PARTIAL ->
-          placed =
-              new Table(
-                  table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics());
-      case Definition.Stored(Seal.Kept(List<Long> sources)) ->
-          shared = Optional.of(new Feed.Shared(name, sources));
-      default -> {}
+    Table placed = table;
+    for (Definition definition : groups.getOrDefault(name, List.of())) {
+      if (definition.role() instanceof Seal.Kept(List<Long> sources)) {
+        shared = Optional.of(new Feed.Shared(name, sources));
+      }
+      // Parts of a reduction have the route of the rows that went in, not of those that came out.
+      if (definition.form() instanceof Definition.Keyed keyed
+          && keyed
+              .reduction()
+              .filter(each -> each.phase() == Reduction.Phase.PARTIAL)
+              .isPresent()) {
+        placed =
+            new Table(
+                table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics());
+      }
     }
     return new Extent(name, table.types(), List.of(Feed.OfTable.whole(placed, shared)), situation);
   }

@@ -2,7 +2,6 @@ package org.accrete.language.planner;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.program.Operator;
@@ -23,13 +22,12 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
     String cells = problem.name("cells");
     Register vertex = problem.vertex("vertex");
     Register cell = problem.vertex("cell");
-    Expression hash = new Expression.Hash(List.of(vertex, Expressions.number(level)));
-    Expression lot = Expressions.numeric(Operator.BIT_AND, hash, ONE_IN - 1);
+
     Clause centres =
         problem.clause(
             Atom.of(cells, vertex, vertex),
-            Labelling.match(problem.links(), vertex),
-            new Goal.Test(Expressions.numeric(Operator.EQUAL, lot, 0)));
+            Goal.match(problem.links(), vertex),
+            Goal.oneIn(ONE_IN, List.of(vertex, Expressions.number(level))));
     agenda.define(
         Definition.of(Merge.FIRST, List.of(centres, problem.passing(cells, cell))).stored());
     // Cells that are lost will grow differently, so nothing made from the old ones may be reused.
@@ -52,8 +50,8 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
     Clause inheriting =
         problem.clause(
             Atom.of(labels.name(), vertex, label),
-            Labelling.match(cells, vertex, cell),
-            Labelling.match(smaller.labels().name(), cell, label));
+            Goal.match(cells, vertex, cell),
+            Goal.match(smaller.labels().name(), cell, label));
     Clause others = Clause.copying(labels.name(), defineOutside(), labels.types());
     problem.conclude(agenda, inheriting, others);
     return smaller;
@@ -67,13 +65,13 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
     Clause crossing =
         problem.clause(
             Atom.of(problem.name("borders"), here, there),
-            Labelling.match(problem.links(), from, to),
+            Goal.match(problem.links(), from, to),
             new Goal.Test(Expressions.numeric(Operator.LESS, from, to)),
-            Labelling.match(cells, from, here),
-            Labelling.match(cells, to, there),
+            Goal.match(cells, from, here),
+            Goal.match(cells, to, there),
             new Goal.Test(Expressions.numeric(Operator.NOT_EQUAL, here, there)));
     String borders = agenda.define(Definition.of(Merge.SET, List.of(crossing)));
-    Goal border = Labelling.match(borders, here, there);
+    Goal border = Goal.match(borders, here, there);
     String links = problem.name("cell_links");
     return List.of(
         problem.clause(Atom.of(links, here, there), border),
@@ -87,7 +85,7 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
     Register label = problem.label();
     Clause seeding =
         problem.seedsWhere(
-            problem.links(), Atom.of(outside, vertex, label), Labelling.absent(cells, vertex));
+            problem.links(), Atom.of(outside, vertex, label), Goal.absent(cells, vertex));
     return agenda.define(
         Definition.of(problem.labels().merge(), List.of(seeding, problem.passing(outside, label))));
   }

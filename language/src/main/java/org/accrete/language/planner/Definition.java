@@ -1,6 +1,7 @@
 package org.accrete.language.planner;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
@@ -23,8 +24,13 @@ record Definition(String name, List<Type> types, Merge merge, Form form, List<Cl
   /** There must be a table, with each row once. */
   record Stored(Seal.Role role) implements Form {}
 
-  /** The table holds a reduction of the rows that share their leading columns. */
-  record Reduced(Reduction reduction, int groupColumns, Route route) implements Form {}
+  /** The table is keyed by its leading columns, and may hold a reduction of each key's rows. */
+  record Keyed(Seal.Role role, int keyColumns, Route route, Optional<Reduction> reduction)
+      implements Form {
+    static Keyed reduced(Reduction reduction, int groupColumns, Route route) {
+      return new Keyed(new Seal.Working(), groupColumns, route, Optional.of(reduction));
+    }
+  }
 
   /** A free relation of at least one clause. */
   static Definition of(Merge merge, List<Clause> clauses) {
@@ -49,6 +55,14 @@ record Definition(String name, List<Type> types, Merge merge, Form form, List<Cl
     return new Definition(name, types, merge, form, newClauses);
   }
 
+  Seal.Role role() {
+    return switch (form) {
+      case Free _ -> new Seal.Working();
+      case Stored stored -> stored.role();
+      case Keyed keyed -> keyed.role();
+    };
+  }
+
   /** The columns that tell rows apart, by any of which the relation may be routed. */
   List<Integer> keyColumns() {
     return Lists.upTo(merge == Merge.SET ? types.size() : types.size() - 1);
@@ -56,8 +70,8 @@ record Definition(String name, List<Type> types, Merge merge, Form form, List<Cl
 
   /** The types that its table holds. */
   List<Type> sealedTypes() {
-    if (form instanceof Reduced reduced) {
-      return reduced.reduction().reducedTypes(types.subList(0, reduced.groupColumns()));
+    if (form instanceof Keyed keyed && keyed.reduction().isPresent()) {
+      return keyed.reduction().get().reducedTypes(types.subList(0, keyed.keyColumns()));
     }
     return merge == Merge.COUNT ? Lists.plus(Lists.pick(types, keyColumns()), Type.NUMBER) : types;
   }

@@ -194,7 +194,8 @@ final class Draft {
       case Route.Hashed hashed when index.table().key().containsAll(hashed.key()) -> {
         List<Register> wanted = atom.at(index.inRelation(hashed.key()));
         if (!wanted.equals(location)) {
-          exchange(new Route.Hashed(registersOf(wanted)), 1, wanted);
+          exchange(
+              new Route.Hashed(registersOf(wanted)), flow.imbalance(wanted, partitions), wanted);
         }
       }
       case Route.Sliced sliced ->
@@ -206,9 +207,9 @@ final class Draft {
     }
   }
 
-  private void exchange(Route route, int copies, @Nullable List<Register> newLocation) {
+  private void exchange(Route route, double effort, @Nullable List<Register> newLocation) {
     steps.add(new Step.Exchange(route));
-    flow = flow.spendOnEach(copies * Flow.EXCHANGE);
+    flow = flow.spendOnEach(effort * Flow.EXCHANGE);
     location = newLocation;
   }
 
@@ -278,7 +279,9 @@ final class Draft {
       } else {
         registers.put(variable, allocate(variable));
         steps.add(new Step.Compute(registerOf(variable).index(), value));
-        flow = flow.withDomain(variable, flow.domain(goal.reads()));
+        flow =
+            flow.withDomain(variable, flow.domain(goal.reads()))
+                .withCrowd(variable, goal.reads().isEmpty() ? 1 : 0);
       }
     }
   }

@@ -78,6 +78,11 @@ final class Extent {
     return skew().spread(key, others);
   }
 
+  /** The share of the rows that a column's largest hub has, or 0 if it has none. */
+  double crowd(int column) {
+    return skew().crowd(List.of(column));
+  }
+
   /** The value that the sample shows most often in a column, unless it is a symbol. */
   Optional<Expression.Constant> commonest(int column) {
     Type type = types.get(column);

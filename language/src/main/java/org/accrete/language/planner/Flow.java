@@ -11,8 +11,9 @@ import org.accrete.language.plan.Expression.Register;
  * @param rows how many reach this point
  * @param cost in units of reading one row
  * @param domains how many values a variable can have, where that is known
+ * @param crowds the share of the rows that have a variable's commonest value, where that is large
  */
-record Flow(double rows, double cost, Map<Register, Double> domains) {
+record Flow(double rows, double cost, Map<Register, Double> domains, Map<Register, Double> crowds) {
   static final double PROBE = 2;
   static final double EXCHANGE = 3;
 
@@ -20,11 +21,11 @@ record Flow(double rows, double cost, Map<Register, Double> domains) {
   static final double PASSING = 0.5;
 
   static Flow of(double rows) {
-    return new Flow(rows, rows, Map.of());
+    return new Flow(rows, rows, Map.of(), Map.of());
   }
 
   Flow spend(double amount) {
-    return new Flow(rows, cost + amount, domains);
+    return new Flow(rows, cost + amount, domains, crowds);
   }
 
   Flow spendOnEach(double amount) {
@@ -32,7 +33,7 @@ record Flow(double rows, double cost, Map<Register, Double> domains) {
   }
 
   Flow times(double factor) {
-    return new Flow(rows * factor, cost, domains);
+    return new Flow(rows * factor, cost, domains, crowds);
   }
 
   double domain(Register variable) {
@@ -45,9 +46,29 @@ record Flow(double rows, double cost, Map<Register, Double> domains) {
   }
 
   Flow withDomain(Register variable, double values) {
-    Map<Register, Double> changed = new HashMap<>(domains);
-    changed.put(variable, values);
-    return new Flow(rows, cost, changed);
+    return new Flow(rows, cost, with(domains, variable, values), crowds);
+  }
+
+  Flow withCrowd(Register variable, double share) {
+    return share == 0 ? this : new Flow(rows, cost, domains, with(crowds, variable, share));
+  }
+
+  /** After reading a relation's column into the variable. */
+  Flow reading(Register variable, Extent extent, int column) {
+    double values = Math.max(domain(variable), extent.distinct(List.of(column)));
+    return withDomain(variable, values).withCrowd(variable, extent.crowd(column));
+  }
+
+  /** How many times longer than the mean the busiest partition takes with rows sent by this key. */
+  double imbalance(List<Register> key, int partitions) {
+    double crowd = key.stream().mapToDouble(each -> crowds.getOrDefault(each, 0.0)).min().orElse(1);
+    return Math.max(1, Math.min(rows, crowd * partitions));
+  }
+
+  private static Map<Register, Double> with(Map<Register, Double> map, Register key, double value) {
+    Map<Register, Double> changed = new HashMap<>(map);
+    changed.put(key, value);
+    return changed;
   }
 
   /** The cost with the rows sent on, as they must be in the end. */

@@ -71,18 +71,18 @@ final class Giant {
             List.of(
                 problem.seedsIn(Atom.of(reached, vertex), Atom.of(seeds, giant, label), isPivot),
                 problem.seedsWhere(
-                    least, Atom.of(seeds, vertex, label), Labelling.absent(reached, vertex))));
+                    least, Atom.of(seeds, vertex, label), Goal.absent(reached, vertex))));
     Clause labelling =
         problem.clause(
             Atom.of(problem.name("giant_label"), label),
-            Labelling.match(rest.labels().name(), giant, label),
+            Goal.match(rest.labels().name(), giant, label),
             isPivot);
     Definition labels = problem.labels();
     Clause inheriting =
         problem.clause(
             Atom.of(labels.name(), vertex, label),
-            Labelling.match(reached, vertex),
-            Labelling.match(agenda.define(Definition.of(Merge.SET, List.of(labelling))), label));
+            Goal.match(reached, vertex),
+            Goal.match(agenda.define(Definition.of(Merge.SET, List.of(labelling))), label));
     Clause others = Clause.copying(labels.name(), rest.labels().name(), labels.types());
     problem.conclude(agenda, inheriting, others);
     return rest;
@@ -105,8 +105,8 @@ final class Giant {
     String sparse = problem.name("sparse_links");
     List<Clause> bothWays = new ArrayList<>();
     for (String neighbour : neighbours) {
-      bothWays.add(problem.clause(Atom.of(sparse, from, to), Labelling.match(neighbour, from, to)));
-      bothWays.add(problem.clause(Atom.of(sparse, to, from), Labelling.match(neighbour, from, to)));
+      bothWays.add(problem.clause(Atom.of(sparse, from, to), Goal.match(neighbour, from, to)));
+      bothWays.add(problem.clause(Atom.of(sparse, to, from), Goal.match(neighbour, from, to)));
     }
     agenda.define(Definition.of(Merge.SET, bothWays));
     Atom head = Atom.of(problem.name("giant"), to, more);
@@ -116,9 +116,9 @@ final class Giant {
     Clause step =
         problem.clause(
             head,
-            Labelling.match(head.relation(), from, hops),
+            Goal.match(head.relation(), from, hops),
             new Goal.Test(Expressions.numeric(Operator.LESS, hops, MOST_HOPS)),
-            Labelling.match(sparse, from, to),
+            Goal.match(sparse, from, to),
             new Goal.Define(more, Expressions.numeric(Operator.ADD, hops, 1)));
     return agenda.define(Definition.of(Merge.MIN, List.of(start, step)));
   }
@@ -130,15 +130,15 @@ final class Giant {
     Clause missed =
         problem.clause(
             Atom.of(problem.name("missed"), from),
-            Labelling.match(least, from),
-            Labelling.absent(reached, from));
-    Goal outside = Labelling.match(agenda.define(Definition.of(Merge.SET, List.of(missed))), from);
-    Goal link = Labelling.match(problem.links(), from, to);
-    Goal intoGiant = Labelling.match(reached, to);
+            Goal.match(least, from),
+            Goal.absent(reached, from));
+    Goal outside = Goal.match(agenda.define(Definition.of(Merge.SET, List.of(missed))), from);
+    Goal link = Goal.match(problem.links(), from, to);
+    Goal intoGiant = Goal.match(reached, to);
     Goal isPivot = new Goal.Define(giant, pivot);
     String left = problem.name("links_left");
     return List.of(
-        problem.clause(Atom.of(left, from, to), outside, link, Labelling.absent(reached, to)),
+        problem.clause(Atom.of(left, from, to), outside, link, Goal.absent(reached, to)),
         problem.clause(Atom.of(left, from, giant), outside, link, intoGiant, isPivot),
         problem.clause(Atom.of(left, giant, from), outside, link, intoGiant, isPivot));
   }

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.UnaryOperator;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.program.Operator;
 
 /** One condition of a {@link Clause}. A goal that would bind a bound variable tests it instead. */
 sealed interface Goal {
@@ -19,6 +20,20 @@ sealed interface Goal {
 
   /** The bounds are from, to and perhaps a step. */
   record Range(Register variable, List<Register> bounds) implements Goal {}
+
+  static Goal match(String relation, Register... variables) {
+    return new Match(Atom.of(relation, variables));
+  }
+
+  static Goal absent(String relation, Register... variables) {
+    return new Absent(Atom.of(relation, variables));
+  }
+
+  /** Passes one in a power of two of the keys, the same ones on every node. */
+  static Goal oneIn(long count, List<Expression> key) {
+    Expression lot = Expressions.numeric(Operator.BIT_AND, new Expression.Hash(key), count - 1);
+    return new Test(Expressions.numeric(Operator.EQUAL, lot, 0));
+  }
 
   /** The variables that must be bound first. */
   default List<Register> reads() {

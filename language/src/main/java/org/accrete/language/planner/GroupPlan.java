@@ -106,14 +106,10 @@ final class GroupPlan {
     List<Integer> columns = placement.routes(name).getFirst();
     Route route = new Route.Hashed(columns);
     List<Integer> key = relation.merge() == Merge.SET ? columns : relation.keyColumns();
-    Seal.Role role =
-        relation.form() instanceof Definition.Stored stored ? stored.role() : new Seal.Working();
-    Seal seal = new Seal(name, key, role, Optional.empty());
-    if (relation.form() instanceof Definition.Reduced reduced) {
-      route = reduced.route();
-      seal =
-          new Seal(
-              name, Lists.upTo(reduced.groupColumns()), role, Optional.of(reduced.reduction()));
+    Seal seal = new Seal(name, key, relation.role(), Optional.empty());
+    if (relation.form() instanceof Definition.Keyed keyed) {
+      route = keyed.route();
+      seal = new Seal(name, Lists.upTo(keyed.keyColumns()), keyed.role(), keyed.reduction());
     }
     boolean fires =
         firings.stream().anyMatch(firing -> firing.clause().relationsRead().contains(name));

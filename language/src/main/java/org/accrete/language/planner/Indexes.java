@@ -87,7 +87,7 @@ final class Indexes {
     if (extent.feeds().size() == 1 && extent.feeds().getFirst() instanceof Feed.OfTable feed) {
       Table table = feed.table();
       List<Integer> columns = Lists.positions(feed.columns(), Lists.upTo(table.types().size()));
-      if (table.route() instanceof Route.Hashed) {
+      if (table.route() instanceof Route.Hashed || table.route() instanceof Route.Sliced) {
         found.add(new Index(extent, columns, table));
       }
     }

@@ -52,7 +52,7 @@ record Labelling(
     Register label = head.variables().getLast();
     Goal seed =
         seeds
-            .map(each -> match(each, vertices.at(0), label))
+            .map(each -> Goal.match(each, vertices.at(0), label))
             .orElse(new Goal.Define(label, vertices.at(0)));
     return new Clause(
         Clause.NO_RULE,
@@ -65,8 +65,9 @@ record Labelling(
   Clause seedsWhere(String vertices, Atom head, Goal... tests) {
     List<Goal> seed =
         seeds
-            .map(each -> List.of(match(each, head.at(0), head.at(1))))
-            .orElse(List.of(match(vertices, head.at(0)), new Goal.Define(head.at(1), head.at(0))));
+            .map(each -> List.of(Goal.match(each, head.at(0), head.at(1))))
+            .orElse(
+                List.of(Goal.match(vertices, head.at(0)), new Goal.Define(head.at(1), head.at(0))));
     return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
   }
 
@@ -80,7 +81,9 @@ record Labelling(
     Register from = vertex("from");
     Register to = vertex("to");
     return clause(
-        Atom.of(relation, to, label), match(relation, from, label), match(links, from, to));
+        Atom.of(relation, to, label),
+        Goal.match(relation, from, label),
+        Goal.match(links, from, to));
   }
 
   /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
@@ -93,13 +96,5 @@ record Labelling(
         shell,
         agenda.define(Definition.of(Merge.SET, newLinks)),
         Optional.of(agenda.define(seeded)));
-  }
-
-  static Goal match(String relation, Register... variables) {
-    return new Goal.Match(Atom.of(relation, variables));
-  }
-
-  static Goal absent(String relation, Register... variables) {
-    return new Goal.Absent(Atom.of(relation, variables));
   }
 }

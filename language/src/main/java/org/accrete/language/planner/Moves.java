@@ -121,7 +121,7 @@ final class Moves {
   private Flow start(Atom atom, double rows) {
     Flow flow = Flow.of(rows);
     for (int column : atom.columns()) {
-      flow = flow.withDomain(atom.at(column), extentOf(atom).distinct(List.of(column)));
+      flow = flow.reading(atom.at(column), extentOf(atom), column);
     }
     return flow;
   }
@@ -171,12 +171,12 @@ final class Moves {
     double found = 1;
     for (int column : atom.columns()) {
       Register variable = atom.at(column);
-      double values = index.extent().distinct(List.of(column));
-      double domain = draft.flow().domain(variable);
+
       if (index.key().contains(column)) {
-        found *= Math.min(1, values / domain);
+        found *=
+            Math.min(1, index.extent().distinct(List.of(column)) / draft.flow().domain(variable));
       } else {
-        draft.estimate(flow -> flow.withDomain(variable, Math.max(domain, values)));
+        draft.estimate(flow -> flow.reading(variable, index.extent(), column));
       }
     }
     if (goal instanceof Goal.Match match && !index.key().containsAll(atom.columns())) {

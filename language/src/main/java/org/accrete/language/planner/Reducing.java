@@ -55,16 +55,16 @@ record Reducing(Body.Aggregate aggregate, Lowering lowering, Scope scope) {
       Reduction whole = new Reduction(function, type, Reduction.Phase.WHOLE);
       return scope.define(
           rows(name, Merge.SET, others, branches)
-              .as(new Definition.Reduced(whole, width, byGroup)));
+              .as(Definition.Keyed.reduced(whole, width, byGroup)));
     }
     Definition rows = rows(name + ".parts", Merge.SET, others, branches);
     Reduction partial = new Reduction(function, type, Reduction.Phase.PARTIAL);
-    Definition parts = rows.as(new Definition.Reduced(partial, width, routeOfParts(rows)));
+    Definition parts = rows.as(Definition.Keyed.reduced(partial, width, routeOfParts(rows)));
     Clause gather = Clause.copying(name, scope.define(parts), parts.sealedTypes());
     Reduction total = new Reduction(function, type, Reduction.Phase.TOTAL);
     return scope.define(
         Definition.of(Merge.SET, List.of(gather))
-            .as(new Definition.Reduced(total, width, byGroup)));
+            .as(Definition.Keyed.reduced(total, width, byGroup)));
   }
 
   /** Whether some relation of the body shows many groups, and none that is large. */

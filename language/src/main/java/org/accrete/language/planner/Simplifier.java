@@ -25,7 +25,10 @@ final class Simplifier {
         if ((extent.rows() == 0) == (goal instanceof Goal.Match)) {
           return Optional.empty();
         }
-      } else if (extent != null && extent.rows() == 1 && goal instanceof Goal.Match(Atom atom)) {
+      } else if (extent != null
+          && extent.rows() == 1
+          && narrowed.projected().isEmpty()
+          && goal instanceof Goal.Match(Atom atom)) {
         body.addAll(constants(atom, extent.feeds().getFirst()).orElse(List.of(goal)));
       } else {
         body.add(goal);

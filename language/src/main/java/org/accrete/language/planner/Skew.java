@@ -25,7 +25,7 @@ final class Skew {
   private final List<Type> types;
   private final List<long[]> sample = new ArrayList<>();
   private final double hubHits;
-  private final Map<List<Integer>, List<Long>> hubs = new HashMap<>();
+  private final Map<List<Integer>, Map<Long, Integer>> hubs = new HashMap<>();
 
   Skew(Extent extent, Situation situation) {
     types = extent.types();
@@ -39,7 +39,12 @@ final class Skew {
   }
 
   List<Long> hubs(List<Integer> key) {
-    return hubs.computeIfAbsent(key, this::find);
+    return List.copyOf(hubs.computeIfAbsent(key, this::find).keySet());
+  }
+
+  double crowd(List<Integer> key) {
+    int most = hubs.computeIfAbsent(key, this::find).values().stream().reduce(0, Math::max);
+    return most == 0 ? 0 : (double) most / sample.size();
   }
 
   /** One column if it tells most of the hubs' rows apart: likely the target, where they go next. */
@@ -65,19 +70,20 @@ final class Skew {
     return hits.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
   }
 
-  private List<Long> find(List<Integer> key) {
+  /** How often the sample shows each hub. */
+  private Map<Long, Integer> find(List<Integer> key) {
     long[] hashes = sample.stream().mapToLong(row -> Hashing.key(row, types, key)).toArray();
     Arrays.sort(hashes);
-    List<Long> found = new ArrayList<>();
+    Map<Long, Integer> found = new TreeMap<>();
     int start = 0;
     for (int end = 1; end <= hashes.length; end++) {
       if (end == hashes.length || hashes[end] != hashes[start]) {
         if (end - start >= hubHits) {
-          found.add(hashes[start]);
+          found.put(hashes[start], end - start);
         }
         start = end;
       }
     }
-    return List.copyOf(found);
+    return found;
   }
 }

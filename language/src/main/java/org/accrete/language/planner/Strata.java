@@ -2,10 +2,12 @@ package org.accrete.language.planner;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
@@ -25,12 +27,16 @@ import org.accrete.language.program.Stratum;
 final class Strata {
   private final Agenda agenda;
   private final List<Rule> rules;
+  private final Set<String> recursive = new HashSet<>();
   private final Map<String, Relation> relations = new HashMap<>();
   private final Map<String, List<Fact>> facts = new HashMap<>();
 
   private Strata(Program program, Agenda agenda) {
     this.agenda = agenda;
     rules = program.rules();
+    program.strata().stream()
+        .filter(Stratum::recursive)
+        .forEach(each -> recursive.addAll(each.relations()));
     program.relations().forEach(relation -> relations.put(relation.name(), relation));
     for (Fact fact : program.facts()) {
       facts.computeIfAbsent(fact.relation(), _ -> new ArrayList<>()).add(fact);
@@ -39,6 +45,9 @@ final class Strata {
 
   static void enter(Program program, Agenda agenda) {
     Strata strata = new Strata(program, agenda);
+    for (Relation relation : program.relations()) {
+      agenda.defineLater(givenName(relation), () -> agenda.give(strata.given(relation)));
+    }
     for (Stratum stratum : program.strata()) {
       stratum.relations().forEach(name -> agenda.defineLater(name, () -> strata.define(stratum)));
     }
@@ -49,27 +58,45 @@ final class Strata {
   }
 
   private void define(Stratum stratum) {
+    List<Body> bodies =
+        stratum.rules().stream().map(rule -> Translation.of(rule, name -> name).body()).toList();
     List<String> read =
-        stratum.rules().stream()
-            .flatMap(rule -> Translation.of(rule, name -> name).body().relations())
+        bodies.stream()
+            .flatMap(Body::relations)
             .filter(name -> !stratum.relations().contains(name))
             .distinct()
             .toList();
-    if (!agenda.needAll(read)) {
+    boolean aggregates = bodies.stream().anyMatch(body -> !body.aggregates().isEmpty());
+    List<String> simple =
+        read.stream().filter(name -> !aggregates && !recursive.contains(name)).toList();
+    Filters filters = Filters.among(simple, agenda, this::derivations);
+    if (!agenda.needAll(filters.beneath(read))) {
       return;
     }
-    stratum.relations().forEach(name -> agenda.give(given(relation(name))));
+    Filters unfolded = filters.selective(read);
+    if (!agenda.needAll(unfolded.beneath(read))) {
+      return;
+    }
+
     Scope scope = new Scope(agenda, stratum.relations().getFirst(), stratum.relations(), 0);
     List<Definition> group = lower(stratum, scope, name -> name);
     if (!scope.demands().isEmpty()) {
       defineByRounds(stratum, scope.demands(), group);
       return;
     }
-    Propagation.of(group)
-        .filter(propagation -> Symmetry.holds(propagation.links(), agenda, this::derivations))
-        .ifPresentOrElse(
-            propagation -> new Components(agenda).define(group.getFirst(), propagation),
-            () -> agenda.define(group));
+    defineBest(group.stream().map(unfolded::readThrough).toList());
+  }
+
+  /** Defines the group in the best way that its shape allows. */
+  private void defineBest(List<Definition> group) {
+    Optional<Propagation> propagation =
+        Propagation.of(group)
+            .filter(each -> Symmetry.holds(each.links(), agenda, this::derivations));
+    if (propagation.isPresent()) {
+      new Components(agenda).define(group.getFirst(), propagation.get());
+    } else {
+      JoinIndex.apply(Closure.linearise(group, agenda), agenda).ifPresent(agenda::define);
+    }
   }
 
   /**
@@ -108,8 +135,8 @@ final class Strata {
       int next = round + 1;
       UnaryOperator<String> names =
           name -> stratum.relations().contains(name) ? Scope.inRound(name, next) : name;
-      List<String> recursive = stratum.relations().stream().map(names).toList();
-      Scope scope = new Scope(agenda, stratum.relations().getFirst(), recursive, round);
+      List<String> growing = stratum.relations().stream().map(names).toList();
+      Scope scope = new Scope(agenda, stratum.relations().getFirst(), growing, round);
       agenda.define(
           lower(stratum, scope, names).stream()
               .map(each -> each.as(new Definition.Free()))

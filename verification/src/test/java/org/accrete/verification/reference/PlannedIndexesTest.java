@@ -1,0 +1,134 @@
+package org.accrete.verification.reference;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.accrete.language.Compiler;
+import org.accrete.language.planner.Next;
+import org.accrete.language.planner.Thresholds;
+import org.accrete.language.program.Program;
+import org.accrete.verification.programs.Example;
+import org.junit.jupiter.api.Test;
+
+/** What one query keeps makes the next one cheaper, and never changes how it ends. */
+class PlannedIndexesTest {
+  private static final String LINEAGE =
+      """
+      .decl member(p: number, s: number, h: number) .input member
+      .decl start(h: number) .input start
+      .decl traced(h: number) .output traced
+      .decl shared(h: number, a: number, count p: number) .output shared
+      traced(h) :- start(h).
+      traced(a) :- shared(_, a, n), n >= 3.
+      shared(h, a, p) :- traced(h), member(p, s, h), member(p, s - 1, a).
+      shared(h, a, p) :- traced(h), member(p, s, h), !member(p, s - 1, _), member(p, s - 2, a).
+      """;
+
+  private final InterpretedQuery query =
+      new InterpretedQuery(3, new Thresholds(0, 1 << 20, 0, 0, 10), new Random(1));
+  private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
+
+  @Test
+  void aJoinOfStoredRelationsIsKept() {
+    Program program = given(LINEAGE, "member", members(), 905);
+    runTwice(program);
+    assertTrue(rowsInKeptJoins() > 0);
+    assertEquals(1, query.stages);
+  }
+
+  @Test
+  void aJoinThatGrowsIsNotKeptThoughEstimatesMissIt() {
+    List<List<Value>> copies = new ArrayList<>();
+    for (long p = 0; p < 40; p++) {
+      for (long h = 0; h < 30; h++) {
+        copies.add(row(p, p * 10 + h % 3, 900 + h));
+      }
+    }
+    runTwice(given(LINEAGE, "member", copies, 905));
+    assertEquals(0, rowsInKeptJoins());
+  }
+
+  @Test
+  void aFaultInAStoredRowFailsEveryQueryThatReachesIt() {
+    List<List<Value>> members = members();
+    members.add(row(1, Long.MIN_VALUE, 905));
+    Program program = given(LINEAGE, "member", members, 905);
+    for (int run = 0; run < 2; run++) {
+      query.forget();
+      assertInstanceOf(Next.Fail.class, query.run(program, 0));
+    }
+  }
+
+  @Test
+  void aLookupReadsThroughAFilterAndScansNothing() {
+    String text =
+        """
+        .decl halo(id: number, next: number) .input halo
+        .decl start(id: number) .input start
+        .decl link(id: number, next: number)
+        .decl before(id: number) .output before
+        link(h, n) :- halo(h, n), n != -1.
+        before(h) :- start(h).
+        before(h) :- before(n), link(h, n).
+        """;
+    LongFunction<List<Value>> chainsOfTen = id -> row(id, id % 10 == 9 ? -1 : id + 1);
+    runTwice(given(text, "halo", LongStream.range(0, 2_000).mapToObj(chainsOfTen).toList(), 59));
+    assertEquals(1, query.stages);
+    assertEquals(9, query.joined);
+  }
+
+  /**
+   * Haloes of ten particles in ten snapshots, with strays, and gaps where a particle is in none.
+   */
+  private static List<List<Value>> members() {
+    Random random = new Random(1);
+    List<List<Value>> members = new ArrayList<>();
+    for (long s = 0; s < 10; s++) {
+      for (long p = 0; p < 120; p++) {
+        long home = random.nextInt(8) == 0 ? random.nextInt(12) : p / 10;
+        if (random.nextInt(10) > 0) {
+          members.add(row(p, s, s * 100 + home));
+        }
+      }
+    }
+    return members;
+  }
+
+  private Program given(String text, String relation, List<List<Value>> rows, long start) {
+    Program program = Compiler.compile(Example.FILE, text);
+    inputs.put(relation, rows);
+    inputs.put("start", List.of(row(start)));
+    query.load(relation, program.relation(relation).types(), rows);
+    query.supply("start", program.relation("start").types(), List.of(row(start)));
+    return program;
+  }
+
+  private void runTwice(Program program) {
+    Outcome expected = Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE));
+    for (int run = 0; run < 2; run++) {
+      query.forget();
+      Next.Done done = assertInstanceOf(Next.Done.class, query.run(program, 0));
+      assertEquals(expected, new Outcome.Fixpoint(query.rows(done)));
+    }
+  }
+
+  private long rowsInKeptJoins() {
+    return query.situation().sealed().entrySet().stream()
+        .filter(table -> table.getKey().endsWith(".join"))
+        .mapToLong(table -> table.getValue().statistics().rows())
+        .sum();
+  }
+
+  private static List<Value> row(long... values) {
+    return Arrays.stream(values).mapToObj(Value::of).toList();
+  }
+}
