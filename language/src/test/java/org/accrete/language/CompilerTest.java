@@ -13,6 +13,8 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.base.columns.Type;
+import org.accrete.language.planner.Planner;
+import org.accrete.language.planner.Situation;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.ProgramError;
 import org.accrete.language.program.Term;
@@ -21,8 +23,9 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestFactory;
 
 /**
- * Each program file lies beside what the compiler must make of it: its diagnostics, or its checked
- * form. {@code -Daccrete.rewrite=true} rewrites the expected files, for review with git.
+ * Each program file lies beside what the compiler must make of it: its diagnostics, its checked
+ * form or its plan. {@code -Daccrete.rewrite=true} rewrites the expected files, for review with
+ * git.
  */
 final class CompilerTest {
   @TestFactory
@@ -37,6 +40,14 @@ final class CompilerTest {
   @TestFactory
   Stream<DynamicTest> acceptedProgramsGetTheirCheckedForm() {
     return expect("accepted", (name, text) -> Listing.of(Compiler.compile(name, text)));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> plannedProgramsGetTheirStages() {
+    return expect(
+        "planned",
+        (name, text) ->
+            Planner.explain(Compiler.compile(name, text), Situation.withoutData(24, 4)));
   }
 
   @Test

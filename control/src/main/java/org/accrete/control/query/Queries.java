@@ -184,9 +184,12 @@ public final class Queries {
 
   /** A program can be explained before the facts that it will be given are known. */
   private Map<String, List<Long>> inputsToExplain(QueryRequest request, Compiled compiled) {
-    Map<String, List<RowBlock>> anything = new TreeMap<>();
-    compiled.program().inputs().forEach(input -> anything.put(input.name(), List.of()));
-    return new Compiled(compiled.program(), anything).bind(request.dataset().map(datasets::named));
+    var dataset = request.dataset().map(datasets::named);
+    Map<String, List<RowBlock>> given = new TreeMap<>(compiled.supplied());
+    compiled.program().inputs().stream()
+        .filter(input -> dataset.flatMap(found -> found.find(input.name())).isEmpty())
+        .forEach(input -> given.putIfAbsent(input.name(), List.of()));
+    return new Compiled(compiled.program(), given).bind(dataset);
   }
 
   private Reply status(long query) {

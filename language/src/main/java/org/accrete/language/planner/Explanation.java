@@ -16,7 +16,8 @@ import org.accrete.language.program.Relation;
 
 /** Plans a whole query without running it, by imagining each stage sealed at its estimated size. */
 final class Explanation {
-  private static final long ASSUMED_ROWS = 1_000_000;
+  private static final long ROWS_IN_A_DATA_SET = 1_000_000;
+  private static final long ROWS_WITH_A_QUERY = 10;
 
   /** Some strata repeat until their results say stop, which estimates never do. */
   private static final int MOST_STAGES = 60;
@@ -33,21 +34,20 @@ final class Explanation {
 
   static String of(Program program, Situation situation) {
     Explanation explanation = new Explanation(situation);
-    if (situation.stored().isEmpty()) {
-      explanation.assumeInputs(program, situation);
-    }
+    explanation.assumeInputs(program, situation);
     return explanation.describe(program, situation);
   }
 
   private void assumeInputs(Program program, Situation situation) {
+    long rows = stored.isEmpty() ? ROWS_IN_A_DATA_SET : ROWS_WITH_A_QUERY;
     for (Relation input : program.inputs()) {
-      if (!situation.supplied().containsKey(input.name())) {
-        Table table = imagine(input.types(), new Route.Anywhere(), List.of(), ASSUMED_ROWS);
-        stored.put(input.name(), List.of(table));
+      String name = input.name();
+      if (!stored.containsKey(name)
+          && !situation.supplied().containsKey(name)
+          && program.factsOf(name).isEmpty()) {
+        stored.put(name, List.of(imagine(input.types(), new Route.Anywhere(), List.of(), rows)));
+        text.append("%s was not given, so it is taken to have %d rows.\n".formatted(name, rows));
       }
-    }
-    if (!stored.isEmpty()) {
-      text.append("With no data set, each input is taken to have a million rows.\n");
     }
   }
 

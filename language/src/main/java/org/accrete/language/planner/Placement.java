@@ -16,6 +16,9 @@ import org.accrete.language.plan.Store.Merge;
 final class Placement {
   private static final int PASSES = 2;
 
+  /** A recursion usually derives many times what it starts from, and waits for each of its hops. */
+  private static final int RECURRENCE = 8;
+
   private final Map<String, Definition> relations;
   private final List<Firing> firings;
   private final Moves moves;
@@ -103,7 +106,8 @@ final class Placement {
     boolean staysPut =
         draft.location().equals(Optional.of(head.at(routes(head.relation()).getFirst())))
             && !onlyForwardsSet(firings.get(firing));
-    return staysPut ? draft.flow().cost() : draft.flow().outlook();
+    double weight = firings.get(firing) instanceof Firing.Once ? 1 : RECURRENCE;
+    return weight * (staysPut ? draft.flow().cost() : draft.flow().outlook());
   }
 
   /** Routing what a join makes to suit a relation that it merely feeds could make a hub. */

@@ -12,7 +12,7 @@ import org.accrete.language.plan.Table;
  * Everything that planning depends on besides the program. No iteration order here affects a plan.
  *
  * @param stored by relation, the data set's tables as they were when the query was submitted
- * @param supplied by relation, rows given with the query, which add to the stored ones
+ * @param supplied by relation, rows given with the query
  * @param sealed by {@code Seal} name, this query's intact tables and those kept by any query
  * @param faults all that this query's sealed stages have reported
  */

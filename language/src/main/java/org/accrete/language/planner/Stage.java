@@ -31,7 +31,10 @@ final class Stage {
   private final List<Store> stores = new ArrayList<>();
   private final List<Double> expectedRows = new ArrayList<>();
   private final List<Pipeline> pipelines = new ArrayList<>();
-  private final List<List<String>> registerNames = new ArrayList<>();
+  private final List<Names> names = new ArrayList<>();
+
+  /** What a pipeline calls its registers, and the table it scans, which may have several names. */
+  record Names(List<String> registers, String scanned) {}
 
   /** What people are shown of a relation's name. */
   static String shown(String name) {
@@ -48,14 +51,17 @@ final class Stage {
     return stores.size() - 1;
   }
 
-  void add(Pipeline pipeline, List<String> names) {
+  void add(Pipeline pipeline, List<String> registers) {
     pipelines.add(pipeline);
-    registerNames.add(names);
+    names.add(
+        new Names(
+            registers,
+            pipeline.source() instanceof Source.Scan scan ? inputName(scan.table()) : ""));
   }
 
   void read(Table table, String name) {
     inputs.put(table.id(), table);
-    inputNames.putIfAbsent(table.id(), shown(name));
+    inputNames.put(table.id(), shown(name));
   }
 
   List<Source> scan(Extent extent, List<Binding> bindings) {
@@ -75,7 +81,7 @@ final class Stage {
     for (Source source : sources.apply(bindings)) {
       add(
           new Pipeline(Clause.NO_RULE, types, source, List.of(new Step.Emit(store, registers))),
-          columns.stream().map(column -> "_" + column).toList());
+          columns.stream().map(column -> "column " + (column + 1)).toList());
     }
   }
 
@@ -117,7 +123,7 @@ final class Stage {
     return Math.max(2, Math.round(expectedRows.get(store)));
   }
 
-  List<String> registerNames(int pipeline) {
-    return registerNames.get(pipeline);
+  Names names(int pipeline) {
+    return names.get(pipeline);
   }
 }

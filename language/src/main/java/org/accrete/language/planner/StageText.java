@@ -4,6 +4,7 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import org.accrete.base.columns.Symbols;
@@ -19,11 +20,35 @@ import org.accrete.language.plan.Source;
 import org.accrete.language.plan.StagePlan;
 import org.accrete.language.plan.Step;
 import org.accrete.language.plan.Store;
+import org.accrete.language.program.Operator;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Rule;
 
 /** Writes a stage out for people: its stores, and then each pipeline a step to a line. */
 final class StageText {
+  private static final Map<Operator, String> INFIX =
+      Map.of(
+          Operator.ADD,
+          "+",
+          Operator.SUBTRACT,
+          "-",
+          Operator.MULTIPLY,
+          "*",
+          Operator.DIVIDE,
+          "/",
+          Operator.EQUAL,
+          "=",
+          Operator.NOT_EQUAL,
+          "!=",
+          Operator.LESS,
+          "<",
+          Operator.LESS_OR_EQUAL,
+          "<=",
+          Operator.GREATER,
+          ">",
+          Operator.GREATER_OR_EQUAL,
+          ">=");
+
   private final Program program;
   private final Stage stage;
   private final StagePlan plan;
@@ -43,14 +68,14 @@ final class StageText {
     plan.stores().forEach(store -> text.append("  ").append(describe(store)).append('\n'));
     for (int index = 0; index < plan.pipelines().size(); index++) {
       Pipeline pipeline = plan.pipelines().get(index);
-      names = stage.registerNames(index);
+      names = stage.names(index).registers();
       if (pipeline.rule() == Clause.NO_RULE) {
         text.append("  ");
       } else {
         Rule rule = program.rules().get(pipeline.rule());
         text.append("  line %d: %s\n    ".formatted(rule.position().line(), rule.text()));
       }
-      text.append(describe(pipeline.source()));
+      text.append(describe(pipeline.source(), stage.names(index).scanned()));
       pipeline.steps().forEach(step -> text.append("\n    ").append(describe(step)));
       text.append('\n');
     }
@@ -87,11 +112,11 @@ final class StageText {
     };
   }
 
-  private String describe(Source source) {
+  private String describe(Source source, String scanned) {
     String bound = "(" + bound(source.bindings()) + ")";
     return switch (source) {
-      case Source.Scan(long table, boolean keysOnly, _) ->
-          (keysOnly ? "scan the keys of " : "scan ") + stage.inputName(table) + bound;
+      case Source.Scan(_, boolean keysOnly, _) ->
+          (keysOnly ? "scan the keys of " : "scan ") + scanned + bound;
       case Source.Fired(int store, _) -> "fire " + storeName(store) + bound;
       case Source.Literal _ -> source.bindings().isEmpty() ? "once" : "read facts" + bound;
     };
@@ -126,6 +151,11 @@ final class StageText {
       case Register register -> names.get(register.index());
       case Expression.Constant(long bits, Type type) -> Values.print(type, bits, new Symbols());
       case Expression.Text(String text) -> '"' + text + '"';
+      case Expression.Apply(var operator, var operands, _) when INFIX.containsKey(operator) ->
+          operands.stream()
+              .map(each ->
+                  each instanceof Expression.Apply ? "(" + describe(each) + ")" : describe(each))
+              .collect(joining(" " + INFIX.get(operator) + " "));
       case Expression.Apply apply -> call(lowerCase(apply.operator()), apply.operands());
       case Expression.OrElse(var operand, var fallback) ->
           call("or_else", List.of(operand, fallback));

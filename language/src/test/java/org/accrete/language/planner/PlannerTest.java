@@ -1,0 +1,212 @@
+package org.accrete.language.planner;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.accrete.base.columns.Hashing;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.NativeMemory;
+import org.accrete.base.table.Statistics;
+import org.accrete.base.table.TableImage;
+import org.accrete.base.table.TableWriter;
+import org.accrete.language.Compiler;
+import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Step;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Table;
+import org.accrete.language.program.Program;
+import org.junit.jupiter.api.Test;
+
+/** How plans follow the statistics. Whether they give right answers is checked in verification. */
+final class PlannerTest {
+  private static final int LARGE = 100_000;
+  private static final String DECLARATIONS =
+      """
+      .decl a, b, c, out(x: number, y: number)
+      .input a, b, c
+      .output out
+      """;
+
+  private final Map<String, List<Table>> stored = new HashMap<>();
+  private final Map<String, Table> sealed = new HashMap<>();
+  private final Set<Fault> faults = new HashSet<>();
+  private long nextTable;
+
+  @Test
+  void theSmallestRelationIsScannedInWhateverOrderTheAtomsAreWritten() {
+    load("a", LARGE, row -> row);
+    Table small = load("b", 20, row -> row);
+    load("c", LARGE, row -> row);
+    for (String body :
+        List.of(
+            "a(x, p), b(p, q), c(q, y)",
+            "c(q, y), a(x, p), b(p, q)",
+            "b(p, q), c(q, y), a(x, p)")) {
+      Source source =
+          stages("out(x, y) :- " + body + ".").getLast().pipelines().getFirst().source();
+      assertEquals(small.id(), assertInstanceOf(Source.Scan.class, source).table());
+    }
+  }
+
+  @Test
+  void aTinyRelationIsCopiedAndNothingIsExchanged() {
+    load("a", LARGE, row -> row % 1000);
+    load("b", 20, row -> row);
+    List<StagePlan> stages = stages("out(x, y) :- a(x, y), !b(y, _).");
+    assertInstanceOf(Route.Everywhere.class, stages.getFirst().stores().getFirst().route());
+    assertEquals(List.of(), steps(stages.getLast(), Step.Exchange.class));
+  }
+
+  @Test
+  void aLookupScansNothingAndAnotherProgramFindsItsIndex() {
+    load("a", LARGE, row -> row / 10);
+    assertEquals(2, stages("out(7, y) :- a(7, y).").size());
+    List<StagePlan> later =
+        stages(".decl same(p: number, q: number)\nsame(p, q) :- a(p, q). out(y, y) :- same(8, y).");
+    assertEquals(1, later.size());
+    assertInstanceOf(Source.Literal.class, later.getFirst().pipelines().getFirst().source());
+  }
+
+  @Test
+  void onlyAKeyWithManyRowsIsSliced() {
+    load("a", LARGE, row -> row % 4 == 0 ? -5 : row);
+    String rules = "out(0, 0). out(0, y) :- out(_, x), a(x, y).";
+    List<StagePlan> stages = stages(rules);
+    List<Long> hubs = List.of(Hashing.extend(Hashing.SEED, -5));
+    assertEquals(
+        new Route.Sliced(List.of(0), hubs, List.of(1)),
+        stages.getFirst().stores().getFirst().route());
+    Route probing = steps(stages.getLast(), Step.Exchange.class).getFirst().route();
+    assertEquals(hubs, assertInstanceOf(Route.Sliced.class, probing).hubs());
+
+    load("a", LARGE, row -> row / 20);
+    assertInstanceOf(Route.Hashed.class, stages(rules).getFirst().stores().getFirst().route());
+  }
+
+  @Test
+  void aHubsRowsAreNotAllSentToOnePartition() {
+    load("a", LARGE, row -> row % 2 == 0 ? -5 : row);
+    load("b", 4 * LARGE, row -> row);
+    StagePlan last = stages("out(x, y) :- a(k, x), b(k, y).").getLast();
+    assertInstanceOf(Route.Sliced.class, steps(last, Step.Exchange.class).getFirst().route());
+  }
+
+  @Test
+  void aRuleOfFortyAtomsIsPlanned() {
+    load("a", LARGE, row -> row);
+    String body =
+        IntStream.range(0, 40)
+            .mapToObj(i -> "a(v%d, v%d)".formatted(i, i + 1))
+            .collect(joining(", "));
+    StagePlan last = stages("out(v0, v40) :- " + body + ".").getLast();
+    assertEquals(39, steps(last, Step.Probe.class).size());
+    assertTrue(steps(last, Step.Probe.class).stream().noneMatch(probe -> probe.key().isEmpty()));
+  }
+
+  @Test
+  void aTableIsSpentOnceItsReadersAreSealedAndDerivedAgainIfItIsLost() {
+    load("a", LARGE, row -> row);
+    Program program =
+        compile(
+            """
+            .decl first, second(x: number, y: number)
+            first(x + 1, y) :- a(x, y). second(x + 1, y) :- first(x, y). out(x + 1, y) :- second(x, y).
+            """);
+    seal(run(program).stage());
+    assertEquals(List.of(), run(program).spent());
+    seal(run(program).stage());
+    assertEquals(List.of("first"), run(program).spent());
+    sealed.clear();
+    assertEquals("first", run(program).stage().title());
+  }
+
+  @Test
+  void aReportedFaultIsAuditedBeforeTheQueryEnds() {
+    load("a", LARGE, row -> row);
+    Program program = compile("out(x, y / x) :- a(x, y).");
+    seal(run(program).stage());
+    assertInstanceOf(Next.Done.class, Planner.next(program, situation()));
+    faults.add(new Fault(0, Fault.Kind.DIVISION_BY_ZERO));
+    String audit = run(program).stage().stores().getFirst().seal().orElseThrow().name();
+
+    sealed.put(audit, table(new long[][] {{}}));
+    assertInstanceOf(Next.Done.class, Planner.next(program, situation()));
+    sealed.put(audit, table(new long[][] {{Fault.Kind.DIVISION_BY_ZERO.code()}}));
+    String reason = assertInstanceOf(Next.Fail.class, Planner.next(program, situation())).reason();
+    assertTrue(reason.startsWith("p.dl:4:1: division by zero in the rule out(x, y / x)"), reason);
+  }
+
+  /** The second column counts the rows. */
+  private Table load(String relation, int rows, IntUnaryOperator first) {
+    long[] firsts = IntStream.range(0, rows).map(first).asLongStream().toArray();
+    Table table = table(new long[][] {firsts, LongStream.range(0, rows).toArray()});
+    stored.put(relation, List.of(table));
+    return table;
+  }
+
+  private Table table(long[][] columns) {
+    List<Type> types = Collections.nCopies(columns.length, Type.NUMBER);
+    RowBlock block = new RowBlock(types, columns, columns[0].length, new Symbols());
+    try (TableImage image = TableWriter.segment(block, new NativeMemory())) {
+      return new Table(nextTable++, types, new Route.Anywhere(), List.of(), image.statistics());
+    }
+  }
+
+  /** Plans a whole query, after which only what it kept is left. */
+  private List<StagePlan> stages(String rules) {
+    Program program = compile(rules);
+    List<StagePlan> stages = new ArrayList<>();
+    while (Planner.next(program, situation()) instanceof Next.Run(StagePlan stage, _)) {
+      stages.add(stage);
+      seal(stage);
+    }
+    sealed.keySet().removeIf(name -> !name.startsWith(Extent.KEPT));
+    return stages;
+  }
+
+  private void seal(StagePlan stage) {
+    for (Store store : stage.stores()) {
+      Statistics size = Statistics.counted(LARGE);
+      store
+          .seal()
+          .ifPresent(seal ->
+              sealed.put(
+                  seal.name(),
+                  new Table(nextTable++, store.types(), store.route(), seal.key(), size)));
+    }
+  }
+
+  private Next.Run run(Program program) {
+    return assertInstanceOf(Next.Run.class, Planner.next(program, situation()));
+  }
+
+  private Situation situation() {
+    return new Situation(24, 4, stored, Map.of(), sealed, faults, Thresholds.DEFAULT);
+  }
+
+  private static Program compile(String rules) {
+    return Compiler.compile("p.dl", DECLARATIONS + rules);
+  }
+
+  private static <T> List<T> steps(StagePlan stage, Class<T> kind) {
+    return Lists.ofKind(
+        kind, stage.pipelines().stream().flatMap(each -> each.steps().stream()).toList());
+  }
+}
