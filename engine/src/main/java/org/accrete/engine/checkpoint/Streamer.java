@@ -81,13 +81,15 @@ public final class Streamer {
       forgetConfirmed();
     } else {
       abandon();
-      holdOff(nowNanos);
+      holdOff(nowNanos, RETRY_NANOS);
     }
   }
 
   /** Begins no cut for a while, since the stage may well be sealed before one would be of use. */
-  public void holdOff(long nowNanos) {
-    retryNanos = nowNanos + RETRY_NANOS;
+  public void holdOff(long nowNanos, long forNanos) {
+    if (nowNanos + forNanos - retryNanos > 0) {
+      retryNanos = nowNanos + forNanos;
+    }
   }
 
   /** Whether a cut has been under way for so long that firing should wait for it. */

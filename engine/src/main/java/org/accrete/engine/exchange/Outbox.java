@@ -1,8 +1,10 @@
 package org.accrete.engine.exchange;
 
+import java.util.Arrays;
 import java.util.List;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.memory.Memory;
+import org.accrete.engine.port.Rewind;
 import org.accrete.engine.port.Sizing;
 import org.accrete.engine.termination.Ledger;
 
@@ -19,10 +21,18 @@ public final class Outbox implements AutoCloseable {
   private final Credits credits;
   private final Shipper shipper;
   private final Sender[] senders;
+  private final boolean[] everyPartition;
+  private final boolean[] behind;
+  private boolean onlyForThoseBehind;
   private int generation;
 
   public Outbox(
-      List<Channel> channels, Routes routes, Sizing sizing, Memory memory, Symbols symbols) {
+      List<Channel> channels,
+      Routes routes,
+      Rewind rewind,
+      Sizing sizing,
+      Memory memory,
+      Symbols symbols) {
     this.channels = channels;
     this.partitions = routes.owners().length;
     this.sizing = sizing;
@@ -31,6 +41,10 @@ public final class Outbox implements AutoCloseable {
     credits = new Credits(sizing.creditBytes(), routes.members(), levels, routes.workers());
     shipper = new Shipper(routes, credits, ledger, symbols, sizing.vectorRows());
     senders = new Sender[channels.size()];
+    everyPartition = new boolean[partitions];
+    Arrays.fill(everyPartition, true);
+    behind = new boolean[partitions];
+    rewind.behind().forEach(partition -> behind[partition] = true);
   }
 
   /** The generation in which this worker now fires. */
@@ -40,6 +54,14 @@ public final class Outbox implements AutoCloseable {
 
   public void enter(int announced) {
     generation = Math.max(generation, announced);
+  }
+
+  /**
+   * Says whether the rows to come are already in the stores of all partitions but those that this
+   * epoch's rewind found behind. Rows for an exchange still go everywhere: they lead further.
+   */
+  public void narrow(boolean toThoseBehind) {
+    onlyForThoseBehind = toThoseBehind;
   }
 
   /** Whether a segment that sends to stores, and on this level, may produce another vector. */
@@ -53,7 +75,16 @@ public final class Outbox implements AutoCloseable {
       senders[channel] =
           new Sender(channel, channels.get(channel), shipper, partitions, sizing, memory);
     }
-    senders[channel].send(columns, count, Math.min(cause, generation), cause >= generation, from);
+    boolean narrowed = onlyForThoseBehind && channels.get(channel).level() == 0;
+    // A narrowed row must not be remembered as sent: a join with a newer fact may have made it.
+    boolean siftable = cause >= generation && !narrowed;
+    senders[channel].send(
+        columns,
+        count,
+        Math.min(cause, generation),
+        siftable,
+        from,
+        narrowed ? behind : everyPartition);
   }
 
   /** Counts a batch as received, once all its consequences are merged or buffered here. */

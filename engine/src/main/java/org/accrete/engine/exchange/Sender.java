@@ -56,29 +56,36 @@ final class Sender implements AutoCloseable {
   /**
    * Only rows of the worker's present generation are {@code siftable}. An older row may not be
    * dropped for a newer twin, which could still be on its way when the older generation drains.
+   * Rows for partitions that are not {@code wanted} may be dropped.
    */
-  void send(long[][] columns, int count, int rowsGeneration, boolean siftable, int from) {
+  void send(
+      long[][] columns,
+      int count,
+      int rowsGeneration,
+      boolean siftable,
+      int from,
+      boolean[] wanted) {
     if (rowsGeneration != generation) {
       flush();
       generation = rowsGeneration;
     }
     if (siftable && cache != null && cache.wants(count)) {
-      sort(cache.survivors(), cache.sift(columns, count), from);
+      sort(cache.survivors(), cache.sift(columns, count), from, wanted);
     } else {
-      sort(columns, count, from);
+      sort(columns, count, from, wanted);
     }
   }
 
-  private void sort(long[][] columns, int count, int from) {
+  private void sort(long[][] columns, int count, int from, boolean[] wanted) {
     holdsRows |= count > 0;
     router.route(columns, count, from, targets);
     for (int row = 0; row < count; row++) {
-      if (targets[row] != Router.ALL) {
-        buffer(targets[row], columns, row);
-      } else {
+      if (targets[row] == Router.ALL) {
         for (int partition = 0; partition < counts.length; partition++) {
           buffer(partition, columns, row);
         }
+      } else if (wanted[targets[row]]) {
+        buffer(targets[row], columns, row);
       }
     }
   }

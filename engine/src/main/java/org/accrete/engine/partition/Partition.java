@@ -134,9 +134,11 @@ public final class Partition implements Site, AutoCloseable {
   /** Undergoes the rewinds that it has missed, and says how many facts that makes pending again. */
   public long rewind(List<Rewind> rewinds) {
     int point = missedPoint(rewinds);
+    int earlier = missedPoint(rewinds.subList(0, rewinds.size() - 1));
+    int ahead = Math.max(point, Math.min(earlier, rewinds.getLast().ahead()));
     covers = covers(rewinds);
     attempt = rewinds.size() - 1;
-    return origins.stream().mapToLong(origin -> origin.rewind(point)).sum();
+    return origins.stream().mapToLong(origin -> origin.rewind(point, ahead)).sum();
   }
 
   private int missedPoint(List<Rewind> rewinds) {

@@ -58,6 +58,18 @@ public final class Blueprint {
     return origins;
   }
 
+  /** Whether the stage only moves its input's rows into stores, as an index build does. */
+  public boolean onlyMovesRows() {
+    return plan.pipelines().stream()
+        .allMatch(pipeline ->
+            !(pipeline.source() instanceof Source.Fired)
+                && pipeline.steps().stream().allMatch(Blueprint::isPerRow));
+  }
+
+  private static boolean isPerRow(Step step) {
+    return step instanceof Step.Emit || step instanceof Step.Filter || step instanceof Step.Compute;
+  }
+
   /** Whether any pipeline starts from this store's facts. */
   public boolean fires(int store) {
     return origins.stream().anyMatch(origin -> firesStore(origin.source(), store));

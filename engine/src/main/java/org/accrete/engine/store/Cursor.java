@@ -18,6 +18,9 @@ public final class Cursor implements Pending {
   private long position;
   private int taken;
 
+  /** Before here, only the partitions that the last rewind found behind lack any consequences. */
+  private long knownAhead;
+
   public Cursor(Feed feed) {
     this.feed = feed;
   }
@@ -34,7 +37,8 @@ public final class Cursor implements Pending {
 
   @Override
   public int take(int limit, long[][] columns) {
-    taken = feed.read(position, limit, columns);
+    long alike = position < knownAhead ? Math.min(limit, knownAhead - position) : limit;
+    taken = feed.read(position, (int) alike, columns);
     return taken;
   }
 
@@ -54,8 +58,15 @@ public final class Cursor implements Pending {
   }
 
   @Override
-  public long rewind(int point) {
+  public boolean takenOnlyForThoseBehind() {
+    return position < knownAhead;
+  }
+
+  @Override
+  public long rewind(int point, int ahead) {
     long before = position;
+    marks.removeIf(mark -> mark.generation() > ahead);
+    knownAhead = markedPosition();
     marks.removeIf(mark -> mark.generation() > point);
     position = markedPosition();
     return before - position;

@@ -19,6 +19,14 @@ public interface Pending {
   /** Stamps the facts that were last taken. */
   void fired(int generation);
 
-  /** Makes pending each fact that is stamped after {@code point}, and says how many those were. */
-  long rewind(int point);
+  /**
+   * Makes pending each fact that is stamped after {@code point}, and says how many those were. It
+   * may remember which of them were stamped no later than {@code ahead}.
+   */
+  long rewind(int point, int ahead);
+
+  /** Whether the facts that were last taken are all known to be such. */
+  default boolean takenOnlyForThoseBehind() {
+    return false;
+  }
 }

@@ -107,7 +107,7 @@ final class Stamps implements Pending, AutoCloseable {
   }
 
   @Override
-  public long rewind(int point) {
+  public long rewind(int point, int ahead) {
     queue.close();
     pending = 0;
     long again = 0;

@@ -129,7 +129,7 @@ final class Conductor {
   }
 
   private void chooseRewind(Report report, long nowNanos) {
-    decisions.rewind(order.id(), new Rewind(epoch, report.roll().covers()));
+    decisions.rewind(order.id(), Rewind.choose(epoch, report.roll().covers()));
     pacer.rest(nowNanos, SECOND_NANOS);
   }
 

@@ -6,7 +6,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.accrete.base.world.NodeId;
-import org.accrete.engine.partition.Generation;
 import org.accrete.engine.sealing.Harvest;
 import org.accrete.engine.termination.Activity;
 
@@ -32,19 +31,23 @@ public record Report(
    * How many partitions have got how far.
    *
    * @param answered those that are ready for the wave's phase; the wave counts only if all are
-   * @param covers the least that any of those covers
+   * @param covers what each of those covers, in a wave that is recovering
    */
-  public record Roll(int answered, int covers, int snapshotted, int sealed) {
-    public static final Roll NONE = new Roll(0, Generation.EVERYTHING, 0, 0);
-    public static final Roll SNAPSHOTTED = new Roll(0, Generation.EVERYTHING, 1, 0);
-    public static final Roll SEALED = new Roll(0, Generation.EVERYTHING, 0, 1);
+  public record Roll(int answered, Map<Integer, Integer> covers, int snapshotted, int sealed) {
+    public static final Roll NONE = new Roll(0, Map.of(), 0, 0);
+    public static final Roll ANSWERED = new Roll(1, Map.of(), 0, 0);
+    public static final Roll SNAPSHOTTED = new Roll(0, Map.of(), 1, 0);
+    public static final Roll SEALED = new Roll(0, Map.of(), 0, 1);
+
+    public static Roll covering(int partition, int generation) {
+      return new Roll(1, Map.of(partition, generation), 0, 0);
+    }
 
     Roll plus(Roll other) {
+      Map<Integer, Integer> both = new TreeMap<>(covers);
+      both.putAll(other.covers);
       return new Roll(
-          answered + other.answered,
-          Math.min(covers, other.covers),
-          snapshotted + other.snapshotted,
-          sealed + other.sealed);
+          answered + other.answered, both, snapshotted + other.snapshotted, sealed + other.sealed);
     }
   }
 

@@ -46,6 +46,10 @@ final class Agenda {
       this.partition = partition;
       this.facts = facts;
     }
+
+    Pending pending() {
+      return partition.origins().get(origin.number);
+    }
   }
 
   private final List<Partition> partitions;
@@ -153,14 +157,16 @@ final class Agenda {
     }
     List<Chain> chains = current.origin.chains;
     if (current.started > 0 && !chains.get(current.started - 1).isDone()) {
+      outbox.narrow(current.pending().takenOnlyForThoseBehind());
       int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
+      outbox.narrow(false);
       current.work += work;
       return work;
     } else if (current.started < chains.size()) {
       chains.get(current.started++).start(current.origin.facts, current.facts, current.partition);
       return 1;
     }
-    current.partition.origins().get(current.origin.number).fired(outbox.generation());
+    current.pending().fired(outbox.generation());
     fired += current.facts;
     long fitting = (long) current.facts * firingRows / (current.work + 1);
     current.origin.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.origin.limit));

@@ -75,9 +75,15 @@ final class Evaluation implements AutoCloseable {
     stepRows = sizing.stepRows();
     channels = assignment.blueprint.channels();
     inbox = assignment.inboxes.get(worker);
+    List<Rewind> rewinds = assignment.order.rewinds();
     outbox =
         new Outbox(
-            channels, routes(around, assignment, worker), sizing, memory, assignment.symbols);
+            channels,
+            routes(around, assignment, worker),
+            rewinds.getLast(),
+            sizing,
+            memory,
+            assignment.symbols);
     Function<Segment, Chain> chains =
         segment ->
             new Chain(
@@ -91,7 +97,6 @@ final class Evaluation implements AutoCloseable {
     byNumber = new Partition[assignment.orders.placement().size()];
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
-    List<Rewind> rewinds = assignment.order.rewinds();
     madePendingAgain = partitions.stream().mapToLong(partition -> partition.rewind(rewinds)).sum();
     outbox.enter(Generation.first(rewinds.size() - 1));
   }

@@ -29,6 +29,14 @@ import org.jspecify.annotations.Nullable;
  * checkpoints, taking its snapshots and sealing it.
  */
 final class Holding implements AutoCloseable {
+  /**
+   * In generations. Saving rows that were merely moved costs more than sending the lost ones again,
+   * so only a build that has gone on for this long is checkpointed.
+   */
+  private static final int MOVING_GRACE = 80;
+
+  private static final int SEALING_GRACE = 20;
+
   final Partition partition;
   final Streamer streamer;
   private final Surroundings around;
@@ -52,6 +60,9 @@ final class Holding implements AutoCloseable {
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
     // A partition can have a past only if this epoch is not the stage's first.
     restorer = assignment.mayFire() ? null : new Restorer(around.checkpoints(), stage, partition);
+    if (assignment.blueprint.onlyMovesRows()) {
+      holdOffCheckpoints(MOVING_GRACE);
+    }
     update(assignment);
   }
 
@@ -115,7 +126,7 @@ final class Holding implements AutoCloseable {
     if (sealing == null) {
       StageOrder order = assignment.order;
       partition.drained(Generation.EVERYTHING);
-      streamer.holdOff(around.scheduler().nanos());
+      holdOffCheckpoints(SEALING_GRACE);
       sealing =
           Sealing.ofFinal(
               order.plan().stores(), partition, order.firstTable(), sealer, publication);
@@ -140,6 +151,10 @@ final class Holding implements AutoCloseable {
               .orElse(null);
     }
     return Optional.ofNullable(snapshot);
+  }
+
+  private void holdOffCheckpoints(int generations) {
+    streamer.holdOff(around.scheduler().nanos(), generations * around.sizing().generationNanos());
   }
 
   private void post(NodeId follower, CheckpointMessage message) {

@@ -78,10 +78,11 @@ final class Reporter {
   private Report answerFor(Holding holding, Wave wave, Assignment assignment) {
     StageOrder order = assignment.order;
     if (wave.phase() == Phase.RECOVERING) {
-      return Report.of(new Roll(1, holding.partition.covers(order.rewinds()), 0, 0), Harvest.NONE);
+      int covers = holding.partition.covers(order.rewinds());
+      return Report.of(Roll.covering(holding.partition.number(), covers), Harvest.NONE);
     }
     holding.partition.drained(wave.drained());
-    Report report = Report.of(new Roll(1, holding.partition.covers(), 0, 0), Harvest.NONE);
+    Report report = Report.of(Roll.ANSWERED, Harvest.NONE);
     if (wave.phase() == Phase.SEALING) {
       report = report.plus(seal(holding, wave, assignment));
     }
