@@ -113,7 +113,7 @@ final class KeyIndex implements AutoCloseable {
       int hash = (int) hashes[i];
       int entry = Math.max(ifTagged(hash, 0), Math.max(ifTagged(hash, 1), ifTagged(hash, 2)));
       likely[i] = Math.max(0, entry - 1);
-      doubts[i] = (entry - 1) >>> 31;
+      doubts[i] = (entry - 1L) >>> 63;
       any |= entry;
     }
     return any;

@@ -65,7 +65,7 @@ final class Extent {
     for (int column : columns) {
       combinations *= distinct.computeIfAbsent(column, sketches::distinct);
     }
-    return Math.max(1, Math.min(rows(), combinations));
+    return Math.max(1, Math.min((double) rows(), combinations));
   }
 
   /** The hashes of the keys that are too large to leave to one partition. */

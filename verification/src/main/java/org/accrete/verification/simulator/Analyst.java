@@ -82,9 +82,14 @@ final class Analyst {
     return witness.follow(caller.analyst() + "'s audit", audit);
   }
 
+  /** Two at once race to build the same indexes. */
+  private CompletableFuture<Void> askTwice() {
+    CompletableFuture<Void> first = ask();
+    return CompletableFuture.allOf(first, ask());
+  }
+
   private CompletableFuture<Void> round(int number, BooleanSupplier more) {
-    // Two at once race to build the same indexes.
-    return (dice.chance(0.1) ? CompletableFuture.allOf(ask(), ask()) : ask())
+    return (dice.chance(0.1) ? askTwice() : ask())
         .thenCompose(_ ->
             number < MOST_ROUNDS && (more.getAsBoolean() || dice.chance(0.1))
                 ? round(number + 1, more)

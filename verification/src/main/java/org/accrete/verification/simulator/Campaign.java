@@ -22,6 +22,8 @@ public final class Campaign {
   private Campaign() {}
 
   /**
+   * Runs every setup.
+   *
    * @param onFailure is told of each as it happens, by one thread at a time
    */
   public static Campaign run(List<Setup> setups, int threads, Consumer<Report> onFailure) {
@@ -40,7 +42,7 @@ public final class Campaign {
   /** The verdicts of those that failed, lowest seed first. */
   public synchronized List<String> failures() {
     return failures.stream()
-        .sorted(Comparator.comparing(report -> report.setup().seed()))
+        .sorted(Comparator.comparingLong(report -> report.setup().seed()))
         .map(Report::verdict)
         .toList();
   }

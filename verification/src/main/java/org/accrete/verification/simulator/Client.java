@@ -64,7 +64,7 @@ final class Client {
       return;
     }
     CompletableFuture<Void> again = new CompletableFuture<>();
-    var unused =
+    var _ =
         again.thenRun(
             () -> cluster.timeline.after(50 * MILLISECOND, () -> attempt(request, reply)));
     Machine machine = dice.pick(cluster.machines);

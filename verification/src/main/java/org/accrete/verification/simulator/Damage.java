@@ -126,13 +126,15 @@ final class Damage {
         operator
             .call("a drain", service -> service.drain(Caller.OPERATOR, victim.id, true))
             .handle((_, _) -> true);
-    return () ->
-        witness.follow(
-            "the end of a drain",
-            drained.thenCompose(_ ->
-                operator.call(
-                    "the end of a drain",
-                    service -> service.drain(Caller.OPERATOR, victim.id, false))));
+    return () -> {
+      var _ =
+          witness.follow(
+              "the end of a drain",
+              drained.thenCompose(_ ->
+                  operator.call(
+                      "the end of a drain",
+                      service -> service.drain(Caller.OPERATOR, victim.id, false))));
+    };
   }
 
   private Set<NodeId> someOf(List<Machine> machines, double share) {

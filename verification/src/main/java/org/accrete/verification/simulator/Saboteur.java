@@ -148,7 +148,7 @@ final class Saboteur {
 
   private void awaitRepair(List<Machine> host) {
     exposed = true;
-    var unused =
+    var _ =
         witness.follow(
             "the cluster's status",
             operator

@@ -157,7 +157,8 @@ final class StageInterpreter {
     List<Value> old = held.get(key);
     int better = merge == Store.Merge.MIN ? -1 : 1;
     boolean improves = !whole && merge != Store.Merge.FIRST;
-    if (old == null || (improves && fact.getLast().compareTo(old.getLast()) * better > 0)) {
+    if (old == null
+        || (improves && Integer.signum(fact.getLast().compareTo(old.getLast())) == better)) {
       held.put(key, fact);
       waiting.add(() -> fire(place, fact));
     }
