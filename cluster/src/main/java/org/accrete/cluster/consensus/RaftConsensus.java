@@ -82,18 +82,9 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   /** What this coordinator can see that may keep the group from having a leader. */
   public Optional<String> obstacle() {
     Watch current = watch;
-    if (current == null) {
-      return Optional.of(complaint).filter(text -> !text.isEmpty());
-    }
-    List<NodeId> missing = current.missing();
-    String remedy =
-        current.replica().probation().proven()
-            ? ""
-            : (", and %s has restarted and cannot vote until they do. Start them, if need be with"
-                    + " empty disks, or see 'A coordinator that is gone' in docs/operations.md")
-                .formatted(fellows.self());
-    return Optional.of("the coordinators " + missing + " do not answer" + remedy)
-        .filter(_ -> !missing.isEmpty());
+    return current == null
+        ? Optional.of(complaint).filter(text -> !text.isEmpty())
+        : current.obstacle();
   }
 
   @Override

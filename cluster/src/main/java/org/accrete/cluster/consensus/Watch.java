@@ -31,6 +31,8 @@ final class Watch {
   private static final long HURRIED_ROUND_NANOS = 10_000_000;
   private static final long FRESH_NANOS = 3 * ROUND_NANOS;
 
+  private static final String SEE = "; see 'A coordinator that is gone' in docs/operations.md";
+
   private record Heard(Standing standing, long atNanos) {}
 
   private final Fellows fellows;
@@ -56,9 +58,27 @@ final class Watch {
     return replica.standing(replica.leader().map(this::isLost).orElse(true));
   }
 
-  /** The other coordinators that do not answer. */
-  List<NodeId> missing() {
-    return fellows.others().stream().filter(this::isLost).toList();
+  /** What may be keeping the group from having a leader, in words for the operator. */
+  Optional<String> obstacle() {
+    Map<NodeId, Standing> all = fresh();
+    all.put(fellows.self(), standing());
+    List<NodeId> empty =
+        all.entrySet().stream()
+            .filter(each -> each.getValue().lastTerm() == 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    List<NodeId> missing = missing();
+    if (empty.size() >= fellows.quorums().majority() && empty.size() < all.size()) {
+      return Optional.of("the coordinators " + empty + " have lost their logs" + SEE);
+    } else if (missing.isEmpty()) {
+      return Optional.empty();
+    }
+    String silent = "the coordinators " + missing + " do not answer";
+    return Optional.of(
+        replica.probation().proven()
+            ? silent
+            : "%s, and %s has restarted and cannot vote until they do. Start them, if need be with empty disks%s"
+                .formatted(silent, fellows.self(), SEE));
   }
 
   /** Notes a broken link, and says whether that is news of a coordinator. */
@@ -140,6 +160,10 @@ final class Watch {
       }
     });
     return fresh;
+  }
+
+  private List<NodeId> missing() {
+    return fellows.others().stream().filter(this::isLost).toList();
   }
 
   private boolean isLost(NodeId node) {

@@ -145,14 +145,42 @@ class BadDiskTest {
     }
   }
 
+  @Test
+  void afterTwoLogsAreLostOnlyTheOperatorCanChooseTheThird() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.commit("kept");
+      group.confirmed(0);
+      group.close();
+      FileUtils.deleteFully(group.folder(1));
+      FileUtils.deleteFully(group.folder(2));
+      IntStream.range(0, 3).forEach(group::start);
+      Group.await(
+          "a reason", () -> group.consensus(0).obstacle().orElse("").contains("lost their logs"));
+      Thread.sleep(TEMPTATION);
+      assertEquals(Optional.empty(), group.findLeader());
+
+      group.close();
+      for (int member = 1; member < 3; member++) {
+        FileUtils.deleteFully(group.folder(member));
+        copy(group.folder(0), group.folder(member));
+      }
+      IntStream.range(0, 3).forEach(group::start);
+      assertEquals(List.of("kept"), group.confirmed(2));
+    }
+  }
+
+  private static void copy(Path from, Path to) throws IOException {
+    try (Stream<Path> files = Files.walk(from)) {
+      for (Path file : files.toList()) {
+        Files.copy(file, to.resolve(from.relativize(file)));
+      }
+    }
+  }
+
   private Path backUp(Group group, int member) throws IOException {
     Path copy = root.resolve("backup");
     group.stop(member);
-    try (Stream<Path> files = Files.walk(group.folder(member))) {
-      for (Path file : files.toList()) {
-        Files.copy(file, copy.resolve(group.folder(member).relativize(file)));
-      }
-    }
+    copy(group.folder(member), copy);
     group.start(member);
     group.awaitCaughtUp();
     return copy;
