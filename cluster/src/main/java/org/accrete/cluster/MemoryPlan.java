@@ -30,6 +30,9 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
         "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
         "-XX:+UseG1GC",
         "-XX:ActiveProcessorCount=" + Math.max(2, threads),
+        // Each loop over a vector is compiled once, and not again inside each of its callers.
+        "-XX:FreqInlineSize=70",
+        "-XX:InlineSmallCode=700",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
   }
