@@ -157,7 +157,7 @@ final class Agenda {
     }
     List<Chain> chains = current.origin.chains;
     if (current.started > 0 && !chains.get(current.started - 1).isDone()) {
-      outbox.narrow(Trial.CHOSEN == Trial.REWIND && current.pending().takenOnlyForThoseBehind());
+      outbox.narrow(current.pending().takenOnlyForThoseBehind());
       int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
       outbox.narrow(false);
       current.work += work;

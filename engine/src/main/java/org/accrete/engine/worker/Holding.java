@@ -60,7 +60,7 @@ final class Holding implements AutoCloseable {
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
     // A partition can have a past only if this epoch is not the stage's first.
     restorer = assignment.mayFire() ? null : new Restorer(around.checkpoints(), stage, partition);
-    if (assignment.blueprint.onlyMovesRows() && Trial.CHOSEN != Trial.EAGER) {
+    if (assignment.blueprint.onlyMovesRows()) {
       holdOffCheckpoints(MOVING_GRACE);
     }
     update(assignment);
@@ -118,7 +118,7 @@ final class Holding implements AutoCloseable {
   }
 
   boolean checkpoint(ByteSink buffer, long nowNanos) {
-    return Trial.CHOSEN.checkpoints() && streamer.step(buffer, nowNanos);
+    return streamer.step(buffer, nowNanos);
   }
 
   /** The stage has reached its fixpoint: starts sealing, if that has not begun. */

@@ -55,9 +55,6 @@ final class Share implements AutoCloseable {
   void update(Assignment latest) {
     if (latest.epoch() != assignment.epoch()) {
       endEvaluation();
-      if (Trial.CHOSEN == Trial.RESTART) {
-        close();
-      }
       assigned = latest.partitionsOf(worker);
       holdings.values().stream()
           .filter(holding -> !assigned.contains(holding.partition.number()))
