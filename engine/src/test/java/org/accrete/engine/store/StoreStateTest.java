@@ -1,0 +1,164 @@
+package org.accrete.engine.store;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.base.columns.ByteSink;
+import org.accrete.base.columns.Packing;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.NativeMemory;
+import org.accrete.language.plan.Store.Merge;
+import org.junit.jupiter.api.Test;
+
+class StoreStateTest {
+  private static final int VECTOR = 64;
+
+  private final Scratch scratch = new Scratch(new NativeMemory(), new Symbols(), VECTOR);
+
+  @Test
+  void eachKeyFiresOnceWithItsLeastValueAndTheLeastGoFirst() {
+    StoreState store = store(Merge.MIN);
+    Map<Long, Long> least = new HashMap<>();
+    Random random = new Random(1);
+    for (int batch = 0; batch < 3000; batch++) {
+      long[][] rows = {
+        random.longs(VECTOR, -20_000, 20_000).toArray(), random.longs(VECTOR).toArray()
+      };
+      for (int i = 0; i < VECTOR; i++) {
+        least.merge(rows[0][i], rows[1][i], Math::min);
+      }
+      store.merge(rows, VECTOR);
+    }
+    long floor = Long.MIN_VALUE;
+    while (store.pending().count() > 0) {
+      Map<Long, Long> fired = fire(store, VECTOR, 1);
+      TreeSet<Long> values = new TreeSet<>(fired.values());
+      assertTrue(values.first() >= floor);
+      floor = values.last();
+      fired.forEach((key, value) -> assertEquals(least.remove(key), value));
+    }
+    assertEquals(Map.of(), least);
+  }
+
+  @Test
+  void everBetterValuesStillFireFirst() {
+    StoreState store = store(Merge.MAX);
+    for (long key = 0; key < 100_000; key++) {
+      merge(store, key, key);
+      if (key % 200 == 199) {
+        assertTrue(fire(store, 32, 1).containsKey(key));
+      }
+    }
+  }
+
+  @Test
+  void aFactThatImprovesWhileItFiresIsStillPending() {
+    StoreState store = store(Merge.MIN);
+    merge(store, 7, 10);
+    store.pending().take(1, new long[2][VECTOR]);
+    merge(store, 7, 4);
+    store.pending().fired(1);
+    assertEquals(Map.of(7L, 4L), fire(store, 1, 2));
+  }
+
+  @Test
+  void aRewindGivesBackWhatWasFiredAfterItsPointOrOnlyHalfFired() {
+    for (Merge merge : List.of(Merge.MIN, Merge.SET, Merge.COUNT)) {
+      StoreState store = store(merge);
+      for (int generation = 1; generation <= 3; generation++) {
+        merge(store, generation, 5);
+        fire(store, 1, generation);
+      }
+      merge(store, 4, 5);
+      store.pending().take(1, new long[2][VECTOR]);
+      store.pending().rewind(2, 2);
+      assertEquals(Set.of(3L, 4L), fire(store, VECTOR, 9).keySet(), merge.name());
+    }
+  }
+
+  @Test
+  void onlyFactsFiredUpToTheAheadMarkAreForThoseBehind() {
+    StoreState store = store(Merge.SET);
+    for (int generation = 1; generation <= 3; generation++) {
+      merge(store, generation, 0);
+      fire(store, 1, generation);
+    }
+    Pending pending = store.pending();
+    pending.rewind(1, 2);
+    assertEquals(1, pending.take(VECTOR, new long[2][VECTOR]));
+    assertTrue(pending.takenOnlyForThoseBehind());
+    pending.fired(9);
+    assertEquals(1, pending.take(VECTOR, new long[2][VECTOR]));
+    assertFalse(pending.takenOnlyForThoseBehind());
+  }
+
+  @Test
+  void aCountThatOutranItsSavedWitnessesIsRestoredLowerAndPending() {
+    StoreState store = store(Merge.COUNT);
+    merge(store, 7, 100);
+    merge(store, 7, 100);
+    store.beginCut();
+    merge(store, 7, 101);
+    assertEquals(Map.of(7L, 2L), fire(store, 1, 1));
+
+    StoreState restored = store(Merge.COUNT);
+    sections(store).forEach(restored::restore);
+    restored.pending().rewind(1, 1);
+    assertEquals(Map.of(7L, 1L), fire(restored, 1, 2));
+  }
+
+  @Test
+  void aRewindReachesTheBackup() {
+    StoreState store = store(Merge.MIN);
+    StoreState backup = store(Merge.MIN);
+    merge(store, 7, 10);
+    fire(store, 1, 5);
+    store.beginCut();
+    sections(store).forEach(backup::restore);
+    assertEquals(0, backup.pending().rewind(5, 5));
+
+    store.pending().rewind(4, 4);
+    store.beginCut();
+    sections(store).forEach(backup::restore);
+    backup.pending().rewind(99, 99);
+    assertEquals(Map.of(7L, 10L), fire(backup, 1, 100));
+  }
+
+  private StoreState store(Merge merge) {
+    return StoreState.of(merge, List.of(Type.NUMBER, Type.NUMBER), true, scratch);
+  }
+
+  private static void merge(StoreState store, long key, long value) {
+    store.merge(new long[][] {{key}, {value}}, 1);
+  }
+
+  private static Map<Long, Long> fire(StoreState store, int limit, int generation) {
+    assertTrue(store.pending().count() > 0);
+    long[][] facts = new long[2][VECTOR];
+    int count = store.pending().take(limit, facts);
+    store.pending().fired(generation);
+    Map<Long, Long> fired = new HashMap<>();
+    for (int i = 0; i < count; i++) {
+      fired.put(facts[0][i], facts[1][i]);
+    }
+    return fired;
+  }
+
+  private static List<ByteBuffer> sections(StoreState store) {
+    List<ByteBuffer> sections = new ArrayList<>();
+    for (ByteSink out = new ByteSink(); store.save(out); ) {
+      sections.add(Packing.reader(out.take()));
+    }
+    return sections;
+  }
+}
