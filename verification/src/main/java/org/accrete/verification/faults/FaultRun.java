@@ -1,0 +1,42 @@
+package org.accrete.verification.faults;
+
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine;
+
+/** The {@code bin/fault-run} command. */
+@Command(
+    name = "fault-run",
+    description = "Checks Accrete's promises from outside, on real processes under faults.",
+    subcommands = {LocalCommand.class, RecordCommand.class, CheckCommand.class},
+    footer = {
+      "",
+      "  bin/fault-run local --record /tmp/run --seed 7 --faults 30",
+      "  bin/fault-run record --record /tmp/run --cluster a:7400,b:7400,c:7400 \\",
+      "      --token-file token --certificate cluster.pem --time 10m",
+      "  bin/fault-run check /tmp/run /tmp/run.faults",
+      "",
+      "Exit codes: 0 every promise was kept; 1 not; 2 the run itself went wrong."
+    })
+public final class FaultRun {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = CommandLine.ScopeType.INHERIT,
+      description = "Show this help.")
+  private boolean help;
+
+  public static void main(String[] arguments) {
+    System.exit(run(arguments));
+  }
+
+  static int run(String... arguments) {
+    return new CommandLine(new FaultRun())
+        .setExecutionExceptionHandler(
+            (problem, _, _) -> {
+              System.err.println("error: " + problem);
+              return 2;
+            })
+        .execute(arguments);
+  }
+}

@@ -1,0 +1,83 @@
+package org.accrete.verification.faults;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.io.PrintStream;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.Callable;
+import org.accrete.cli.local.ClusterFolder;
+import org.accrete.cli.local.Layout;
+import org.accrete.cli.local.LocalCluster;
+import org.accrete.cli.local.TemporaryCluster;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.cli.terminal.Units;
+import org.accrete.cluster.security.Credentials;
+import org.accrete.cluster.security.Tls;
+import org.accrete.verification.faults.clients.Crowd;
+import org.accrete.verification.faults.clients.Target;
+import org.accrete.verification.faults.history.Recorder;
+import org.accrete.verification.faults.local.Vandal;
+import org.accrete.verification.programs.Dice;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** Runs the clients, the faults and the checkers, all on this machine. */
+@Command(name = "local", description = "Start a cluster here, harm it under load, and check it.")
+final class LocalCommand implements Callable<Integer> {
+  @Mixin private Workload workload = new Workload();
+
+  @Option(names = "--faults", description = "How many. Default: ${DEFAULT-VALUE}, one of each kind.")
+  private int faults = 10;
+
+  @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
+  private int nodes = 6;
+
+  @Option(names = "--nodes-per-host", description = "Default: ${DEFAULT-VALUE}.")
+  private int nodesPerHost = 2;
+
+  @Option(names = "--memory", description = "Of each node. Default: ${DEFAULT-VALUE}.")
+  private String memory = "512M";
+
+  @Option(names = "--tls", description = "Encrypt all traffic.")
+  private boolean tls;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    Path faultList = Path.of(workload.record + ".faults");
+    Path logs = Path.of(workload.record + ".logs");
+    Terminal terminal = new Terminal(System.out, System.err, false, true);
+    try (TemporaryCluster temporary = new TemporaryCluster();
+        Recorder recorder = new Recorder(workload.record);
+        PrintStream done = new PrintStream(faultList.toFile(), UTF_8)) {
+      long bytes = Units.parseBytes(memory);
+      temporary.startProcesses(
+          nodes, new Layout.Settings(1, bytes, nodesPerHost, 0, tls, List.of()), terminal);
+      LocalCluster cluster = temporary.processes();
+      Vandal vandal = new Vandal(cluster, temporary.scratch(), new Dice(~workload.seed), terminal);
+      Crowd crowd = workload.start(target(cluster.folder()), recorder);
+      try {
+        for (int count = 0; count < faults; count++) {
+          String fault = vandal.strike().line();
+          done.println(fault);
+          System.err.println(fault);
+        }
+        crowd.dismiss(workload.grace());
+      } finally {
+        vandal.keepLogs(logs);
+      }
+    }
+    return CheckCommand.check(workload.record, faultList);
+  }
+
+  private Target target(ClusterFolder folder) throws IOException {
+    Credentials credentials = new Credentials(folder.credentials());
+    return new Target(
+        folder.layout().addresses(),
+        credentials.operatorToken(),
+        tls ? Optional.of(Tls.forClient(credentials.certificate())) : Optional.empty());
+  }
+}

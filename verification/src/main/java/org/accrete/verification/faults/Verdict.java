@@ -1,0 +1,80 @@
+package org.accrete.verification.faults;
+
+import java.io.PrintStream;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+import org.accrete.cluster.api.QueryStatus.State;
+import org.accrete.cluster.api.QueryStatus;
+import org.accrete.verification.faults.history.Event.Exchange;
+import org.accrete.verification.faults.history.Event.Loaded;
+import org.accrete.verification.faults.history.Event.Read;
+import org.accrete.verification.faults.history.Fault;
+import org.accrete.verification.faults.history.History;
+import org.accrete.verification.faults.history.Life;
+import org.accrete.verification.faults.promises.Costs;
+import org.accrete.verification.faults.promises.Promise;
+
+/** What a record comes to: how much was tried, and which promises were broken. */
+final class Verdict {
+  private static final int BREACHES_SHOWN = 8;
+
+  private Verdict() {}
+
+  /** Prints it, and returns whether every promise was kept. */
+  static boolean print(History history, PrintStream out) {
+    out.println("requests: " + history.all(Exchange.class).count());
+    out.println("faults: " + tally(history.faults().stream().map(Fault::what)));
+    out.println("loads: " + tally(history.all(Loaded.class).map(Verdict::outcome)));
+    out.println("queries: " + tally(history.lives().stream().map(Verdict::outcome)));
+    out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
+    out.println("seconds that a query lost to a crash: " + spread(Costs.reported(history)));
+    out.println("seconds from a crash to a new answer: " + spread(Costs.felt(history)));
+    boolean kept = true;
+    for (Promise promise : Promise.all()) {
+      List<String> breaches = promise.breaches(history).toList();
+      out.println(
+          promise.name() + (breaches.isEmpty() ? ": kept" : ": BROKEN " + breaches.size() + " times"));
+      breaches.stream().limit(BREACHES_SHOWN).forEach(breach -> out.println("    " + breach));
+      kept &= breaches.isEmpty();
+    }
+    return kept;
+  }
+
+  private static String outcome(Loaded load) {
+    return load.acknowledged() ? "acknowledged" : "refused";
+  }
+
+  private static String outcome(Read read) {
+    return read.complete() ? "complete" : "in progress";
+  }
+
+  private static String outcome(Life life) {
+    if (life.ending().isEmpty()) {
+      return life.statuses().isEmpty() ? "refused" : "unended";
+    }
+    QueryStatus status = life.ending().get().value();
+    if (status.state() == State.FAILED) {
+      return life.asked().expected().failure() == null ? "failed" : "failed as it must";
+    }
+    String state = status.state().name().toLowerCase(Locale.ROOT);
+    return status.recoveries().isEmpty() ? state : state + " after a recovery";
+  }
+
+  private static String tally(Stream<String> outcomes) {
+    Map<String, Integer> counts = new TreeMap<>();
+    outcomes.forEach(outcome -> counts.merge(outcome, 1, Integer::sum));
+    return counts.values().stream().mapToInt(count -> count).sum() + " " + counts;
+  }
+
+  private static String spread(Stream<Costs.Cost> costs) {
+    double[] seconds = costs.mapToDouble(Costs.Cost::seconds).sorted().toArray();
+    int count = seconds.length;
+    return count == 0
+        ? "none"
+        : "median %.1f, nine in ten %.1f, worst %.1f, of %d"
+            .formatted(seconds[count / 2], seconds[count * 9 / 10], seconds[count - 1], count);
+  }
+}

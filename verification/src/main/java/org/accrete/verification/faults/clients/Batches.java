@@ -1,0 +1,20 @@
+package org.accrete.verification.faults.clients;
+
+import java.util.List;
+import java.util.function.Consumer;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.rows.RowSource;
+
+/** Rows that are already in memory, each block a split. */
+record Batches(Heading heading, List<RowBlock> blocks) implements RowSource {
+  @Override
+  public int splits() {
+    return blocks.size();
+  }
+
+  @Override
+  public void read(int split, Consumer<RowBlock> receiver) {
+    receiver.accept(blocks.get(split));
+  }
+}

@@ -1,0 +1,103 @@
+package org.accrete.verification.faults.clients;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.accrete.client.Client;
+import org.accrete.client.ClusterError;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.verification.faults.history.Event.Finished;
+import org.accrete.verification.faults.history.Recorder;
+import org.accrete.verification.programs.Dice;
+
+/** Several analysts at work at once, and an onlooker who asks any node how things stand. */
+public final class Crowd {
+  private static final Duration BETWEEN_GLANCES = Duration.ofMillis(400);
+  private static final List<String> SIGHTS = List.of("cluster", "datasets", "cluster", "queries");
+
+  private final Target target;
+  private final Recorder recorder;
+  private final Dice dice;
+  private final Wiretap wiretap;
+  private final Client operator;
+  private final AtomicBoolean closing = new AtomicBoolean();
+  private final List<Thread> analysts = new ArrayList<>();
+  private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
+  private final Thread onlooker;
+
+  /** Starts them. The seed decides their work; the timing of a real cluster does the rest. */
+  public Crowd(Target target, Recorder recorder, long seed, int size, long mostRows) {
+    this.target = target;
+    this.recorder = recorder;
+    this.dice = new Dice(seed);
+    this.wiretap = target.tap("operator", target.operatorToken(), recorder);
+    this.operator = target.connect(wiretap, dice);
+    for (int number = 0; number < size; number++) {
+      Desk desk = new Desk("s" + seed + "a" + number, target, operator, recorder, dice.fork());
+      unfinished.add(desk.analyst);
+      analysts.add(Thread.ofPlatform().daemon().start(() -> work(desk, mostRows)));
+    }
+    onlooker = Thread.ofPlatform().daemon().start(this::lookOn);
+  }
+
+  /** Whether every node is up with its share, and everything has its copies. */
+  public static boolean isWhole(ClusterStatus status) {
+    return status.underReplicated() == 0
+        && status.nodes().stream()
+            .allMatch(node -> node.state() == ClusterStatus.State.UP && node.partitions() > 0);
+  }
+
+  /** Call it once the faults have stopped: gives the work and the repairs so long to finish. */
+  public void dismiss(Duration grace) throws InterruptedException {
+    closing.set(true);
+    long deadline = Recorder.now() + grace.toMillis();
+    for (Thread analyst : analysts) {
+      analyst.join(Duration.ofMillis(deadline - Recorder.now()));
+    }
+    onlooker.interrupt();
+    onlooker.join();
+    Thread repairs = Thread.ofPlatform().daemon().start(this::awaitRepairs);
+    repairs.join(Duration.ofMillis(deadline - Recorder.now()));
+    recorder.write(new Finished(Recorder.now(), unfinished.stream().sorted().toList()));
+    repairs.interrupt();
+    analysts.forEach(Thread::interrupt);
+  }
+
+  private void work(Desk desk, long mostRows) {
+    try {
+      new Analyst(desk, mostRows).work(closing);
+      unfinished.remove(desk.analyst);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException | ClusterError _) {
+      // Dismissed, and on record as unfinished.
+    }
+  }
+
+  private void lookOn() {
+    try {
+      for (int turn = 0; ; turn++) {
+        wiretap.glance(dice.pick(target.addresses()), "GET", SIGHTS.get(turn % SIGHTS.size()));
+        Thread.sleep(BETWEEN_GLANCES);
+      }
+    } catch (InterruptedException _) {
+      // Dismissed.
+    }
+  }
+
+  private void awaitRepairs() {
+    try {
+      operator.datasets();
+      while (!isWhole(operator.cluster())) {
+        Thread.sleep(BETWEEN_GLANCES);
+      }
+    } catch (InterruptedException | ClusterError _) {
+      // The last status on record shows what is missing.
+    }
+  }
+}

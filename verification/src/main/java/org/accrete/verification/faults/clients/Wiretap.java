@@ -1,0 +1,75 @@
+package org.accrete.verification.faults.clients;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.ThreadLocalRandom;
+import org.accrete.client.Request;
+import org.accrete.client.Transport;
+import org.accrete.cluster.api.Reply;
+import org.accrete.verification.faults.history.Event.Exchange;
+import org.accrete.verification.faults.history.Recorder;
+
+/**
+ * Records every request with its reply. It also mislays some replies to requests that change
+ * something, so that the client repeats them at another node, as it would after a crash.
+ */
+record Wiretap(String analyst, Transport transport, Recorder recorder) implements Transport {
+  private static final String ROOT = "/api/v1/";
+  private static final double CHANCE_TO_MISLAY = 0.05;
+  private static final Duration LONGEST_GLANCE = Duration.ofSeconds(2);
+
+  @Override
+  public Reply exchange(String node, Request request) throws IOException {
+    long sent = Recorder.now();
+    Reply reply;
+    try {
+      reply = transport.exchange(node, request);
+    } catch (IOException e) {
+      record(sent, node, request, 0, e.toString());
+      throw e;
+    }
+    record(sent, node, request, reply.status(), text(reply.contentType(), reply.body()));
+    if (!request.method().equals("GET")
+        && ThreadLocalRandom.current().nextDouble() < CHANCE_TO_MISLAY) {
+      throw new IOException("the reply was mislaid on purpose");
+    }
+    return reply;
+  }
+
+  /** Asks one node once, only so that its answer is on record. Waits for it a short while. */
+  void glance(String node, String method, String path) throws InterruptedException {
+    Request request =
+        new Request(method, ROOT + path, "application/json", new byte[0], Duration.ZERO, false);
+    Runnable attempt =
+        () -> {
+          try {
+            exchange(node, request);
+          } catch (IOException _) {
+            // That is on record too.
+          }
+        };
+    // A paused node's late answer is the most likely to be stale, so the attempt is left running.
+    Thread.startVirtualThread(attempt).join(LONGEST_GLANCE);
+  }
+
+  private void record(long sent, String node, Request request, int status, String reply) {
+    String target = request.target().substring(ROOT.length());
+    recorder.write(
+        new Exchange(
+            sent,
+            Recorder.now(),
+            analyst,
+            node,
+            request.method(),
+            target,
+            text(request.contentType(), request.body()),
+            status,
+            target.equals("tokens") ? "a secret" : reply));
+  }
+
+  private static String text(String contentType, byte[] body) {
+    return contentType.contains("json") ? new String(body, UTF_8) : body.length + " bytes";
+  }
+}

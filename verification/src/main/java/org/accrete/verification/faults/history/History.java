@@ -1,0 +1,105 @@
+package org.accrete.verification.faults.history;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.cluster.api.Dataset;
+import org.accrete.cluster.api.Json;
+import org.accrete.cluster.api.QueryStatus;
+import org.accrete.verification.faults.history.Event.Asked;
+import org.accrete.verification.faults.history.Event.Dropping;
+import org.accrete.verification.faults.history.Event.Exchange;
+import org.accrete.verification.faults.history.Event.Read;
+
+/** A record and its faults, arranged for the checkers. Every reply counts, also unwanted ones. */
+public final class History {
+  private final List<Event> events;
+  private final List<Fault> faults;
+  private final List<Life> lives;
+
+  public History(List<Event> events, List<Fault> faults) {
+    this.events = events;
+    this.faults = faults;
+    Map<String, List<Seen<QueryStatus>>> statuses =
+        statuses().collect(Collectors.groupingBy(seen -> seen.value().program()));
+    Map<String, List<Read>> reads = all(Read.class).collect(Collectors.groupingBy(Read::name));
+    this.lives =
+        all(Asked.class)
+            .map(
+                asked ->
+                    new Life(
+                        asked,
+                        statuses.getOrDefault(asked.name(), List.of()),
+                        reads.getOrDefault(asked.name(), List.of())))
+            .toList();
+  }
+
+  public <T extends Event> Stream<T> all(Class<T> type) {
+    return events.stream().filter(type::isInstance).map(type::cast);
+  }
+
+  public List<Fault> faults() {
+    return faults;
+  }
+
+  public List<Life> lives() {
+    return lives;
+  }
+
+  public Optional<Life> life(String name) {
+    return lives.stream().filter(life -> life.name().equals(name)).findFirst();
+  }
+
+  public List<Seen<ClusterStatus>> clusters() {
+    return replies("GET cluster", ClusterStatus.class).toList();
+  }
+
+  public List<Seen<Dataset.Listing>> datasets() {
+    return replies("GET datasets", Dataset.Listing.class).toList();
+  }
+
+  /** When a client first set about deleting the data set or query; never, if none did. */
+  public long droppedAt(String subject) {
+    return all(Dropping.class)
+        .filter(dropping -> dropping.subject().equals(subject))
+        .mapToLong(Dropping::at)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** Whether a fault of one of these kinds was in force at some time in the span. */
+  public boolean suffered(long from, long to, Fault.Kind... kinds) {
+    return faults.stream()
+        .anyMatch(fault -> List.of(kinds).contains(fault.kind()) && fault.overlaps(from, to));
+  }
+
+  /** The successful replies to requests whose method and target match, as they arrived. */
+  public <T> Stream<Seen<T>> replies(String request, Class<T> type) {
+    Predicate<String> wanted = Pattern.compile(request).asMatchPredicate();
+    return all(Exchange.class)
+        .filter(each -> each.status() == 200 && wanted.test(each.method() + " " + each.target()))
+        .sorted(Comparator.comparingLong(Exchange::answered))
+        .map(each -> new Seen<>(each, Json.decode(type, each.reply().getBytes(UTF_8))));
+  }
+
+  private Stream<Seen<QueryStatus>> statuses() {
+    Stream<Seen<QueryStatus>> listed =
+        replies("GET queries", QueryStatus.Listing.class)
+            .flatMap(
+                seen ->
+                    seen.value().queries().stream()
+                        .map(status -> new Seen<>(seen.exchange(), status)));
+    return Stream.concat(
+            listed,
+            replies("POST queries(/[^/]+/cancel)?|GET queries/[^/]+", QueryStatus.class))
+        .sorted(Comparator.comparingLong(Seen::answered));
+  }
+}

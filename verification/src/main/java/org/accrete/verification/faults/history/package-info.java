@@ -1,0 +1,2 @@
+/** The record of a fault run: what it holds, and how it is written and read. */
+package org.accrete.verification.faults.history;

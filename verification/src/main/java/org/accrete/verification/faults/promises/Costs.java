@@ -1,0 +1,67 @@
+package org.accrete.verification.faults.promises;
+
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.cluster.api.QueryStatus.State;
+import org.accrete.cluster.api.QueryStatus;
+import org.accrete.verification.faults.history.Event.Exchange;
+import org.accrete.verification.faults.history.Fault;
+import org.accrete.verification.faults.history.History;
+import org.accrete.verification.faults.history.Life;
+import org.accrete.verification.faults.history.Seen;
+
+/**
+ * What faults cost, in seconds: as the cluster reports it, and as its clients felt it. Times that a
+ * fault of another kind has a share in are left out, since no bound is promised for those.
+ */
+public final class Costs {
+  private static final Fault.Kind[] UNBOUNDED = {
+    Fault.Kind.PARTITION, Fault.Kind.OUTAGE, Fault.Kind.FULL_DISK, Fault.Kind.NUISANCE
+  };
+
+  /** A number of seconds, and what they were spent on. */
+  public record Cost(double seconds, String what) {}
+
+  private Costs() {}
+
+  /** The {@code lost_seconds} of every recovery. */
+  public static Stream<Cost> reported(History history) {
+    return history.lives().stream().flatMap(life -> reported(history, life));
+  }
+
+  /** From each crash until some query that was submitted after it was complete. */
+  public static Stream<Cost> felt(History history) {
+    return history.faults().stream()
+        .filter(fault -> fault.kind() == Fault.Kind.CRASH)
+        .flatMap(fault -> felt(history, fault).stream());
+  }
+
+  private static Stream<Cost> reported(History history, Life life) {
+    return life.ending().stream()
+        .flatMap(ending -> ending.value().recoveries().stream())
+        .filter(recovery -> isBounded(history, life, recovery))
+        .map(recovery -> new Cost(recovery.lostSeconds(), life.name() + ": " + recovery.cause()));
+  }
+
+  private static boolean isBounded(History history, Life life, QueryStatus.Recovery recovery) {
+    // The submission took effect between the asking and the first status.
+    long offset = Math.round(recovery.atSeconds() * 1000);
+    long from = life.asked().at() + offset;
+    long latest = life.statuses().getFirst().answered() + offset;
+    return !history.suffered(from, latest + Math.round(recovery.lostSeconds() * 1000), UNBOUNDED);
+  }
+
+  private static Optional<Cost> felt(History history, Fault crash) {
+    long end = history.all(Exchange.class).mapToLong(Exchange::answered).max().orElse(0);
+    long resumed =
+        history.lives().stream()
+            .filter(life -> life.asked().at() > crash.begun() && life.endedAs(State.COMPLETE))
+            .flatMap(life -> life.ending().stream())
+            .mapToLong(Seen::answered)
+            .min()
+            .orElse(end);
+    return history.suffered(crash.begun(), resumed, UNBOUNDED)
+        ? Optional.empty()
+        : Optional.of(new Cost((resumed - crash.begun()) / 1e3, crash.line()));
+  }
+}

@@ -1,0 +1,46 @@
+package org.accrete.verification.faults.promises;
+
+import java.util.stream.Stream;
+import org.accrete.cluster.api.Problem;
+import org.accrete.cluster.api.QueryStatus.State;
+import org.accrete.verification.faults.history.Event.Refused;
+import org.accrete.verification.faults.history.History;
+import org.accrete.verification.faults.history.Life;
+
+/**
+ * Clients ride out every fault: a data set that was acknowledged can be queried, and a query and
+ * its answer can be read until they are dropped. Only new work may be refused, for a partition or a
+ * full disk, and a snapshot of a query that has come to nothing.
+ */
+final class RefusesOnlyWithCause implements Promise {
+  @Override
+  public Stream<String> breaches(History history) {
+    return history
+        .all(Refused.class)
+        .filter(refused -> !hasCause(history, refused))
+        .map(Refused::toString);
+  }
+
+  private static boolean hasCause(History history, Refused refused) {
+    boolean excused =
+        refused.kind() == Problem.Kind.FAILED
+            && FailsOnlyWithCause.isExcused(
+                history, refused.begun(), refused.ended(), refused.message());
+    return switch (refused.action()) {
+      case LOAD, SUBMIT -> excused;
+      case SNAPSHOT ->
+          excused
+              || history
+                  .life(refused.subject())
+                  .filter(life -> hadComeToNothing(life, refused.ended()))
+                  .isPresent();
+      case FOLLOW, CANCEL, FETCH, DROP -> false;
+    };
+  }
+
+  private static boolean hadComeToNothing(Life life, long time) {
+    return (life.endedAs(State.FAILED) || life.endedAs(State.CANCELLED))
+        && life.statuses().stream()
+            .allMatch(seen -> seen.sent() <= time || seen.value().state().ended());
+  }
+}
