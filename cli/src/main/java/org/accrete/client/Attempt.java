@@ -17,7 +17,7 @@ public final class Attempt {
     thread = Thread.ofPlatform().daemon().unstarted(() -> work.accept(this));
   }
 
-  static Attempt start(Consumer<Attempt> work) {
+  public static Attempt start(Consumer<Attempt> work) {
     Attempt attempt = new Attempt(work);
     attempt.thread.start();
     return attempt;

@@ -4,7 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.time.Duration;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import org.accrete.client.Attempt;
 import org.accrete.client.Request;
 import org.accrete.client.Transport;
 import org.accrete.cluster.api.Reply;
@@ -21,11 +24,11 @@ record Wiretap(String analyst, Transport transport, Recorder recorder) implement
   private static final Duration LONGEST_GLANCE = Duration.ofSeconds(2);
 
   @Override
-  public Reply exchange(String node, Request request) throws IOException {
+  public Reply exchange(String node, Request request, Attempt attempt) throws IOException {
     long sent = Recorder.now();
     Reply reply;
     try {
-      reply = transport.exchange(node, request);
+      reply = transport.exchange(node, request, attempt);
     } catch (IOException e) {
       record(sent, node, request, 0, e.toString());
       throw e;
@@ -42,16 +45,18 @@ record Wiretap(String analyst, Transport transport, Recorder recorder) implement
   void glance(String node, String method, String path) throws InterruptedException {
     Request request =
         new Request(method, ROOT + path, "application/json", new byte[0], Duration.ZERO, false);
-    Runnable attempt =
-        () -> {
+    CountDownLatch done = new CountDownLatch(1);
+    Attempt.start(
+        attempt -> {
           try {
-            exchange(node, request);
+            exchange(node, request, attempt);
           } catch (IOException _) {
             // That is on record too.
           }
-        };
+          done.countDown();
+        });
     // A paused node's late answer is the most likely to be stale, so the attempt is left running.
-    Thread.startVirtualThread(attempt).join(LONGEST_GLANCE);
+    boolean _ = done.await(LONGEST_GLANCE.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void record(long sent, String node, Request request, int status, String reply) {

@@ -1,0 +1,140 @@
+package org.accrete.verification.faults.promises;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.accrete.verification.faults.history.Fault;
+import org.accrete.verification.faults.history.History;
+import org.accrete.verification.faults.history.Recorder;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Each checker passes an honest record, and objects to one that is doctored to break it. */
+class CheckersTest {
+  private static final String CRASH = "3 4 crash b:1 kill";
+
+  /** A load, then a query that is snapshot twice and lives through a crash. */
+  private static final String HONEST =
+      """
+      100 GET cluster {cluster pid=7 copies=0 state=up}
+      Loaded {'begun':200,'ended':300,'dataset':'d','rows':10,'acknowledged':true}
+      400 GET datasets {datasets rows=10}
+      Asked {'at':1000,'name':'q.dl','analyst':'vera','expected':{'outputs':{'r':{'rows':2,'digest':255}}}}
+      1100 POST queries {status id=1 state=queued}
+      1200 GET queries/1 {status id=1 state=running stages=1}
+      Read {'begun':1300,'ended':1400,'name':'q.dl','snapshot':1,'complete':false,'outputs':{'r':{'whole':{'rows':1,'digest':1},'mark':'min','sample':{'5':'9'}}}}
+      1500 GET queries/1/outputs/r?format=json&limit=1&snapshot=1 {'complete':false,'rows':[]}
+      3500 GET queries/1 {status id=1 state=recovering stages=1}
+      Read {'begun':4300,'ended':4400,'name':'q.dl','snapshot':2,'complete':false,'outputs':{'r':{'whole':{'rows':2,'digest':2},'mark':'min','sample':{'5':'7','6':'4'}}}}
+      4500 GET queries/1 {status id=1 state=running stages=1}
+      5000 GET queries/1 {status id=1 state=complete stages=2 digest=ff lost=2}
+      5100 GET queries/1/outputs/r?format=json&limit=1 {'complete':true,'rows':[]}
+      Read {'begun':5200,'ended':5300,'name':'q.dl','complete':true,'outputs':{'r':{'whole':{'rows':2,'digest':255},'mark':'min','sample':{'5':'6','6':'4'}}}}
+      Asked {'at':6000,'name':'p.dl','analyst':'vera','expected':{'outputs':{}}}
+      6100 POST queries {status id=2 name=p.dl state=complete}
+      7000 GET datasets {datasets rows=10}
+      8000 GET cluster {cluster pid=8 copies=0 state=up}
+      Finished {'at':9000,'unfinished':[]}
+      """;
+
+  private static final String END = "Finished";
+  private static final String LAST_STATUS = "state=complete stages=2 digest=ff lost=2";
+
+  private record Forgery(Class<? extends Promise> breaks, String truth, String lie) {}
+
+  private static final List<Forgery> FORGERIES =
+      List.of(
+          new Forgery(CompleteMeansExact.class, "digest=ff", "digest=fe"),
+          new Forgery(CompleteMeansExact.class, "'digest':255},'mark'", "'digest':254},'mark'"),
+          new Forgery(CompleteMeansExact.class, "{'outputs':{}}", "{'outputs':{},'failure':'x'}"),
+          new Forgery(NoAnswerBeforeTheEnd.class, "5100 GET", "4000 GET"),
+          new Forgery(NoAnswerBeforeTheEnd.class, "state=recovering", "state=recovering digest=ff"),
+          new Forgery(
+              AcknowledgedLoadsSurvive.class,
+              "7000 GET datasets {datasets rows=10}",
+              "7000 GET datasets {'datasets':[]}"),
+          new Forgery(CrashesCostUnderAMinute.class, "lost=2", "lost=61"),
+          new Forgery(CrashesCostUnderAMinute.class, "6100 POST", "64000 POST"),
+          new Forgery(QueriesNeverRestart.class, "recovering stages=1", "recovering stages=0"),
+          new Forgery(SnapshotsAreLabelled.class, "2,'complete':false", "2,'complete':true"),
+          new Forgery(SnapshotsAreLabelled.class, "{'complete':false", "{'complete':true"),
+          new Forgery(SnapshotsNeverRegress.class, "{'5':'9'}", "{'5':'6'}"),
+          new Forgery(SnapshotsNeverRegress.class, "{'5':'9'}", "{'8':'9'}"),
+          new Forgery(SnapshotsNeverRegress.class, "'7','6':'4'", "'7','6':'3'"),
+          new Forgery(SnapshotsNeverRegress.class, "'snapshot':2", "'snapshot':0"),
+          new Forgery(SnapshotsNeverRegress.class, "{'rows':1,", "{'rows':3,"),
+          new Forgery(LoadsAreAllOrNothing.class, "{datasets rows=10}", "{datasets rows=20}"),
+          new Forgery(LoadsAreAllOrNothing.class, "'acknowledged':true", "'acknowledged':false"),
+          added(EndingsAreFinal.class, "8500 GET queries/1 {status id=1 state=running stages=2}"),
+          added(RequestsTakeEffectOnce.class, "1150 POST queries {status id=3 state=queued}"),
+          new Forgery(RequestsTakeEffectOnce.class, "id=2", "id=1"),
+          new Forgery(FailsOnlyWithCause.class, LAST_STATUS, "state=failed reason=crash"),
+          new Forgery(FailsOnlyWithCause.class, LAST_STATUS, "state=cancelled"),
+          new Forgery(FailsOnlyWithCause.class, "state=recovering", "state=stalled"),
+          added(
+              RefusesOnlyWithCause.class,
+              "Refused {'begun':8100,'ended':8200,'action':'fetch','subject':'q.dl',"
+                  + "'kind':'not_found','message':'gone'}"),
+          added(
+              WorkIsItsOwners.class,
+              "Exchange {'sent':1,'answered':2,'analyst':'stranger','node':'a:1',"
+                  + "'method':'DELETE','target':'datasets/d','request':'','status':200,'reply':''}"),
+          new Forgery(FinishesOnceFaultsStop.class, LAST_STATUS, "state=running stages=1"),
+          new Forgery(FinishesOnceFaultsStop.class, "'unfinished':[]", "'unfinished':['vera']"),
+          new Forgery(RedundancyReturns.class, "pid=8 copies=0", "pid=8 copies=1"),
+          new Forgery(RedundancyReturns.class, "8 copies=0 state=up", "8 copies=0 state=down"),
+          added(NodesDieOnlyWhenKilled.class, "8500 GET cluster {cluster pid=9 copies=0 state=up}"));
+
+  @TempDir Path folder;
+
+  @Test
+  void theHonestRecordKeepsEveryPromise() throws IOException {
+    assertEquals(Set.of(), broken(HONEST, CRASH));
+  }
+
+  @Test
+  void everyForgeryIsCaughtByItsChecker() throws IOException {
+    for (Forgery forgery : FORGERIES) {
+      assertTrue(HONEST.contains(forgery.truth()), forgery.toString());
+      Set<Class<?>> broken = broken(HONEST.replace(forgery.truth(), forgery.lie()), CRASH);
+      assertTrue(broken.contains(forgery.breaks()), forgery + " broke only " + broken);
+    }
+  }
+
+  @Test
+  void everyCheckerHasAForgery() {
+    assertEquals(
+        Promise.all().stream().map(Object::getClass).collect(Collectors.toSet()),
+        FORGERIES.stream().map(Forgery::breaks).collect(Collectors.toSet()));
+  }
+
+  @Test
+  void aFullDiskExcusesOnlyAFailureThatNamesIt() throws IOException {
+    String fault = "3 4 full-disk b:1 filled";
+    String failed = HONEST.replace(LAST_STATUS, "state=failed reason=disk");
+
+    assertFalse(broken(failed, fault).contains(FailsOnlyWithCause.class));
+    assertTrue(broken(failed, CRASH).contains(FailsOnlyWithCause.class));
+    assertTrue(broken(failed.replace("=disk", "=other"), fault).contains(FailsOnlyWithCause.class));
+  }
+
+  private static Forgery added(Class<? extends Promise> breaks, String line) {
+    return new Forgery(breaks, END, line + "\n" + END);
+  }
+
+  private Set<Class<?>> broken(String shorthand, String fault) throws IOException {
+    Path record = Files.write(folder.resolve("record"), Shorthand.expand(shorthand));
+    History history = new History(Recorder.read(record), List.of(Fault.parse(fault)));
+    return Promise.all().stream()
+        .filter(promise -> promise.breaches(history).findAny().isPresent())
+        .map(Object::getClass)
+        .collect(Collectors.toSet());
+  }
+}
