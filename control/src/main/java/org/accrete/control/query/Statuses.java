@@ -30,7 +30,8 @@ final class Statuses {
     this.losses = losses;
   }
 
-  QueryStatus of(Submission submission, boolean withStages) {
+  /** Only a detailed status has the stages, and the relations that are just counted. */
+  QueryStatus of(Submission submission, boolean detailed) {
     long query = submission.query();
     Optional<Ending> ending = state.find(Ending.class, query);
     History history =
@@ -61,8 +62,10 @@ final class Statuses {
                     (setback.atMillis() - submission.atMillis()) / 1e3,
                     (setback.redoneAtMillis().orElse(nowMillis) - setback.atMillis()) / 1e3))
             .toList(),
-        ending.map(this::outputs).orElse(List.of()),
-        withStages ? history.stages() : List.of());
+        ending.map(this::outputs).orElse(List.of()).stream()
+            .filter(output -> detailed || isOutput(submission, output.relation()))
+            .toList(),
+        detailed ? history.stages() : List.of());
   }
 
   private Condition condition(Run run, History history) {
@@ -77,6 +80,10 @@ final class Statuses {
         .openSetback()
         .map(setback -> new Condition(QueryStatus.State.RECOVERING, setback.cause()))
         .orElse(new Condition(QueryStatus.State.RUNNING, run.waiting));
+  }
+
+  private static boolean isOutput(Submission submission, String relation) {
+    return submission.outputs().stream().anyMatch(heading -> heading.relation().equals(relation));
   }
 
   private List<QueryStatus.Output> outputs(Ending ending) {
