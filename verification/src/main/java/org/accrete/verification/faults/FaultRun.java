@@ -1,8 +1,8 @@
 package org.accrete.verification.faults;
 
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine;
 
 /** The {@code bin/fault-run} command. */
 @Command(
@@ -24,7 +24,7 @@ public final class FaultRun {
       usageHelp = true,
       scope = CommandLine.ScopeType.INHERIT,
       description = "Show this help.")
-  private boolean help;
+  boolean help;
 
   public static void main(String[] arguments) {
     System.exit(run(arguments));
@@ -32,11 +32,10 @@ public final class FaultRun {
 
   static int run(String... arguments) {
     return new CommandLine(new FaultRun())
-        .setExecutionExceptionHandler(
-            (problem, _, _) -> {
-              System.err.println("error: " + problem);
-              return 2;
-            })
+        .setExecutionExceptionHandler((problem, _, _) -> {
+          System.err.println("error: " + problem);
+          return 2;
+        })
         .execute(arguments);
   }
 }

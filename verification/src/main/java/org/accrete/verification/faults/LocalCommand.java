@@ -30,7 +30,9 @@ import picocli.CommandLine.Option;
 final class LocalCommand implements Callable<Integer> {
   @Mixin private Workload workload = new Workload();
 
-  @Option(names = "--faults", description = "How many. Default: ${DEFAULT-VALUE}, one of each kind.")
+  @Option(
+      names = "--faults",
+      description = "How many. Default: ${DEFAULT-VALUE}, one of each kind.")
   private int faults = 10;
 
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")

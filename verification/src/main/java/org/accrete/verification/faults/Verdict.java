@@ -6,8 +6,8 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Loaded;
 import org.accrete.verification.faults.history.Event.Read;
@@ -36,7 +36,8 @@ final class Verdict {
     for (Promise promise : Promise.all()) {
       List<String> breaches = promise.breaches(history).toList();
       out.println(
-          promise.name() + (breaches.isEmpty() ? ": kept" : ": BROKEN " + breaches.size() + " times"));
+          promise.name()
+              + (breaches.isEmpty() ? ": kept" : ": BROKEN " + breaches.size() + " times"));
       breaches.stream().limit(BREACHES_SHOWN).forEach(breach -> out.println("    " + breach));
       kept &= breaches.isEmpty();
     }

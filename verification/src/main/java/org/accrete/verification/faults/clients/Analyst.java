@@ -42,7 +42,8 @@ final class Analyst {
       }
     }
     results.forEach(Inquiry::conclude);
-    for (Question question : Stream.concat(ledger.audit().stream(), studies.stream().limit(1)).toList()) {
+    for (Question question :
+        Stream.concat(ledger.audit().stream(), studies.stream().limit(1)).toList()) {
       Inquiry.submit(desk, question, null).ifPresent(Inquiry::conclude);
     }
   }

@@ -45,11 +45,15 @@ public final class Crowd {
     onlooker = Thread.ofPlatform().daemon().start(this::lookOn);
   }
 
-  /** Whether every node is up with its share, and everything has its copies. */
-  public static boolean isWhole(ClusterStatus status) {
+  /** Whether every node is up, and everything has its copies. */
+  public static boolean isSafe(ClusterStatus status) {
     return status.underReplicated() == 0
-        && status.nodes().stream()
-            .allMatch(node -> node.state() == ClusterStatus.State.UP && node.partitions() > 0);
+        && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP);
+  }
+
+  /** Whether, besides, every node has its share. */
+  public static boolean isWhole(ClusterStatus status) {
+    return isSafe(status) && status.nodes().stream().allMatch(node -> node.partitions() > 0);
   }
 
   /** Call it once the faults have stopped: gives the work and the repairs so long to finish. */

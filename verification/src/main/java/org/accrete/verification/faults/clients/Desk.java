@@ -8,10 +8,10 @@ import java.util.function.Function;
 import org.accrete.client.Client;
 import org.accrete.client.ClusterError;
 import org.accrete.cluster.api.Dataset;
+import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Event.Dropping;
 import org.accrete.verification.faults.history.Event.Loaded;
 import org.accrete.verification.faults.history.Event.Refused;
-import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.Dice;
 

@@ -46,15 +46,14 @@ record Wiretap(String analyst, Transport transport, Recorder recorder) implement
     Request request =
         new Request(method, ROOT + path, "application/json", new byte[0], Duration.ZERO, false);
     CountDownLatch done = new CountDownLatch(1);
-    Attempt.start(
-        attempt -> {
-          try {
-            exchange(node, request, attempt);
-          } catch (IOException _) {
-            // That is on record too.
-          }
-          done.countDown();
-        });
+    Attempt.start(attempt -> {
+      try {
+        exchange(node, request, attempt);
+      } catch (IOException _) {
+        // That is on record too.
+      }
+      done.countDown();
+    });
     // A paused node's late answer is the most likely to be stale, so the attempt is left running.
     boolean _ = done.await(LONGEST_GLANCE.toMillis(), TimeUnit.MILLISECONDS);
   }

@@ -33,12 +33,11 @@ public final class History {
     Map<String, List<Read>> reads = all(Read.class).collect(Collectors.groupingBy(Read::name));
     this.lives =
         all(Asked.class)
-            .map(
-                asked ->
-                    new Life(
-                        asked,
-                        statuses.getOrDefault(asked.name(), List.of()),
-                        reads.getOrDefault(asked.name(), List.of())))
+            .map(asked ->
+                new Life(
+                    asked,
+                    statuses.getOrDefault(asked.name(), List.of()),
+                    reads.getOrDefault(asked.name(), List.of())))
             .toList();
   }
 
@@ -93,13 +92,10 @@ public final class History {
   private Stream<Seen<QueryStatus>> statuses() {
     Stream<Seen<QueryStatus>> listed =
         replies("GET queries", QueryStatus.Listing.class)
-            .flatMap(
-                seen ->
-                    seen.value().queries().stream()
-                        .map(status -> new Seen<>(seen.exchange(), status)));
+            .flatMap(seen ->
+                seen.value().queries().stream().map(status -> new Seen<>(seen.exchange(), status)));
     return Stream.concat(
-            listed,
-            replies("POST queries(/[^/]+/cancel)?|GET queries/[^/]+", QueryStatus.class))
+            listed, replies("POST queries(/[^/]+/cancel)?|GET queries/[^/]+", QueryStatus.class))
         .sorted(Comparator.comparingLong(Seen::answered));
   }
 }

@@ -2,8 +2,8 @@ package org.accrete.verification.faults.history;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Asked;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Read;

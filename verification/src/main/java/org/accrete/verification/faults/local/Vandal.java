@@ -4,6 +4,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import org.accrete.cli.local.LocalCluster;
@@ -61,21 +62,21 @@ public final class Vandal {
     }
     Blow blow = planned.removeLast();
     Thread.sleep(dice.between(500, 3000));
-    List<ClusterStatus.Member> victims = victims(blow, awaitWhole());
+    List<ClusterStatus.Member> victims = victims(blow, awaitCopies());
     if (blow == Blow.OLD_DISK) {
       backUp(victims);
-      awaitWhole();
+      awaitCopies();
     }
     long begun = Recorder.now();
     deal(blow, victims);
     cluster.start(terminal);
     boolean oneHost = victims.stream().map(ClusterStatus.Member::host).distinct().count() == 1;
     return new Fault(
-            begun,
-            Recorder.now(),
-            oneHost ? Fault.Kind.CRASH : Fault.Kind.OUTAGE,
-            victims.stream().map(ClusterStatus.Member::id).toList(),
-            blow.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+        begun,
+        Recorder.now(),
+        oneHost ? Fault.Kind.CRASH : Fault.Kind.OUTAGE,
+        victims.stream().map(ClusterStatus.Member::id).toList(),
+        blow.name().toLowerCase(Locale.ROOT).replace('_', ' '));
   }
 
   /** Copies the nodes' logs to a folder that outlasts the cluster. */
@@ -86,6 +87,8 @@ public final class Vandal {
 
   private List<ClusterStatus.Member> victims(Blow blow, List<ClusterStatus.Member> nodes) {
     List<ClusterStatus.Member> shuffled = dice.shuffled(nodes);
+    // A node that has only just returned owns nothing, and would not be missed.
+    shuffled.sort(Comparator.comparing(node -> node.partitions() == 0));
     ClusterStatus.Member any = shuffled.getFirst();
     return switch (blow) {
       case KILL, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> List.of(any);
@@ -142,11 +145,11 @@ public final class Vandal {
     Thread.sleep(dice.between(2000, 5000));
   }
 
-  private List<ClusterStatus.Member> awaitWhole() throws InterruptedException {
+  private List<ClusterStatus.Member> awaitCopies() throws InterruptedException {
     long deadline = Recorder.now() + TIME_TO_MEND.toMillis();
     while (true) {
       ClusterStatus status = client.cluster();
-      if (Crowd.isWhole(status)) {
+      if (Crowd.isSafe(status)) {
         return status.nodes();
       }
       if (Recorder.now() > deadline) {

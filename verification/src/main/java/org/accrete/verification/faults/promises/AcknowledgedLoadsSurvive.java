@@ -22,7 +22,8 @@ final class AcknowledgedLoadsSurvive implements Promise {
       Appends appends, long dropped, List<Seen<Dataset.Listing>> listings) {
     return listings.stream()
         .filter(seen -> seen.answered() < dropped)
-        .filter(seen -> shown(seen.value(), appends.dataset()) < appends.acknowledgedBy(seen.sent()))
+        .filter(
+            seen -> shown(seen.value(), appends.dataset()) < appends.acknowledgedBy(seen.sent()))
         .map(seen -> "%s lacks acknowledged rows %s".formatted(appends.dataset(), seen.where()))
         .limit(1);
   }

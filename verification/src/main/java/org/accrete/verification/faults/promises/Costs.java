@@ -2,8 +2,8 @@ package org.accrete.verification.faults.promises;
 
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;

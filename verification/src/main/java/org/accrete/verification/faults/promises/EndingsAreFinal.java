@@ -1,8 +1,8 @@
 package org.accrete.verification.faults.promises;
 
 import java.util.stream.Stream;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;
 import org.accrete.verification.faults.history.Seen;
@@ -20,11 +20,9 @@ final class EndingsAreFinal implements Promise {
     return life.statuses().stream()
         .filter(seen -> seen.value().state() != ended)
         .filter(seen -> seen.value().state().ended() || seen.sent() > ending.answered())
-        .map(
-            seen ->
-                "%s was %s %s, and then %s %s"
-                    .formatted(
-                        life.name(), ended, ending.where(), seen.value().state(), seen.where()))
+        .map(seen ->
+            "%s was %s %s, and then %s %s"
+                .formatted(life.name(), ended, ending.where(), seen.value().state(), seen.where()))
         .limit(1);
   }
 }

@@ -21,19 +21,19 @@ final class FailsOnlyWithCause implements Promise {
     List<Exchange> cancels =
         history.all(Exchange.class).filter(each -> each.target().endsWith("/cancel")).toList();
     return history.lives().stream()
-        .flatMap(
-            life ->
-                life.statuses().stream()
-                    .map(Seen::value)
-                    .filter(status -> !hasCause(history, life, status, cancels))
-                    .map(status -> life.name() + " is " + status.state() + ": " + status.reason())
-                    .limit(1));
+        .flatMap(life ->
+            life.statuses().stream()
+                .map(Seen::value)
+                .filter(status -> !hasCause(history, life, status, cancels))
+                .map(status -> life.name() + " is " + status.state() + ": " + status.reason())
+                .limit(1));
   }
 
   /** Whether work in this span may fail with this message through no fault of its own. */
   static boolean isExcused(History history, long from, long to, String message) {
     return history.suffered(from, to, Fault.Kind.PARTITION)
-        || (history.suffered(from, to, Fault.Kind.FULL_DISK) && message.matches("(?is).*(disk|space).*"));
+        || (history.suffered(from, to, Fault.Kind.FULL_DISK)
+            && message.matches("(?is).*(disk|space).*"));
   }
 
   private static boolean hasCause(

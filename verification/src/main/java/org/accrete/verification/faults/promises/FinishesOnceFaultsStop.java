@@ -12,7 +12,8 @@ final class FinishesOnceFaultsStop implements Promise {
     Stream<String> queries =
         history.lives().stream()
             .filter(life -> !life.statuses().isEmpty() && life.ending().isEmpty())
-            .map(life -> life.name() + " never ended: " + describe(life.statuses().getLast().value()));
+            .map(life ->
+                life.name() + " never ended: " + describe(life.statuses().getLast().value()));
     Stream<String> clients =
         history
             .all(Finished.class)

@@ -27,10 +27,9 @@ final class NoAnswerBeforeTheEnd implements Promise {
     return life.statuses().stream()
         .filter(seen -> seen.value().state() != State.COMPLETE)
         .filter(seen -> !seen.value().outputs().isEmpty() || seen.sent() > firstPage)
-        .map(
-            seen ->
-                "%s had given out an answer, but was %s %s"
-                    .formatted(life.name(), seen.value().state(), seen.where()))
+        .map(seen ->
+            "%s had given out an answer, but was %s %s"
+                .formatted(life.name(), seen.value().state(), seen.where()))
         .limit(1);
   }
 }

@@ -25,15 +25,14 @@ final class NodesDieOnlyWhenKilled implements Promise {
       }
     }
     List<String> breaches = new ArrayList<>();
-    firstSeen.forEach(
-        (node, processes) -> {
-          List<Long> times = List.copyOf(processes.values());
-          for (int index = 1; index < times.size(); index++) {
-            if (!wasHit(history, node, times.get(index - 1), times.get(index))) {
-              breaches.add(node + " was a new process at " + times.get(index) + ", unharmed");
-            }
-          }
-        });
+    firstSeen.forEach((node, processes) -> {
+      List<Long> times = List.copyOf(processes.values());
+      for (int index = 1; index < times.size(); index++) {
+        if (!wasHit(history, node, times.get(index - 1), times.get(index))) {
+          breaches.add(node + " was a new process at " + times.get(index) + ", unharmed");
+        }
+      }
+    });
     return breaches.stream();
   }
 

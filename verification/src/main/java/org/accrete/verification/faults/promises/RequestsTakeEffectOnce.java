@@ -15,7 +15,8 @@ final class RequestsTakeEffectOnce implements Promise {
     List<String> breaches = new ArrayList<>();
     Map<String, String> names = new HashMap<>();
     for (Life life : history.lives()) {
-      List<String> ids = life.statuses().stream().map(seen -> seen.value().id()).distinct().toList();
+      List<String> ids =
+          life.statuses().stream().map(seen -> seen.value().id()).distinct().toList();
       if (ids.size() > 1) {
         breaches.add(life.name() + " was submitted once, and ran as " + ids);
       }

@@ -22,26 +22,24 @@ final class SnapshotsAreLabelled implements Promise {
             .filter(page -> page.value().complete())
             .toList();
     return history.lives().stream()
-        .flatMap(
-            life ->
-                life.snapshots().stream()
-                    .filter(snapshot -> isMislabelled(life, snapshot, completePages))
-                    .map(
-                        snapshot ->
-                            "snapshot %d of %s was in progress, but called complete"
-                                .formatted(snapshot.snapshot(), life.name())));
+        .flatMap(life ->
+            life.snapshots().stream()
+                .filter(snapshot -> isMislabelled(life, snapshot, completePages))
+                .map(snapshot ->
+                    "snapshot %d of %s was in progress, but called complete"
+                        .formatted(snapshot.snapshot(), life.name())));
   }
 
   private static boolean isMislabelled(Life life, Read snapshot, List<Seen<Output.Page>> pages) {
     if (snapshot.complete()) {
       return life.statuses().stream()
-          .anyMatch(seen -> seen.sent() > snapshot.ended() && seen.value().state() != State.COMPLETE);
+          .anyMatch(
+              seen -> seen.sent() > snapshot.ended() && seen.value().state() != State.COMPLETE);
     }
     return pages.stream()
         .map(Seen::exchange)
-        .anyMatch(
-            page ->
-                life.isTargetOf(page, "/outputs/")
-                    && page.target().endsWith("&snapshot=" + snapshot.snapshot()));
+        .anyMatch(page ->
+            life.isTargetOf(page, "/outputs/")
+                && page.target().endsWith("&snapshot=" + snapshot.snapshot()));
   }
 }

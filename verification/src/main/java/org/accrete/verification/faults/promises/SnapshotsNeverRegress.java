@@ -35,10 +35,9 @@ final class SnapshotsNeverRegress implements Promise {
       }
       earlier
           .outputs()
-          .forEach(
-              (relation, rows) ->
-                  regress(rows, later.outputs().get(relation))
-                      .ifPresent(how -> breaches.add(between + relation + " " + how)));
+          .forEach((relation, rows) ->
+              regress(rows, later.outputs().get(relation))
+                  .ifPresent(how -> breaches.add(between + relation + " " + how)));
     }
     return breaches.stream();
   }

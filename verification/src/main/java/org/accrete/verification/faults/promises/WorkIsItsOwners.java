@@ -11,6 +11,7 @@ final class WorkIsItsOwners implements Promise {
     return history
         .all(Exchange.class)
         .filter(exchange -> exchange.analyst().equals("stranger") && exchange.status() == 200)
-        .map(exchange -> "a stranger was allowed to " + exchange.method() + " " + exchange.target());
+        .map(
+            exchange -> "a stranger was allowed to " + exchange.method() + " " + exchange.target());
   }
 }

@@ -90,7 +90,8 @@ class CheckersTest {
           new Forgery(FinishesOnceFaultsStop.class, "'unfinished':[]", "'unfinished':['vera']"),
           new Forgery(RedundancyReturns.class, "pid=8 copies=0", "pid=8 copies=1"),
           new Forgery(RedundancyReturns.class, "8 copies=0 state=up", "8 copies=0 state=down"),
-          added(NodesDieOnlyWhenKilled.class, "8500 GET cluster {cluster pid=9 copies=0 state=up}"));
+          added(
+              NodesDieOnlyWhenKilled.class, "8500 GET cluster {cluster pid=9 copies=0 state=up}"));
 
   @TempDir Path folder;
 

@@ -29,7 +29,8 @@ final class Shorthand {
     long time = Long.parseLong(words[0]);
     String reply = words[3].startsWith("{\"") ? words[3] : Json.text(reply(words[3]));
     return "Exchange "
-        + Json.text(new Exchange(time, time + 10, "vera", "a:1", words[1], words[2], "", 200, reply));
+        + Json.text(
+            new Exchange(time, time + 10, "vera", "a:1", words[1], words[2], "", 200, reply));
   }
 
   private static Object reply(String text) {
@@ -60,7 +61,8 @@ final class Shorthand {
     QueryStatus.Stage stage = new QueryStatus.Stage("", 0, 0, true, List.of());
     status.put("stages", Collections.nCopies(number(fields, "stages"), stage));
     int lost = number(fields, "lost");
-    status.put("recoveries", lost == 0 ? List.of() : List.of(new QueryStatus.Recovery("", lost, 2)));
+    status.put(
+        "recoveries", lost == 0 ? List.of() : List.of(new QueryStatus.Recovery("", lost, 2)));
     String digest = fields.get("digest");
     status.put(
         "outputs",
