@@ -49,11 +49,20 @@ final class Briefing {
     state.all(Contents.class).forEach(table -> committed.put(table.table(), table.parts()));
     Set<Long> open = new TreeSet<>();
     state.all(Stage.class).forEach(stage -> stage.openTables().forEach(open::add));
+    Set<Long> indexes = new TreeSet<>();
+    state.all(Stage.class).forEach(stage -> stage.keptTables().forEach(indexes::add));
     state.all(Load.class).stream()
         .filter(load -> load.phase() == Load.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));
     return new Manifest(
-        version, placement, hosts, roster.copies(), committed, open, state.counters().nextTable());
+        version,
+        placement,
+        hosts,
+        roster.copies(),
+        committed,
+        open,
+        indexes,
+        state.counters().nextTable());
   }
 
   private static StageOrder order(Catalogue state, Stage stage) {

@@ -111,6 +111,7 @@ final class Intake {
 
   private final class Wish implements Destination {
     final Part part;
+    final boolean needsFsync;
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Urgency urgency = Urgency.REPAIR;
     @Nullable Download download;
@@ -121,6 +122,7 @@ final class Intake {
 
     Wish(Part part) {
       this.part = part;
+      needsFsync = ledger.needsFsync(part);
     }
 
     /** Says whether the wish is over. */
@@ -167,7 +169,9 @@ final class Intake {
 
     @Override
     public void seal() throws IOException {
-      files.sync(part);
+      if (needsFsync) {
+        files.sync(part);
+      }
     }
 
     @Override

@@ -79,6 +79,14 @@ final class Ledger {
                     .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
+  /**
+   * An index goes to two hosts like any table, but reaches their disks in the system's own time. If
+   * both lose power before then, its checksums fail and it is built again.
+   */
+  boolean needsFsync(Part part) {
+    return !manifest.indexes().contains(part.table());
+  }
+
   boolean isCommitted(Part part) {
     return committed(part.table(), part.partition()).contains(part);
   }

@@ -18,8 +18,8 @@ import org.accrete.base.table.Part;
  * The state of each part's file on this node.
  *
  * <p>Invariant: a part is {@linkplain #isSound sound} only if this process has both seen its bytes
- * match its name and fsynced it, and is handed to the engine only through a mapping that matched
- * too. At most one errand changes or checks a file at a time.
+ * match its name and fsynced it (but see {@link Ledger#needsFsync}), and is handed to the engine
+ * only through a mapping that matched too. At most one errand changes or checks a file at a time.
  */
 final class PartStore {
   private static final System.Logger LOG = System.getLogger(PartStore.class.getName());

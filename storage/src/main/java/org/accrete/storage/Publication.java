@@ -57,6 +57,10 @@ final class Publication {
     return part;
   }
 
+  boolean needsFsync() {
+    return ledger.needsFsync(part);
+  }
+
   void storedAt(NodeId node) {
     holders.add(node);
   }

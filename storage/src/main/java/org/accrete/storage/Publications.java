@@ -64,11 +64,14 @@ final class Publications {
 
   private void write(Publication publication, MemorySegment bytes) {
     Part part = publication.part();
+    boolean needsFsync = publication.needsFsync();
     store.claim(part);
     world.perform(
         () -> {
           files.write(part, 0, bytes);
-          files.sync(part);
+          if (needsFsync) {
+            files.sync(part);
+          }
         },
         () -> {
           publication.release();

@@ -90,6 +90,7 @@ final class StorageCluster {
             2,
             new LinkedHashMap<>(committed),
             Set.copyOf(open),
+            Set.of(),
             nextTable);
     members.forEach(member -> member.storage.update(manifest));
     return manifest;

@@ -3,9 +3,11 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.engine.port.Rewind;
+import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.StagePlan;
 import org.accrete.language.plan.Table;
 
@@ -49,6 +51,18 @@ public record Stage(
   public LongStream openTables() {
     return LongStream.concat(LongStream.of(id), snapshot.stream().mapToLong(Exposure::firstTable))
         .flatMap(first -> LongStream.range(first, first + plan.stores().size()));
+  }
+
+  /** The tables that it is building for all queries to use. None of them is an answer. */
+  public LongStream keptTables() {
+    return IntStream.range(0, plan.stores().size())
+        .filter(store ->
+            plan.stores()
+                .get(store)
+                .seal()
+                .filter(seal -> seal.role() instanceof Seal.Kept)
+                .isPresent())
+        .mapToLong(store -> id + store);
   }
 
   @Override
