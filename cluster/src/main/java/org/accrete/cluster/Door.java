@@ -60,10 +60,11 @@ record Door(InetSocketAddress address, Tokens tokens, Optional<SSLContext> tls) 
     for (String coordinator : coordinators) {
       parsed(coordinator);
     }
-    if (!Set.of(1, 3, 5).contains(coordinators.size())
+    if (coordinators.isEmpty()
+        || coordinators.size() > 5
         || Set.copyOf(coordinators).size() < coordinators.size()) {
       throw new StartFailure(
-          "--coordinators needs 1, 3 or 5 different addresses, not " + coordinators);
+          "--coordinators needs 1 to 5 different addresses, not " + coordinators);
     }
     InetSocketAddress advertised = resolved(settings.advertise());
     if (advertised.getAddress().isAnyLocalAddress()) {

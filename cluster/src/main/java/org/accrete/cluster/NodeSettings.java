@@ -9,7 +9,7 @@ import org.accrete.base.world.NodeId;
  *
  * @param listen {@code HOST:PORT}
  * @param advertise the {@code HOST:PORT} by which others reach this node, and so its name
- * @param coordinators the advertised addresses of the 1, 3 or 5 coordinators
+ * @param coordinators the advertised addresses of the coordinators, at most five
  * @param hostId nodes with the same one may be lost together
  * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
  * @param expectedNodes how many nodes the cluster waits for before it forms

@@ -40,8 +40,9 @@ class StartTest {
   }
 
   @Test
-  void twoCoordinators() {
-    assertSays("1, 3 or 5", refusal("127.0.0.1:1", List.of("127.0.0.1:1", "127.0.0.1:2")));
+  void aCoordinatorNamedTwice() {
+    assertSays(
+        "different addresses", refusal("127.0.0.1:1", List.of("127.0.0.1:1", "127.0.0.1:1")));
   }
 
   @Test

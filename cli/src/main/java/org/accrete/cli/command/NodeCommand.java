@@ -52,7 +52,7 @@ final class NodeCommand extends Subcommand {
       required = true,
       split = ",",
       hideParamSyntax = true,
-      description = "The HOST:PORT of the 1, 3 or 5 nodes that coordinate, on different hosts.")
+      description = "The HOST:PORT of the nodes that coordinate: usually 3, on different hosts.")
   private List<String> coordinators;
 
   @Option(

@@ -37,9 +37,16 @@ public record Layout(Settings settings, List<Node> nodes) {
     }
   }
 
-  /** A node for each port. Three are coordinators, on as many hosts as there are to choose from. */
+  /**
+   * A node for each port. Three are coordinators, on as many hosts as there are to choose from. But
+   * two hosts get equally many, so that no commit can be on one of them alone.
+   */
   static Layout of(Settings settings, List<Integer> ports) {
+    int hosts = Math.ceilDiv(ports.size(), settings.nodesPerHost());
     int wanted = ports.size() < COORDINATORS ? 1 : COORDINATORS;
+    if (hosts == 2) {
+      wanted = 2 * Math.min(2, ports.size() - settings.nodesPerHost());
+    }
     Set<Integer> coordinators = new HashSet<>();
     for (int place = 0; place < settings.nodesPerHost(); place++) {
       for (int node = place;

@@ -3,6 +3,7 @@ package org.accrete.cli.terminal;
 import static java.util.stream.Collectors.joining;
 
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -54,12 +55,12 @@ public final class Reports {
             .map(ClusterStatus.Member::host)
             .toList();
     return hosts.stream()
-        .filter(host -> 2 * Collections.frequency(hosts, host) > hosts.size())
-        .findFirst()
+        .filter(host -> 2 * Collections.frequency(hosts, host) >= hosts.size())
+        .max(Comparator.comparing(host -> Collections.frequency(hosts, host)))
         .map(host ->
-            "Most coordinators are on "
-                + host
-                + ", so the cluster cannot survive its loss. That takes three hosts.");
+            2 * Collections.frequency(hosts, host) > hosts.size()
+                ? "Most coordinators are on " + host + ", so the data cannot survive its loss."
+                : "The data survives the loss of a host, but it takes three hosts to work on.");
   }
 
   private static String copies(ClusterStatus cluster) {

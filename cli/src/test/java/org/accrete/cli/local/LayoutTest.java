@@ -11,10 +11,11 @@ class LayoutTest {
   @ParameterizedTest
   @CsvSource({
     "1, 1, host0",
-    "2, 1, host0",
+    "2, 1, host0 host1",
     "4, 1, host0 host1 host2",
     "7, 3, host0 host1 host2",
-    "4, 2, host0 host0 host1"
+    "3, 2, host0 host1",
+    "4, 2, host0 host0 host1 host1"
   })
   void coordinatorsAreOnAsManyHostsAsPossible(int nodes, int nodesPerHost, String hosts) {
     Layout.Settings settings = new Layout.Settings(1, 1L << 30, nodesPerHost, 0, false, List.of());

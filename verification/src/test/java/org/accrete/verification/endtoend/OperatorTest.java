@@ -60,9 +60,7 @@ class OperatorTest {
     ProcessHandle victim = ProcessHandle.of(before.get(0).get("pid").asLong()).orElseThrow();
     victim.destroyForcibly();
     shell.until("cluster status", now -> now.findValuesAsText("state").contains("down"));
-    try (Stream<Path> files = Files.walk(Path.of(before.get(0).get("data_dir").asText()))) {
-      files.sorted(Comparator.reverseOrder()).forEach(file -> assertTrue(file.toFile().delete()));
-    }
+    wipe(Path.of(before.get(0).get("data_dir").asText()));
     String address = before.get(0).get("id").asText();
     int port = Integer.parseInt(address.substring(address.indexOf(':') + 1));
     try (ServerSocket _ = new ServerSocket(port, 1, InetAddress.getLoopbackAddress())) {
@@ -73,6 +71,35 @@ class OperatorTest {
     assertEquals(2, before.findValuesAsText("pid").stream().filter(pids::contains).count());
     shell.until("cluster status", now -> now.get("under_replicated").asInt() == 0);
     queryRoads();
+  }
+
+  @Test
+  void aLoadOnTwoHostsOutlivesTheDiskOfEither() throws Exception {
+    shell.json("cluster start --dir cluster --nodes 2" + SMALL);
+    loadRoads();
+    JsonNode nodes = shell.json("cluster status").get("nodes");
+    for (int lost = 0; lost < 2; lost++) {
+      shell.json("cluster stop");
+      Path gone = Path.of(nodes.get(lost).get("data_dir").asText());
+      Path survivor = Path.of(nodes.get(1 - lost).get("data_dir").asText());
+      wipe(gone);
+      try (Stream<Path> log = Files.walk(survivor.resolve("consensus/log"))) {
+        for (Path file : log.filter(Files::isRegularFile).toList()) {
+          Path copy = gone.resolve(survivor.relativize(file));
+          Files.createDirectories(copy.getParent());
+          Files.copy(file, copy);
+        }
+      }
+      shell.json("cluster start --dir cluster");
+      shell.until("cluster status", now -> now.get("under_replicated").asInt() == 0);
+      queryRoads();
+    }
+  }
+
+  private static void wipe(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      files.sorted(Comparator.reverseOrder()).forEach(file -> assertTrue(file.toFile().delete()));
+    }
   }
 
   @Test
