@@ -11,7 +11,11 @@ import java.util.Map;
  * level needs credit only of lower ones.
  */
 final class Credits {
-  private static final int LEAST_WINDOW_SHARE = 64;
+  /** Windows shrink with the cluster until they are this small a share, which is about a frame. */
+  private static final int FRAME_WINDOW_SHARE = 64;
+
+  /** They shrink further only so that all of them together stay within this many credits. */
+  private static final int MOST_CREDITS = 4;
 
   private record Debt(int member, int worker, int level) {}
 
@@ -22,7 +26,8 @@ final class Credits {
   private final Map<Debt, int[]> owed = new HashMap<>();
 
   Credits(int creditBytes, int members, int levels, int workers) {
-    windowBytes = creditBytes / Math.clamp(members, 4, LEAST_WINDOW_SHARE);
+    windowBytes =
+        creditBytes / Math.max(Math.clamp(members, 4, FRAME_WINDOW_SHARE), members / MOST_CREDITS);
     // What a node's workers hold back together is under half a window, so a sender never starves.
     returnBytes = windowBytes / (2 * workers);
     spent = new long[levels][members];
