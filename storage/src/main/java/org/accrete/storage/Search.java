@@ -17,6 +17,9 @@ final class Search {
   private static final long FIRST_PAUSE_NANOS = SECOND / 4;
   private static final long LONGEST_PAUSE_NANOS = 4 * SECOND;
 
+  /** Asking everyone opens a link to every node, so replicas that are only slow get some time. */
+  private static final int ROUNDS_FOR_REPLICAS = 6;
+
   private final Surroundings world;
   private final Ledger ledger;
   private final Part part;
@@ -37,7 +40,10 @@ final class Search {
     if (rounds > 0 && !denied && world.nanos() - nextRoundNanos < 0) {
       return;
     }
-    askedAll = rounds > 0 && ledger.isCommitted(part);
+    askedAll =
+        rounds > 0
+            && (askedAll || awaited.isEmpty() || rounds >= ROUNDS_FOR_REPLICAS)
+            && ledger.isCommitted(part);
     awaited.clear();
     awaited.addAll(
         askedAll ? ledger.manifest().hosts().keySet() : ledger.replicas(part.partition()));

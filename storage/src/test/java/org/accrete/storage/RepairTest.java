@@ -39,6 +39,18 @@ class RepairTest {
   }
 
   @Test
+  void aReplicaThatIsSlowToAnswerDoesNotGetEveryoneAsked() {
+    cluster.node(1).kill();
+    cluster.loss = 1;
+    cluster.addressed.clear();
+    cluster.place(0, 2);
+    cluster.runFor(2);
+    assertEquals(Set.of(cluster.node(0).id), cluster.addressed);
+    cluster.runFor(10);
+    assertTrue(cluster.addressed.contains(cluster.node(3).id));
+  }
+
+  @Test
   void aCorruptFileIsNeverOpened() throws IOException {
     cluster.node(0).disk.corrupt(part);
     cluster.node(0).restart();

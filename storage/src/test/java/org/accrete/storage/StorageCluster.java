@@ -44,6 +44,7 @@ final class StorageCluster {
   final List<Member> members = new ArrayList<>();
   final Map<Long, List<Part>> committed = new LinkedHashMap<>();
   final Set<Long> open = new TreeSet<>();
+  final Set<NodeId> addressed = new TreeSet<>();
   double loss;
 
   private final Map<Part, byte[]> contents = new HashMap<>();
@@ -209,6 +210,7 @@ final class StorageCluster {
     public void send(NodeId to, Traffic traffic, byte[] frame) {
       Member peer =
           members.stream().filter(member -> member.id.equals(to)).findFirst().orElseThrow();
+      addressed.add(to);
       if (random.nextDouble() >= loss) {
         peer.inThisLife(random.nextInt(LONGEST_DELAY_NANOS), () -> peer.storage.receive(id, frame));
       }
