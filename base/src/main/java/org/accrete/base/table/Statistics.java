@@ -54,6 +54,12 @@ public record Statistics(long rows, long digest, List<byte[]> sketches, List<Sam
         List.copyOf(both.subList(0, Math.min(both.size(), SAMPLE_ROWS))));
   }
 
+  /** The same, without the sampled rows that drew higher tickets. */
+  public Statistics upTo(long ticket) {
+    return new Statistics(
+        rows, digest, sketches, sample.stream().filter(row -> row.ticket() <= ticket).toList());
+  }
+
   /** The number of distinct values in a column, to about 7%. */
   public long distinct(int column) {
     if (sketches.isEmpty()) {

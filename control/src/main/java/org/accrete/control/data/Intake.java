@@ -41,7 +41,8 @@ final class Intake {
     return statistics;
   }
 
-  void add(Block block) {
+  /** Returns the block less the sampled rows that did not get into the table's sample. */
+  Block add(Block block) {
     Part part = block.part();
     parts.put(part.ordinal(), part);
     assign(part.ordinal(), part.partition());
@@ -50,6 +51,7 @@ final class Intake {
     if (statistics.sample().size() < offered) {
       highestTicket = statistics.sample().getLast().ticket();
     }
+    return new Block(part, block.statistics().upTo(highestTicket));
   }
 
   Reply.Slot slot(int block, NodeId gateway, Roster roster) {

@@ -105,8 +105,7 @@ public final class Loads {
   public void record(Request.RecordBlock request) {
     Part part = request.block().part();
     if (!has(find(request.load()), part.table(), part.ordinal())) {
-      intake(part.table()).add(request.block());
-      journal.put(request.block());
+      journal.put(intake(part.table()).add(request.block()));
       if (!state.roster().isWherePlaced(part, request.holders())) {
         journal.put(state.epoch().nextAudit());
       }

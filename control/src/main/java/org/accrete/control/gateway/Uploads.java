@@ -1,12 +1,10 @@
 package org.accrete.control.gateway;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.memory.Memory;
-import org.accrete.base.table.Statistics;
 import org.accrete.base.table.TableImage;
 import org.accrete.base.table.TableWriter;
 import org.accrete.base.world.Scheduler;
@@ -61,13 +59,10 @@ public final class Uploads {
 
   private CompletableFuture<Request> publish(
       Request.PlaceBlock request, Reply.Slot slot, TableImage image) {
-    Statistics all = image.statistics();
-    List<Statistics.Sampled> sample =
-        all.sample().stream().filter(row -> row.ticket() <= slot.highestTicket()).toList();
     Block block =
         new Block(
             image.part(slot.table(), slot.partition(), request.block()),
-            new Statistics(all.rows(), all.digest(), all.sketches(), sample));
+            image.statistics().upTo(slot.highestTicket()));
     return parts
         .publish(block.part(), image.bytes())
         .whenComplete((_, _) -> image.close())
