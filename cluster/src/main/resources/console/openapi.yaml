@@ -274,6 +274,7 @@ components:
               draining: *boolean
               threads: *integer
               partitions: *integer
+              owned: {type: array, items: *integer}
               held: *integer
     Submission:
       type: object

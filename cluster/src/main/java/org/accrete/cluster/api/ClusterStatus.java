@@ -26,6 +26,7 @@ public record ClusterStatus(
    *
    * @param id the {@code HOST:PORT} at which it also answers this API
    * @param partitions how many it owns
+   * @param owned their numbers, by which its files and the reasons for a stall name them
    * @param held how many it keeps files of; a draining node may be stopped when this is 0
    */
   public record Member(
@@ -39,6 +40,7 @@ public record ClusterStatus(
       boolean draining,
       int threads,
       int partitions,
+      List<Integer> owned,
       int held) {}
 
   /** Whether a node takes part in queries. */

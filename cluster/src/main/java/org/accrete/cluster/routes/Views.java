@@ -67,6 +67,7 @@ final class Views {
         node.leader(),
         node.draining(),
         node.workers(),
+        node.owned().size(),
         node.owned(),
         node.held());
   }

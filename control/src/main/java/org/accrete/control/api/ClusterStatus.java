@@ -23,7 +23,7 @@ public record ClusterStatus(
   /**
    * One node.
    *
-   * @param owned how many partitions it owns
+   * @param owned the partitions that it owns
    * @param held how many it keeps files of; a draining node may be stopped when this is 0
    */
   public record NodeStatus(
@@ -36,7 +36,7 @@ public record ClusterStatus(
       boolean coordinator,
       boolean leader,
       boolean draining,
-      int owned,
+      List<Integer> owned,
       int held) {}
 
   /** A node is joining from when it is heard until it has checked its files. */

@@ -152,10 +152,10 @@ public final class Leader {
 
   private ClusterStatus describe() {
     Roster roster = journal.state().roster();
-    Map<NodeId, Integer> owned = new HashMap<>();
+    Map<NodeId, List<Integer>> owned = new HashMap<>();
     Map<NodeId, Integer> held = new HashMap<>();
     for (Seats seats : roster.placement()) {
-      owned.merge(seats.owner(), 1, Integer::sum);
+      owned.computeIfAbsent(seats.owner(), _ -> new ArrayList<>()).add(seats.partition());
       seats.holders().forEach(holder -> held.merge(holder, 1, Integer::sum));
     }
     List<ClusterStatus.NodeStatus> nodes = new ArrayList<>();
@@ -174,7 +174,7 @@ public final class Leader {
               node.coordinator(),
               node.id().equals(roster.epoch().leader()),
               member.draining(),
-              owned.getOrDefault(node.id(), 0),
+              owned.getOrDefault(node.id(), List.of()),
               held.getOrDefault(node.id(), 0)));
     }
     return new ClusterStatus(

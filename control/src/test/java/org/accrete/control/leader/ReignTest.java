@@ -49,7 +49,7 @@ class ReignTest {
     court.start(new Identity(old.id(), old.host(), 1, 99, true, 99, "data"));
     assertEquals(epoch + 3, court.state().epoch().number());
     assertTrue(court.state().roster().isLive(old.id(), 99));
-    assertEquals(0, node(2).owned());
+    assertEquals(0, node(2).owned().size());
   }
 
   @Test
@@ -58,12 +58,12 @@ class ReignTest {
     court.kill(3);
     court.lacking.add(table);
     court.start(Court.NODES.get(3));
-    assertEquals(0, node(3).owned());
+    assertEquals(0, node(3).owned().size());
     assertTrue(node(3).held() > 0);
     assertEquals(4, cluster().underReplicated());
     court.lacking.clear();
     court.pass(100);
-    assertEquals(1, node(3).owned());
+    assertEquals(1, node(3).owned().size());
     assertEquals(0, cluster().underReplicated() + cluster().moving());
   }
 
