@@ -1,0 +1,58 @@
+package org.accrete.verification.simulator;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongFunction;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+/** The production code keeps every promise. The counts guard against seeds that do nothing. */
+final class SimulationTest {
+  @Test
+  void thousandsOfRandomProgramsGiveTheReferenceAnswer() {
+    Map<String, Long> tally = run(1_000, Setup::calm);
+    assertAtLeast(2_500, tally, "queries complete");
+    assertAtLeast(100, tally, "queries failed");
+  }
+
+  @Test
+  void everyPromiseHoldsUnderFaults() {
+    Map<String, Long> tally = run(2_000, Setup::withFaults);
+    assertAtLeast(2_000, tally, "queries complete");
+    assertAtLeast(1_000, tally, "recoveries");
+    assertAtLeast(500, tally, "partial snapshots with rows");
+    for (Mishap mishap : Mishap.values()) {
+      assertAtLeast(20, tally, "faults: " + mishap);
+    }
+  }
+
+  @Test
+  void aSeedAlwaysGivesTheSameRun() {
+    LongStream.rangeClosed(1, 40)
+        .parallel()
+        .mapToObj(Setup::withFaults)
+        .forEach(
+            setup -> {
+              Report first = Simulation.run(setup);
+              Report second = Simulation.run(setup);
+              assertEquals(first.story(), second.story(), setup::replayCommand);
+              assertEquals(first.fingerprint(), second.fingerprint(), setup::replayCommand);
+              assertNotEquals(0, first.fingerprint());
+            });
+  }
+
+  private static Map<String, Long> run(int seeds, LongFunction<Setup> setup) {
+    List<Setup> setups = LongStream.rangeClosed(1, seeds).mapToObj(setup).toList();
+    Campaign campaign = Campaign.run(setups, Runtime.getRuntime().availableProcessors(), _ -> {});
+    assertEquals("", String.join("\n", campaign.failures()));
+    return campaign.tally();
+  }
+
+  private static void assertAtLeast(long least, Map<String, Long> tally, String what) {
+    assertTrue(tally.getOrDefault(what, 0L) >= least, () -> "too few " + what + " in " + tally);
+  }
+}

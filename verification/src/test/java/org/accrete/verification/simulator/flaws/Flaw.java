@@ -1,0 +1,97 @@
+package org.accrete.verification.simulator.flaws;
+
+import java.util.List;
+
+/** Mistakes that are easy to make, as edits to the production sources. */
+enum Flaw {
+  IDLE_CHECK_WITHOUT_COUNTS(
+      engine(
+          "wave/Conductor",
+          "termination.observe(report.activity().idle(), report.activity().all())",
+          "termination.observe(report.activity().idle(), org.accrete.engine.termination.Tally.ZERO)")),
+
+  ONE_WAVE_TO_TERMINATE(
+      engine(
+          "wave/Conductor",
+          "termination.observe(report.activity().idle(), report.activity().all())",
+          "report.activity().idle() && report.activity().all().balanced()")),
+
+  SURVIVORS_DO_NOT_FIRE_AGAIN(
+      engine(
+          "partition/Partition",
+          "int point = missedPoint(rewinds);",
+          "int point = restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false;"),
+      engine(
+          "partition/Partition",
+          "public void restore(Standing standing) {",
+          "boolean restored; public void restore(Standing standing) { restored = true;")),
+
+  SENT_CACHE_OUTLIVES_ITS_EPOCH(
+      engine(
+          "exchange/Sender",
+          "private int generation;",
+          "private int generation; static final java.util.Map<Memory, java.util.Map<Integer, SentCache>> KEPT = java.util.Collections.synchronizedMap(new java.util.WeakHashMap<>());"),
+      engine(
+          "exchange/Sender",
+          "new SentCache(channel, vectorRows, sizing.cacheAfterRows(), memory)",
+          "KEPT.computeIfAbsent(memory, _ -> new java.util.HashMap<>()).computeIfAbsent(number, _ -> new SentCache(channel, vectorRows, sizing.cacheAfterRows(), new org.accrete.base.memory.NativeMemory()))"),
+      engine("exchange/Sender", "cache.close();", "")),
+
+  COVERS_BEFORE_DRAINING(
+      engine(
+          "worker/Reporter",
+          "partition.drained(wave.drained())",
+          "partition.drained(wave.generation() - 1)")),
+
+  DRAINS_WHILE_A_SENDER_BUFFERS(
+      engine("exchange/Outbox", "flush(); return ledger;", "return ledger;"),
+      engine(
+          "worker/Evaluation",
+          "new Activity(agenda.pending() == 0,",
+          "new Activity(agenda.pending() == 0 && stepsSinceFlush == 0,")),
+
+  /** Harmless alone, since the engine drains one generation at a time; so that goes too. */
+  EARLIER_GENERATIONS_NOT_COUNTED(
+      engine("wave/Generations", "!draining && nowNanos", "nowNanos"),
+      engine(
+          "termination/Ledger",
+          "void add(int generation) {",
+          "final java.util.Map<Integer, Long> each = new java.util.HashMap<>(); void add(int generation) { each.merge(generation, 1L, Long::sum);"),
+      engine(
+          "termination/Ledger",
+          "newest >= generation ? total - ofNewest : total",
+          "each.getOrDefault(generation - 1, 0L)")),
+
+  ONE_WAVE_TO_DRAIN(
+      engine("wave/Generations", "older.observe(true, tally)", "tally.balanced()")),
+
+  OLD_EPOCHS_MESSAGES_COUNTED(
+      engine(
+          "Engine",
+          "deliver(header.stage(), header.epoch(),",
+          "deliver(header.stage(), Math.max(epoch, header.epoch()),")),
+
+  PENDING_AGAIN_NOT_CHECKPOINTED(engine("store/Stamps", "unsaved.mark(fact);", "")),
+
+  MISSED_REWINDS_FORGOTTEN(
+      engine("partition/Partition", "Math.min(covers, missedPoint(rewinds))", "covers")),
+
+  SNAPSHOT_IGNORES_ITS_PREDECESSOR(
+      engine("sealing/Sealer", "for (TableFile file : previous)", "for (TableFile file : List.<TableFile>of())"));
+
+  // The lists are immutable.
+  @SuppressWarnings("ImmutableEnumChecker")
+  private final List<Edit> edits;
+
+  Flaw(Edit... edits) {
+    this.edits = List.of(edits);
+  }
+
+  List<Edit> edits() {
+    return edits;
+  }
+
+  private static Edit engine(String type, String sound, String flawed) {
+    return new Edit("engine/src/main/java/org/accrete/engine/" + type + ".java", sound, flawed);
+  }
+}

@@ -1,0 +1,68 @@
+package org.accrete.verification.simulator.flaws;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.io.ByteArrayOutputStream;
+import java.io.File;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import javax.tools.ToolProvider;
+import org.accrete.verification.simulator.Setup;
+import org.accrete.verification.simulator.Simulation;
+
+/** A second copy of the whole system, compiled with a flaw and loaded beside the sound one. */
+final class FlawedBuild implements AutoCloseable {
+  private static final Path ROOT = Path.of("..");
+
+  private final URLClassLoader loader;
+
+  FlawedBuild(Flaw flaw, Path scratch) throws IOException {
+    String classPath = System.getProperty("java.class.path");
+    Map<String, String> sources = new LinkedHashMap<>();
+    for (Edit edit : flaw.edits()) {
+      String source = sources.getOrDefault(edit.file(), Files.readString(ROOT.resolve(edit.file())));
+      sources.put(edit.file(), edit.applyTo(source));
+    }
+    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", scratch.toString()));
+    for (Map.Entry<String, String> source : sources.entrySet()) {
+      Path copy = scratch.resolve(Path.of(source.getKey()).getFileName());
+      arguments.add(Files.writeString(copy, source.getValue()).toString());
+    }
+    ByteArrayOutputStream errors = new ByteArrayOutputStream();
+    int status = ToolProvider.getSystemJavaCompiler().run(null, null, errors, arguments.toArray(String[]::new));
+    assertEquals(0, status, () -> flaw + " no longer compiles:\n" + errors.toString(UTF_8));
+    List<URL> path = new ArrayList<>(List.of(scratch.toUri().toURL()));
+    for (String entry : classPath.split(File.pathSeparator, -1)) {
+      path.add(Path.of(entry).toUri().toURL());
+    }
+    loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+  }
+
+  /** What the flawed copy's {@link org.accrete.verification.simulator.Report#verdict} says. */
+  String verdict(long seed) {
+    try {
+      Class<?> setup = loader.loadClass(Setup.class.getName());
+      Object report =
+          loader
+              .loadClass(Simulation.class.getName())
+              .getMethod("run", setup)
+              .invoke(null, setup.getMethod("withFaults", long.class).invoke(null, seed));
+      return (String) report.getClass().getMethod("verdict").invoke(report);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    loader.close();
+  }
+}
