@@ -76,12 +76,13 @@ final class Damage {
           cut(
               linksOf(victim),
               EnumSet.of(
-                  dice.oneOf(
-                      Traffic.FACTS,
-                      Traffic.FACTS,
-                      Traffic.CHECKPOINTS,
+                  dice.oneOf(Traffic.FACTS, Traffic.RELAYED, Traffic.CHECKPOINTS, Traffic.CHECKPOINTS,
                       Traffic.PARTS,
                       Traffic.WAVES)));
+      case FLAKY_LINKS -> {
+        cluster.network.setLoss(1.0 / dice.magnitude(20, 500));
+        yield () -> cluster.network.setLoss(0);
+      }
       case ELECTION -> {
         cluster.log.depose();
         yield () -> {};

@@ -26,7 +26,9 @@ enum Mishap {
   PARTIAL_PARTITION(4, Harm.DISTURBANCE),
   /** Some bulk traffic is held up or lost, while heartbeats pass. */
   BAD_LINK(8, Harm.DISTURBANCE),
-  ELECTION(4, Harm.DISTURBANCE),
+  /** Links break again and again, and each time lose one frame. */
+FLAKY_LINKS(8, Harm.DISTURBANCE),
+ELECTION(4, Harm.DISTURBANCE),
   /** The operator takes a node's partitions away, and later lets it have them back. */
   DRAIN(2, Harm.DISTURBANCE),
   FULL_DISK(3, Harm.SHORTAGE),
@@ -45,8 +47,12 @@ enum Mishap {
     this.harm = harm;
   }
 
-  static Mishap draw(Dice dice) {
-    return dice.pick(URN);
+  /**
+   * What one seed draws its faults from. Half use only a few kinds, since some bugs need the same
+   * fault several times running, and any other would tidy up after it.
+   */
+  static List<Mishap> repertoire(Dice dice) {
+    return dice.chance(0.5) ? URN : List.of(KILL, dice.pick(URN), dice.oneOf(KILL, FLAKY_LINKS, BAD_LINK));
   }
 
   /** Whether synced data is lost. */

@@ -29,6 +29,8 @@ final class Saboteur {
   private final Dice dice;
   private final Damage damage;
   private final boolean reckless;
+private final List<Mishap> repertoire;
+private final long longest;
   private int remaining;
   private @Nullable Traffic awaited;
   private long framesToGo;
@@ -44,7 +46,9 @@ final class Saboteur {
     this.dice = dice;
     this.damage = new Damage(cluster, operator, witness, dice.fork());
     this.reckless = dice.chance(0.06);
-    this.remaining = faults;
+    this.repertoire = Mishap.repertoire(dice);
+this.longest = faults > 4 ? SECOND : 12 * SECOND;
+this.remaining = faults;
   }
 
   void begin() {
@@ -79,9 +83,7 @@ final class Saboteur {
         dice.oneOf(
             Traffic.FACTS,
             Traffic.FACTS,
-            Traffic.FACTS,
-            Traffic.CHECKPOINTS,
-            Traffic.PARTS,
+            Traffic.CHECKPOINTS, Traffic.CHECKPOINTS, Traffic.PARTS,
             Traffic.WAVES,
             Traffic.CONTROL);
     framesToGo =
@@ -90,7 +92,7 @@ final class Saboteur {
   }
 
   private void count(Frame frame) {
-    if (frame.traffic() == awaited && --framesToGo == 0) {
+    if ((frame.traffic() == Traffic.RELAYED ? Traffic.FACTS : frame.traffic()) == awaited && --framesToGo == 0) {
       awaited = null;
       NodeId suspect = dice.oneOf(frame.from(), frame.to());
       cluster.timeline.after(dice.magnitude(1, 20 * MILLISECOND), () -> strike(suspect));
@@ -108,7 +110,7 @@ final class Saboteur {
     Machine victim =
         cluster.machine(dice.chance(0.2) ? cluster.log.leader().orElse(suspect) : suspect);
     Mishap mishap = drawMishap();
-    long lasts = dice.magnitude(50 * MILLISECOND, 12 * SECOND);
+    long lasts = dice.magnitude(50 * MILLISECOND, longest);
     boolean excessive = !isSurvivable(mishap);
     disaster |= excessive;
     cluster.timeline.tell(
@@ -132,7 +134,7 @@ final class Saboteur {
   }
 
   private Mishap drawMishap() {
-    Mishap mishap = Mishap.draw(dice);
+    Mishap mishap = dice.pick(repertoire);
     return isSurvivable(mishap) || (reckless && mishap != Mishap.DESTRUCTION)
         ? mishap
         : drawMishap();

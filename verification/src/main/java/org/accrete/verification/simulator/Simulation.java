@@ -46,7 +46,7 @@ public final class Simulation {
     cluster = new Cluster(timeline, layout, pace, dice.fork());
     users = new Client(cluster, dice.fork());
     operator = new Client(cluster, dice.fork());
-    int faults = setup.calm() ? 0 : dice.oneOf(1, 1, 2, 2, 3, 4, 6);
+    int faults = setup.calm() ? 0 : dice.oneOf(1, 1, 2, 3, 4, 6, 10);
     saboteur = new Saboteur(cluster, operator, witness, dice.fork(), faults);
     timeline.tell(layout + "\n" + pace + "\n" + cluster.tuning);
   }

@@ -2,27 +2,46 @@ package org.accrete.verification.simulator.world;
 
 import static org.accrete.verification.simulator.world.Timeline.MICROSECOND;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import org.accrete.base.world.Network.Traffic;
 import org.accrete.verification.programs.Dice;
 
 /**
  * How long things usually take in one simulation, in nanoseconds. Races hide in the ratios, so each
- * is drawn on its own. Facts may be very slow, so that a tiny query lasts for many generations.
+ * is drawn on its own: waves may be slower than facts, and firing slower than checkpoints.
  *
+ * @param wake from waking an agent until it steps
+ * @param row for each unit of work that a step reports
  * @param straggling how often something takes ten to a hundred times longer than usual
  */
 public record Pace(
-    long step, long task, long urgentFrame, long bulkFrame, long commit, double straggling) {
+    long wake,
+    long row,
+    long task,
+    long controlFrame,
+    long waveFrame,
+    long bulkFrame,
+    long commit,
+    double straggling) {
+
   /** A good local network and idle machines. */
   public static final Pace BRISK =
-      new Pace(20 * MICROSECOND, MILLISECOND, 200 * MICROSECOND, MILLISECOND, MILLISECOND, 0);
+      new Pace(20 * MICROSECOND, 100, MILLISECOND, MILLISECOND, MILLISECOND, MILLISECOND, MILLISECOND, 0);
+
+  /** Slow agents make a tiny query last many generations. Like any fault, that comes to an end. */
+  private static final long SLOW_UNTIL = 30 * SECOND;
+
+  private static final int MOST_ROWS_CHARGED = 64;
 
   public static Pace draw(Dice dice) {
     return new Pace(
-        dice.magnitude(10 * MICROSECOND, 2 * MILLISECOND),
+        dice.magnitude(10 * MICROSECOND, 300 * MICROSECOND),
+        dice.magnitude(2 * MICROSECOND, MILLISECOND),
         dice.magnitude(50 * MICROSECOND, 10 * MILLISECOND),
         dice.magnitude(50 * MICROSECOND, 3 * MILLISECOND),
-        dice.magnitude(300 * MICROSECOND, 30 * MILLISECOND),
+        dice.magnitude(200 * MICROSECOND, 10 * MILLISECOND),
+        dice.magnitude(100 * MICROSECOND, 20 * MILLISECOND),
         dice.magnitude(300 * MICROSECOND, 20 * MILLISECOND),
         dice.oneOf(0.0, 0.002, 0.02));
   }
@@ -30,8 +49,16 @@ public record Pace(
   /** One duration of a kind that usually takes this long. */
   long around(long usual, Dice dice) {
     long nanos = usual / 4 + dice.below(1024) * usual * 3 / 2048;
-    return dice.chance(straggling)
-        ? Math.min(nanos * dice.between(10, 100), Timeline.SECOND)
-        : nanos;
+    return dice.chance(straggling) ? Math.min(nanos * dice.between(10, 100), SECOND) : nanos;
+  }
+
+  /** From a step that did this much work until the agent's next. */
+  long step(int work, long now, Dice dice) {
+    Pace pace = now < SLOW_UNTIL ? this : BRISK;
+    return pace.around(pace.wake + pace.row * Math.min(work, MOST_ROWS_CHARGED), dice);
+  }
+
+  long frame(Traffic traffic, Dice dice) {
+    return around(traffic == Traffic.WAVES ? waveFrame : traffic.urgent() ? controlFrame : bulkFrame, dice);
   }
 }

@@ -1,5 +1,7 @@
 package org.accrete.verification.simulator.world;
 
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -53,6 +55,7 @@ public final class SimulatedNetwork {
   private final List<Cut> cuts = new ArrayList<>();
   private Consumer<Frame> watcher = _ -> {};
   private long fingerprint;
+private double loss;
 
   public SimulatedNetwork(Timeline timeline, Pace pace, Dice dice) {
     this.timeline = timeline;
@@ -77,6 +80,11 @@ public final class SimulatedNetwork {
     return cut;
   }
 
+  /** Loses this share of the bulk frames, each with a link that breaks and is mended at once. */
+  public void setLoss(double share) {
+    loss = share;
+  }
+
   /** Whether each can hear the other. */
   public boolean connects(NodeId one, NodeId other) {
     return cuts.stream()
@@ -99,8 +107,7 @@ public final class SimulatedNetwork {
   }
 
   private void carry(Frame frame) {
-    long usual = frame.traffic().urgent() ? pace.urgentFrame() : pace.bulkFrame();
-    timeline.after(pace.around(usual, dice), () -> arrive(frame));
+    timeline.after(pace.frame(frame.traffic(), dice), () -> arrive(frame));
   }
 
   private void arrive(Frame frame) {
@@ -109,6 +116,11 @@ public final class SimulatedNetwork {
         cut.stopped.add(frame);
         return;
       }
+    }
+    if (!frame.traffic().urgent() && !frame.from().equals(frame.to()) && dice.chance(loss)) {
+      // The longer until the sender notices, the more the cluster concludes without the frame.
+      timeline.after(dice.magnitude(MILLISECOND, 300 * MILLISECOND), () -> endpoint(frame.from()).linkBroken(frame.to()));
+      return;
     }
     Endpoint destination = endpoint(frame.to());
     if (destination.refuses()) {

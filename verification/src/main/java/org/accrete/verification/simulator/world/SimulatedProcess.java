@@ -76,7 +76,7 @@ public final class SimulatedProcess implements Scheduler {
 
   public void resume() {
     if (--pauses == 0) {
-      overdue.forEach(action -> after(pace.around(pace.step(), dice), action));
+      overdue.forEach(action -> after(pace.step(0, timeline.now(), dice), action));
       overdue.clear();
     }
   }
@@ -90,6 +90,8 @@ public final class SimulatedProcess implements Scheduler {
   private final class Runner {
     private final Agent agent;
     private boolean due;
+private boolean stepping;
+private boolean wokenMeanwhile;
     private long naps;
 
     Runner(Agent agent) {
@@ -97,18 +99,28 @@ public final class SimulatedProcess implements Scheduler {
     }
 
     void wake() {
-      if (!due) {
-        due = true;
-        naps++;
-        after(pace.around(pace.step(), dice), this::step);
+      if (stepping) {
+        wokenMeanwhile = true;
+      } else if (!due) {
+        stepAfter(0);
       }
+    }
+
+    private void stepAfter(int work) {
+      due = true;
+      naps++;
+      after(pace.step(work, timeline.now(), dice), this::step);
     }
 
     private void step() {
       due = false;
-      if (agent.step() > 0) {
-        wake();
-      } else if (!due) {
+      wokenMeanwhile = false;
+      stepping = true;
+      int work = agent.step();
+      stepping = false;
+      if (work > 0 || wokenMeanwhile) {
+        stepAfter(work);
+      } else {
         long nap = naps;
         after(
             Math.clamp(agent.patienceNanos(), Timeline.MICROSECOND, 3600 * Timeline.SECOND),

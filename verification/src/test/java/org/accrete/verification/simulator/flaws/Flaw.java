@@ -74,7 +74,8 @@ enum Flaw {
   PENDING_AGAIN_NOT_CHECKPOINTED(engine("store/Stamps", "unsaved.mark(fact);", "")),
 
   MISSED_REWINDS_FORGOTTEN(
-      engine("partition/Partition", "Math.min(covers, missedPoint(rewinds))", "covers")),
+      engine("partition/Partition", "Math.min(covers, missedPoint(rewinds))", "covers"),
+      engine("partition/Partition", "int point = missedPoint(rewinds);", "int point = rewinds.getLast().point(); covers = Math.min(covers, point);")),
 
   SNAPSHOT_IGNORES_ITS_PREDECESSOR(
       engine("sealing/Sealer", "for (TableFile file : previous)", "for (TableFile file : List.<TableFile>of())"));
