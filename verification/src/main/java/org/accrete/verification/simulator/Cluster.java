@@ -25,11 +25,11 @@ final class Cluster implements AutoCloseable {
   final List<Machine> machines = new ArrayList<>();
   private final Arena mappings = Arena.ofConfined();
 
-  Cluster(Timeline timeline, Layout layout, Pace pace, Dice dice) {
+  Cluster(Timeline timeline, Layout layout, Pace pace, Tuning tuning, Dice dice) {
     this.timeline = timeline;
     this.layout = layout;
     this.pace = pace;
-    tuning = Tunings.draw(dice, layout);
+    this.tuning = tuning;
     network = new SimulatedNetwork(timeline, pace, dice.fork());
     log = new SimulatedLog(timeline, pace, dice.fork(), network, layout.coordinators());
     for (int index = 0; index < layout.nodes(); index++) {

@@ -47,7 +47,11 @@ final class Damage {
         victim.stop();
         yield victim::start;
       }
-      case POWER_CUT -> powerOff(host, _ -> {});
+      case KILL_WITH_STALE_CHECKPOINTS -> {
+cluster.machines.forEach(machine -> machine.disk.truncateSome(Machine.CHECKPOINTS, dice));
+yield inflict(Mishap.KILL, victim);
+}
+case POWER_CUT -> powerOff(host, _ -> {});
       case EMPTY_DISK -> powerOff(host, machine -> machine.disk.restore(new TreeMap<>()));
       case OLD_DISK ->
           powerOff(host, machine -> machine.disk.restore(dice.pick(backupsOf(machine))));

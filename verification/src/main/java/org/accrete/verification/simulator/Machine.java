@@ -22,7 +22,10 @@ final class Machine implements SimulatedNetwork.Endpoint {
   /** One life. */
   record Life(long pid, SimulatedProcess process, SimulatedMemory memory, Node node) {}
 
-  final NodeId id;
+  /** The folder of the files that are never synced. */
+static final String CHECKPOINTS = "checkpoints";
+
+final NodeId id;
   final String host;
   final SimulatedDisk disk;
   private final Cluster cluster;

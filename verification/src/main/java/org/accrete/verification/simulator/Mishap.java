@@ -12,7 +12,9 @@ enum Mishap {
   KILL(12, Harm.CRASH),
   /** A host goes silent, and loses what it had not synced. */
   POWER_CUT(10, Harm.CRASH),
-  EMPTY_DISK(6, Harm.CRASH),
+  /** A process dies, and some checkpoints everywhere turn out to have lost their ends. */
+KILL_WITH_STALE_CHECKPOINTS(4, Harm.DISTURBANCE),
+EMPTY_DISK(6, Harm.CRASH),
   OLD_DISK(6, Harm.CRASH),
   CORRUPT_DISK(4, Harm.CRASH),
   /** A host goes silent for good. */
@@ -51,7 +53,10 @@ ELECTION(4, Harm.DISTURBANCE),
    * What one seed draws its faults from. Half use only a few kinds, since some bugs need the same
    * fault several times running, and any other would tidy up after it.
    */
-  static List<Mishap> repertoire(Dice dice) {
+  static List<Mishap> repertoire(Dice dice, Setup setup) {
+if (setup.isStorm()) {
+return List.of(KILL, KILL_WITH_STALE_CHECKPOINTS, dice.oneOf(KILL_WITH_STALE_CHECKPOINTS, FLAKY_LINKS));
+}
     return dice.chance(0.5) ? URN : List.of(KILL, dice.pick(URN), dice.oneOf(KILL, FLAKY_LINKS, BAD_LINK));
   }
 

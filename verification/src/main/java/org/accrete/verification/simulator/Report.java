@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator;
 
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,11 +26,7 @@ public record Report(
   }
 
   private static String describe(Throwable failure) {
-    StackTraceElement[] trace = failure.getStackTrace();
-    String what =
-        failure instanceof AssertionError || trace.length == 0
-            ? String.valueOf(failure.getMessage())
-            : failure + " at " + trace[0];
+    String what = failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure + " at " + Arrays.stream(failure.getStackTrace()).limit(1).toList();
     return what.replace('\n', ' ');
   }
 }

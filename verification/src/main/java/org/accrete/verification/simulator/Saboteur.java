@@ -28,7 +28,8 @@ final class Saboteur {
   private final Witness witness;
   private final Dice dice;
   private final Damage damage;
-  private final boolean reckless;
+  private final boolean storm;
+private final boolean reckless;
 private final List<Mishap> repertoire;
 private final long longest;
   private int remaining;
@@ -39,16 +40,17 @@ private final long longest;
   private boolean hostDestroyed;
   private boolean disaster;
 
-  Saboteur(Cluster cluster, Client operator, Witness witness, Dice dice, int faults) {
+  Saboteur(Cluster cluster, Client operator, Witness witness, Dice dice, Setup setup) {
     this.cluster = cluster;
     this.operator = operator;
     this.witness = witness;
     this.dice = dice;
     this.damage = new Damage(cluster, operator, witness, dice.fork());
     this.reckless = dice.chance(0.06);
-    this.repertoire = Mishap.repertoire(dice);
-this.longest = faults > 4 ? SECOND : 12 * SECOND;
-this.remaining = faults;
+    this.storm = setup.isStorm();
+this.repertoire = Mishap.repertoire(dice, setup);
+this.remaining = setup.calm() ? 0 : storm ? 8 : dice.oneOf(1, 1, 2, 2, 3, 4, 6);
+this.longest = storm ? 300 * MILLISECOND : 12 * SECOND;
   }
 
   void begin() {
@@ -79,6 +81,11 @@ this.remaining = faults;
   }
 
   private void arm() {
+if (storm) {
+awaited = Traffic.CHECKPOINTS;
+framesToGo = dice.magnitude(4, 200);
+return;
+}
     awaited =
         dice.oneOf(
             Traffic.FACTS,
@@ -97,7 +104,7 @@ this.remaining = faults;
       NodeId suspect = dice.oneOf(frame.from(), frame.to());
       cluster.timeline.after(dice.magnitude(1, 20 * MILLISECOND), () -> strike(suspect));
     } else if (frame.traffic() == Traffic.CHECKPOINTS
-        && dice.chance(0.2 / cluster.layout.nodes())) {
+        && !storm && dice.chance(0.2 / cluster.layout.nodes())) {
       damage.backUp();
     }
   }
@@ -124,7 +131,7 @@ this.remaining = faults;
     if (mishap.destroysData()) {
       awaitRepair(cluster.onHost(victim.host));
     }
-    if (dice.chance(0.3)) {
+    if (!storm && dice.chance(0.3)) {
       cluster.timeline.after(
           dice.magnitude(20 * MILLISECOND, 5 * SECOND),
           () -> strike(dice.pick(cluster.machines).id));

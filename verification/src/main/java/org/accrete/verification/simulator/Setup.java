@@ -15,6 +15,14 @@ public record Setup(long seed, boolean calm, int nodes) {
     return new Setup(seed, true, 0);
   }
 
+  /**
+   * Every fourth seed with faults is a storm: one slow recursion, which is crashed again and again
+   * while it recovers. The subtlest rules of recovery matter nowhere else.
+   */
+  public boolean isStorm() {
+    return !calm && seed % 4 == 0;
+  }
+
   public String replayCommand() {
     return "bin/simulate --seed "
         + seed

@@ -42,12 +42,12 @@ public final class Simulation {
     this.setup = setup;
     dice = new Dice(setup.calm() ? ~setup.seed() : setup.seed()).fork();
     Layout layout = Layout.draw(dice, setup);
-    Pace pace = setup.calm() && dice.chance(0.7) ? Pace.BRISK : Pace.draw(dice);
-    cluster = new Cluster(timeline, layout, pace, dice.fork());
+    Pace pace = setup.calm() && dice.chance(0.7) ? Pace.BRISK : Pace.draw(dice, setup.isStorm());
+    cluster = new Cluster(timeline, layout, pace, Tunings.draw(dice, layout, setup), dice.fork());
     users = new Client(cluster, dice.fork());
     operator = new Client(cluster, dice.fork());
-    int faults = setup.calm() ? 0 : dice.oneOf(1, 1, 2, 3, 4, 6, 10);
-    saboteur = new Saboteur(cluster, operator, witness, dice.fork(), faults);
+    
+    saboteur = new Saboteur(cluster, operator, witness, dice.fork(), setup);
     timeline.tell(layout + "\n" + pace + "\n" + cluster.tuning);
   }
 
@@ -70,10 +70,10 @@ public final class Simulation {
   }
 
   private void play() {
-    for (int count = setup.calm() ? 3 : dice.oneOf(1, 1, 1, 2, 3); count > 0; count--) {
+    for (int count = setup.calm() ? 3 : setup.isStorm() ? 1 : dice.oneOf(1, 1, 1, 2, 3); count > 0; count--) {
       String name = "analyst" + analysts.size();
       Example example =
-          Example.draw(dice.fork(), Dialect.WHOLE, dice.chance(setup.calm() ? 0.15 : 0.7));
+          Example.draw(dice.fork(), Dialect.WHOLE, setup.isStorm() || dice.chance(setup.calm() ? 0.15 : 0.6));
       timeline.tell(name + " has this program:\n" + example);
       analysts.add(new Analyst(name, example, timeline, users, witness, dice.fork()));
     }
@@ -154,7 +154,7 @@ public final class Simulation {
             .sum(),
         cluster.alive().stream()
             .flatMap(machine ->
-                machine.disk.list("checkpoints").stream().map(file -> machine + "/" + file))
+                machine.disk.list(Machine.CHECKPOINTS).stream().map(file -> machine + "/" + file))
             .toList());
   }
 

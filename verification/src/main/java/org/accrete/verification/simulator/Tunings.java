@@ -12,7 +12,7 @@ import org.accrete.verification.programs.Dice;
 final class Tunings {
   private Tunings() {}
 
-  static Tuning draw(Dice dice, Layout layout) {
+  static Tuning draw(Dice dice, Layout layout, Setup setup) {
     Timings usual = Timings.DEFAULT;
     Thresholds thresholds =
         new Thresholds(
@@ -32,11 +32,11 @@ final class Tunings {
         small && dice.chance(0.4) ? new Routing(0, 0, 0) : Routing.DEFAULT,
         new Sizing(
             (int) dice.magnitude(2, 1024),
-            (int) dice.magnitude(4, dice.oneOf(32, 16_384)),
+            (int) dice.magnitude(4, setup.isStorm() ? 8 : 16_384),
             (int) dice.magnitude(200, 4 << 20),
             (int) dice.magnitude(1, 100),
-            (int) dice.magnitude(64, 100_000),
-            small ? dice.magnitude(2_000_000, 60_000_000) : 100_000_000,
+            (int) dice.magnitude(setup.isStorm() ? 500 : 64, 100_000),
+            small ? dice.magnitude(2_000_000, setup.isStorm() ? 4_000_000 : 100_000_000) : 100_000_000,
             1 << 30));
   }
 }

@@ -34,14 +34,17 @@ public record Pace(
 
   private static final int MOST_ROWS_CHARGED = 64;
 
-  public static Pace draw(Dice dice) {
+  /**
+   * @param backlogged whether firing must be much slower than waves, so that facts stay pending for several generations
+   */
+  public static Pace draw(Dice dice, boolean backlogged) {
     return new Pace(
         dice.magnitude(10 * MICROSECOND, 300 * MICROSECOND),
-        dice.magnitude(2 * MICROSECOND, MILLISECOND),
+        dice.magnitude(backlogged ? 300 * MICROSECOND : 2 * MICROSECOND, MILLISECOND),
         dice.magnitude(50 * MICROSECOND, 10 * MILLISECOND),
         dice.magnitude(50 * MICROSECOND, 3 * MILLISECOND),
-        dice.magnitude(200 * MICROSECOND, 10 * MILLISECOND),
-        dice.magnitude(100 * MICROSECOND, 20 * MILLISECOND),
+        dice.magnitude(200 * MICROSECOND, (backlogged ? 2 : 10) * MILLISECOND),
+        dice.magnitude(100 * MICROSECOND, (backlogged ? 5 : 20) * MILLISECOND),
         dice.magnitude(300 * MICROSECOND, 20 * MILLISECOND),
         dice.oneOf(0.0, 0.002, 0.02));
   }

@@ -76,9 +76,9 @@ public final class SimulatedDisk implements Disk {
     return List.copyOf(files.subMap(folder + "/", folder + "0").keySet());
   }
 
-  /** The names of all files. */
-  public List<String> names() {
-    return List.copyOf(files.keySet());
+  /** Cuts about a third of a folder's files short. */
+  public void truncateSome(String folder, Dice dice) {
+    files.subMap(folder + "/", folder + "0").replaceAll((_, bytes) -> dice.chance(0.35) ? Arrays.copyOf(bytes, dice.between(0, bytes.length)) : bytes);
   }
 
   /** While full, the disk takes half of each write and then refuses. */
