@@ -2,7 +2,9 @@ package org.accrete.verification.programs;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.accrete.language.Compiler;
 import org.accrete.language.program.Program;
@@ -18,21 +20,39 @@ public record Example(
   /** What errors call the program. */
   public static final String FILE = "program.dl";
 
-  private static final long STEPS = 250_000;
-  private static final int MOST_ROWS = 3_000;
+  public static Example draw(Dice dice, Dialect dialect, Size size) {
+    return firstGood(dice, size, () -> ProgramWriter.draw(dice, dialect, size));
+  }
 
-  /**
-   * Draws programs until one ends soon enough. Most of those that derive next to nothing are passed
-   * over too.
-   *
-   * @param deep whether it must hold a long recursion
-   */
-  public static Example draw(Dice dice, Dialect dialect, boolean deep) {
+  public static Example of(String text, Map<String, List<List<Value>>> inputs) {
+    return of(text, inputs, Size.SMALL);
+  }
+
+  /** Shortest paths round a negative cycle. */
+  public static Example endless() {
+    String text =
+        """
+        .decl distance(vertex: number, min length: number) .output distance
+        distance(0, 0).
+        distance((x + 1) % 5, d - 1) :- distance(x, d).
+        """;
+    return new Example(text, Compiler.compile(FILE, text), Map.of(), new Outcome.Endless());
+  }
+
+  /** A random program that reads this one's outputs, if it has some and they are small. */
+  public Optional<Example> sequel(Dice dice) {
+    return expected instanceof Outcome.Fixpoint(var rows) && !program.outputs().isEmpty() && rows() <= Size.SMALL.mostRows
+        ? Optional.of(firstGood(dice, Size.SMALL, () -> ProgramWriter.over(dice, program.outputs(), rows)))
+        : Optional.empty();
+  }
+
+  /** Passes over programs that run too long, and most of those that derive next to nothing. */
+  private static Example firstGood(Dice dice, Size size, Supplier<ProgramWriter> writers) {
     while (true) {
-      ProgramWriter writer = new ProgramWriter(dice, dialect, deep);
+      ProgramWriter writer = writers.get();
       try {
-        Example example = of(writer.text(), writer.inputs());
-        if (example.rows() <= MOST_ROWS && (example.isLively() || dice.chance(0.1))) {
+        Example example = of(writer.text(), writer.inputs(), size);
+        if (example.rows() <= size.mostRows && (example.isLively() || dice.chance(0.1))) {
           return example;
         }
       } catch (Budget.Spent _) {
@@ -43,10 +63,9 @@ public record Example(
     }
   }
 
-  public static Example of(String text, Map<String, List<List<Value>>> inputs) {
+  private static Example of(String text, Map<String, List<List<Value>>> inputs, Size size) {
     Program program = Compiler.compile(FILE, text);
-    return new Example(
-        text, program, inputs, Reference.evaluate(program, inputs, new Budget(STEPS)));
+    return new Example(text, program, inputs, Reference.evaluate(program, inputs, new Budget(size.steps)));
   }
 
   /** How many rows the answer has. */

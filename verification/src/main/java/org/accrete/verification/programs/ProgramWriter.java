@@ -4,9 +4,11 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.base.columns.Type;
+import org.accrete.language.program.Relation;
 import org.accrete.verification.programs.Shape.Mark;
 import org.accrete.verification.reference.Value;
 
@@ -18,29 +20,41 @@ final class ProgramWriter {
   private final Map<String, List<List<Value>>> inputs = new LinkedHashMap<>();
   private final Domain domain;
   private final double recklessness;
+  private boolean sequel;
 
-  /**
-   * @param deep whether to start from a {@link Classic}
-   */
-  ProgramWriter(Dice dice, Dialect dialect, boolean deep) {
+  private ProgramWriter(Dice dice, Dialect dialect, int values) {
     this.dice = dice;
     this.recklessness = dialect == Dialect.WHOLE ? dice.oneOf(0.0, 0.0, 0.03, 0.3) : 0;
-    Classic classic = dice.pick(Classic.ALL);
-    int size =
-        deep ? dice.between(classic.vertices() / 4, classic.vertices()) : dice.between(3, 16);
-    this.domain = new Domain(dice, dialect, size);
-    if (deep) {
-      addClassic(classic);
+    this.domain = new Domain(dice, dialect, values);
+  }
+
+  static ProgramWriter draw(Dice dice, Dialect dialect, Size size) {
+    if (size == Size.DEEP) {
+      Classic classic = dice.pick(Classic.ALL);
+      ProgramWriter writer = new ProgramWriter(dice, dialect, dice.between(classic.vertices() / 4, classic.vertices()));
+      writer.addClassic(classic);
+      writer.addInputs(dice.below(2));
+      writer.addStrata(dice.oneOf(0, 0, 1, 2));
+      return writer;
     }
-    for (int count = deep ? dice.below(2) : dice.between(1, 3); count > 0; count--) {
-      Shape shape = shape("in" + inputs.size(), dice.chance(0.08));
-      int rows =
-          dice.chance(0.04) ? 0 : dice.between(1, size * Math.min(3, shape.types().size()) + 1);
-      addInput(shape, domain.rows(shape.types(), rows));
+    boolean large = size == Size.LARGE;
+    ProgramWriter writer = new ProgramWriter(dice, dialect, large ? dice.between(1_000, 10_000) : dice.between(3, 16));
+    writer.addInputs(dice.between(1, 3));
+    writer.addStrata(large ? 1 : dice.between(1, 3));
+    return writer;
+  }
+
+  /** A program whose inputs are the given outputs of another. */
+  static ProgramWriter over(Dice dice, List<Relation> outputs, Map<String, Set<List<Value>>> rows) {
+    ProgramWriter writer = new ProgramWriter(dice, Dialect.WHOLE, dice.between(3, 16));
+    writer.sequel = true;
+    for (Relation output : outputs) {
+      writer.addInput(
+          new Shape(output.name(), output.readTypes(), Mark.NONE),
+          List.copyOf(rows.getOrDefault(output.name(), Set.of())));
     }
-    for (int count = deep ? dice.oneOf(0, 0, 1, 2) : dice.between(1, 3); count > 0; count--) {
-      addStratum(count == 1);
-    }
+    writer.addStrata(1);
+    return writer;
   }
 
   String text() {
@@ -63,6 +77,21 @@ final class ProgramWriter {
     finished.addAll(classic.derived());
   }
 
+  private void addInputs(int count) {
+    int values = domain.pool(Type.NUMBER).size();
+    for (int i = 0; i < count; i++) {
+      Shape shape = shape("in" + inputs.size(), dice.chance(0.08));
+      int most = values * Math.min(3, shape.types().size()) + 1;
+      addInput(shape, domain.rows(shape.types(), dice.chance(0.04) ? 0 : dice.between(1, most)));
+    }
+  }
+
+  private void addStrata(int count) {
+    for (int i = 1; i <= count; i++) {
+      addStratum(i == count);
+    }
+  }
+
   private void addInput(Shape shape, List<List<Value>> rows) {
     declare(shape, ".input");
     if (domain.dialect() == Dialect.PORTABLE || dice.chance(0.05)) {
@@ -75,7 +104,7 @@ final class ProgramWriter {
   private void addStratum(boolean last) {
     List<Shape> stratum = new ArrayList<>();
     for (int count = dice.oneOf(1, 1, 1, 2, 2, 3); count > 0; count--) {
-      Shape shape = shape("r" + (finished.size() + stratum.size()), dice.chance(0.45));
+      Shape shape = shape((sequel ? "s" : "r") + (finished.size() + stratum.size()), dice.chance(0.45));
       boolean shown = last || domain.dialect() == Dialect.PORTABLE || dice.chance(0.6);
       declare(shape, shown ? ".output" : dice.oneOf(".printsize", "// not shown:"));
       stratum.add(shape);
@@ -83,8 +112,7 @@ final class ProgramWriter {
     boolean recursive = dice.chance(0.65);
     List<String> rules = new ArrayList<>();
     for (Shape shape : stratum) {
-      if (dice.chance(0.06)) {
-        lines.add(".input " + shape.name());
+      if (!sequel && dice.chance(0.06)) { lines.add(".input " + shape.name());
         inputs.put(shape.name(), domain.rows(shape.types(), dice.between(0, 8)));
       }
       for (int count = dice.oneOf(0, 0, 0, 0, 1, 3); count > 0; count--) {

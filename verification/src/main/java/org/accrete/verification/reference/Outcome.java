@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 
-/** The one way in which a query may end, short of being stopped. */
+/** How a query must turn out, unless it is stopped. */
 public sealed interface Outcome {
   /** The rows of each output or counted relation. */
   record Fixpoint(Map<String, Set<List<Value>>> relations) implements Outcome {}
@@ -15,4 +15,7 @@ public sealed interface Outcome {
    * @param lines where the rules begin that may be blamed: those of the strata that faulted
    */
   record Faulted(Set<Integer> lines) implements Outcome {}
+
+  /** There is no fixpoint. The evaluator cannot tell, but whoever wrote the program may. */
+  record Endless() implements Outcome {}
 }

@@ -69,7 +69,8 @@ final class Analyst {
         loader
             .load(stored)
             .thenRun(() -> timeline.tell(caller.analyst() + "'s load is acknowledged"))
-            .thenCompose(_ -> round(1, more)));
+            .thenCompose(_ -> round(1, more))
+.thenCompose(_ -> dice.chance(0.15) ? saveAndBuildOn() : completedFuture(null)));
   }
 
   /** Reads the data set and the results again. */
@@ -82,25 +83,43 @@ final class Analyst {
     return witness.follow(caller.analyst() + "'s audit", audit);
   }
 
-  /** Two at once race to build the same indexes. */
-  private CompletableFuture<Void> askTwice() {
-    CompletableFuture<Void> first = ask();
-    return CompletableFuture.allOf(first, ask());
-  }
-
   private CompletableFuture<Void> round(int number, BooleanSupplier more) {
-    return (dice.chance(0.1) ? askTwice() : ask())
+    // Two at once race to build the same indexes.
+    CompletableFuture<?> beside =
+        dice.chance(0.1) ? ask(example, request(Optional.empty())) : dice.chance(0.02) ? askEndlessly() : completedFuture(null);
+    return CompletableFuture.allOf(ask(example, request(Optional.empty())), beside)
         .thenCompose(_ ->
             number < MOST_ROUNDS && (more.getAsBoolean() || dice.chance(0.1))
                 ? round(number + 1, more)
                 : completedFuture(null));
   }
 
-  private CompletableFuture<Void> ask() {
-    return submit(example.text(), supplied)
+  /** Saves the outputs as a data set, and runs another program over that. */
+  private CompletableFuture<Void> saveAndBuildOn() {
+    String saved = caller.analyst() + "-saved";
+    return example
+        .sequel(dice)
+        .map(sequel ->
+            ask(example, request(Optional.of(saved)))
+                .thenCompose(state ->
+                    state == QueryStatus.State.COMPLETE
+                        ? ask(sequel, QueryRequest.of(requestId(), sequel.text(), saved))
+                        : completedFuture(state))
+                .thenAccept(_ -> {}))
+        .orElse(completedFuture(null));
+  }
+
+  private CompletableFuture<?> askEndlessly() {
+    Example endless = Example.endless();
+    long limitMillis = dice.between(100, 1000);
+    return ask(endless, new QueryRequest(requestId(), Example.FILE, endless.text(), Optional.empty(), Map.of(), Optional.empty(), limitMillis, 0));
+  }
+
+  private CompletableFuture<QueryStatus.State> ask(Example asked, QueryRequest request) {
+    return submit(request)
         .thenCompose(status -> {
-          timeline.tell(caller.analyst() + " has submitted query " + status.id());
-          witness.see(new Observation.Submitted(status.id(), example));
+          timeline.tell(caller.analyst() + " has submitted query " + status.id() + (asked.equals(example) ? "" : ":\n" + asked.text()));
+          witness.see(new Observation.Submitted(status.id(), asked));
           inquiries.add(new Inquiry(timeline, client, witness, dice, status));
           return inquiries.getLast().pursue(caller);
         });
@@ -113,7 +132,7 @@ final class Analyst {
             .collect(Collectors.joining("\n"));
     Map<String, List<List<Value>>> acknowledged = new TreeMap<>();
     loader.acknowledged().forEach((relation, rows) -> acknowledged.put(relation.name(), rows));
-    return submit(program, Map.of())
+    return submit(QueryRequest.of(requestId(), program, caller.analyst()))
         .thenCompose(submitted ->
             client.poll(
                 "the reading back of " + caller.analyst(),
@@ -126,17 +145,15 @@ final class Analyst {
             found -> witness.see(new Observation.ReadBack(asSets(acknowledged), asSets(found))));
   }
 
-  private CompletableFuture<QueryStatus> submit(String program, Map<String, List<byte[]>> facts) {
-    QueryRequest request =
-        new QueryRequest(
-            Long.toHexString(dice.bits()),
-            Example.FILE,
-            program,
-            Optional.of(caller.analyst()),
-            facts,
-            Optional.empty(),
-            0,
-            0);
+  private QueryRequest request(Optional<String> saveAs) {
+    return new QueryRequest(requestId(), Example.FILE, example.text(), Optional.of(caller.analyst()), supplied, saveAs, 0, 0);
+  }
+
+  private String requestId() {
+    return Long.toHexString(dice.bits());
+  }
+
+  private CompletableFuture<QueryStatus> submit(QueryRequest request) {
     return client.call("a submission", service -> service.submit(caller, request));
   }
 

@@ -33,14 +33,19 @@ final class Cluster implements AutoCloseable {
     network = new SimulatedNetwork(timeline, pace, dice.fork());
     log = new SimulatedLog(timeline, pace, dice.fork(), network, layout.coordinators());
     for (int index = 0; index < layout.nodes(); index++) {
-      String host = "host" + index / layout.nodesPerHost();
-      NodeId id = new NodeId(host + ":" + (1 + index % layout.nodesPerHost()));
-      machines.add(new Machine(this, id, host, new SimulatedDisk(mappings), dice.fork()));
+      add("host" + index / layout.nodesPerHost(), dice);
     }
     coordinators =
         IntStream.range(0, layout.coordinators())
             .mapToObj(host -> machines.get(host * layout.nodesPerHost()).id)
             .toList();
+  }
+
+  /** A machine that has yet to be started. */
+  Machine add(String host, Dice dice) {
+    NodeId id = new NodeId(host + ":" + (1 + onHost(host).size()));
+    machines.add(new Machine(this, id, host, new SimulatedDisk(mappings), dice.fork()));
+    return machines.getLast();
   }
 
   Machine machine(NodeId id) {

@@ -92,7 +92,11 @@ case POWER_CUT -> powerOff(host, _ -> {});
         yield () -> {};
       }
       case DRAIN -> drain(victim);
-      case FULL_DISK -> {
+      case NEW_HOST -> {
+cluster.add("new" + cluster.machines.size(), dice).start();
+yield () -> {};
+}
+case FULL_DISK -> {
         victim.disk.setFull(true);
         yield () -> victim.disk.setFull(false);
       }

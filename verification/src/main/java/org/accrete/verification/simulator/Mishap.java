@@ -33,7 +33,8 @@ FLAKY_LINKS(8, Harm.DISTURBANCE),
 ELECTION(4, Harm.DISTURBANCE),
   /** The operator takes a node's partitions away, and later lets it have them back. */
   DRAIN(2, Harm.DISTURBANCE),
-  FULL_DISK(3, Harm.SHORTAGE),
+  NEW_HOST(3, Harm.DISTURBANCE),
+FULL_DISK(3, Harm.SHORTAGE),
   FULL_MEMORY(2, Harm.SHORTAGE);
 
   private static final List<Mishap> URN =

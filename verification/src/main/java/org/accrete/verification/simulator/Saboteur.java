@@ -93,9 +93,8 @@ return;
             Traffic.CHECKPOINTS, Traffic.CHECKPOINTS, Traffic.PARTS,
             Traffic.WAVES,
             Traffic.CONTROL);
-    framesToGo =
-        dice.magnitude(2, awaited == Traffic.FACTS ? 300 : 100)
-            * Math.ceilDiv(cluster.layout.nodes(), 6);
+    // Facts follow the query's size, and all other traffic the cluster's.
+framesToGo = dice.magnitude(2, awaited == Traffic.FACTS ? 300 : 100L * Math.ceilDiv(cluster.layout.nodes(), 6));
   }
 
   private void count(Frame frame) {
@@ -104,7 +103,7 @@ return;
       NodeId suspect = dice.oneOf(frame.from(), frame.to());
       cluster.timeline.after(dice.magnitude(1, 20 * MILLISECOND), () -> strike(suspect));
     } else if (frame.traffic() == Traffic.CHECKPOINTS
-        && !storm && dice.chance(0.2 / cluster.layout.nodes())) {
+        && hasMore() && repertoire.contains(Mishap.OLD_DISK) && dice.chance(0.2 / cluster.layout.nodes())) {
       damage.backUp();
     }
   }

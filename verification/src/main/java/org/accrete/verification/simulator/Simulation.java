@@ -16,6 +16,7 @@ import org.accrete.control.api.Service;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.Size;
 import org.accrete.verification.simulator.promises.Observation;
 import org.accrete.verification.simulator.world.Pace;
 import org.accrete.verification.simulator.world.Timeline;
@@ -28,13 +29,16 @@ public final class Simulation {
   /** How long anything may take once the last fault is over. */
   private static final long DEADLINE = 180 * SECOND;
 
+/** A little less, so that the operator can say what is wrong. */
+private static final long OPERATORS_PATIENCE = DEADLINE - 10 * SECOND;
+
   private final Timeline timeline = new Timeline();
   private final Witness witness = new Witness(timeline);
   private final Setup setup;
   private final Dice dice;
   private final Cluster cluster;
-  private final Client users;
-  private final Client operator;
+  private final Client client;
+private final Operator operator;
   private final Saboteur saboteur;
   private final List<Analyst> analysts = new ArrayList<>();
 
@@ -44,10 +48,10 @@ public final class Simulation {
     Layout layout = Layout.draw(dice, setup);
     Pace pace = setup.calm() && dice.chance(0.7) ? Pace.BRISK : Pace.draw(dice, setup.isStorm());
     cluster = new Cluster(timeline, layout, pace, Tunings.draw(dice, layout, setup), dice.fork());
-    users = new Client(cluster, dice.fork());
-    operator = new Client(cluster, dice.fork());
+    client = new Client(cluster, dice.fork());
+operator = new Operator(cluster, client, witness);
     
-    saboteur = new Saboteur(cluster, operator, witness, dice.fork(), setup);
+    saboteur = new Saboteur(cluster, client, witness, dice.fork(), setup);
     timeline.tell(layout + "\n" + pace + "\n" + cluster.tuning);
   }
 
@@ -56,7 +60,7 @@ public final class Simulation {
     Optional<Throwable> failure = Optional.empty();
     try (Cluster _ = simulation.cluster) {
       simulation.play();
-    } catch (RuntimeException | AssertionError | StackOverflowError thrown) {
+    } catch (RuntimeException | AssertionError | VirtualMachineError thrown) {
       failure = Optional.of(thrown);
     }
     simulation.witness.count("simulated seconds", simulation.timeline.now() / SECOND);
@@ -70,106 +74,57 @@ public final class Simulation {
   }
 
   private void play() {
-    for (int count = setup.calm() ? 3 : setup.isStorm() ? 1 : dice.oneOf(1, 1, 1, 2, 3); count > 0; count--) {
-      String name = "analyst" + analysts.size();
-      Example example =
-          Example.draw(dice.fork(), Dialect.WHOLE, setup.isStorm() || dice.chance(setup.calm() ? 0.15 : 0.6));
-      timeline.tell(name + " has this program:\n" + example);
-      analysts.add(new Analyst(name, example, timeline, users, witness, dice.fork()));
-    }
-    witness.count("programs", analysts.size());
+    hireAnalysts();
     cluster.machines.forEach(Machine::start);
-    settle();
+    await(operator.settle(OPERATORS_PATIENCE));
     saboteur.begin();
-    everyAnalyst(analyst -> analyst.work(saboteur::hasMore));
+    await(Operator.all(analysts.stream().map(analyst -> analyst.work(saboteur::hasMore))));
     saboteur.end();
     timeline.runUntil(() -> false, Math.max(0, saboteur.quietFrom() - timeline.now()));
-    if (!saboteur.causedDisaster()) {
-      settle();
-      await(
-          users
-              .call("the list of queries", Service::queries)
-              .thenAccept(all -> witness.see(new Observation.Listed(all))));
+    boolean whole = !saboteur.causedDisaster();
+    if (whole) {
+      await(operator.settle(OPERATORS_PATIENCE).thenCompose(_ -> operator.listQueries()));
     }
     if (!setup.calm()) {
-      if (!saboteur.causedDisaster() && cluster.layout.hosts() > 1 && dice.chance(0.5)) {
+      if (whole && cluster.layout.hosts() > 1 && dice.chance(0.5)) {
         saboteur.emptyOneDisk();
       }
       timeline.tell("the audit begins");
-      everyAnalyst(Analyst::audit);
+      await(Operator.all(analysts.stream().map(Analyst::audit)));
     }
-    if (!saboteur.causedDisaster()) {
-      checkForLeaks();
+    if (whole) {
+      await(operator.clearOut(OPERATORS_PATIENCE));
     }
-    // A broken promise throws from the next event.
-    timeline.runUntil(() -> false, MILLISECOND);
   }
 
-  private void everyAnalyst(Function<Analyst, CompletableFuture<Void>> task) {
-    await(
-        CompletableFuture.allOf(analysts.stream().map(task).toArray(CompletableFuture<?>[]::new)));
-  }
-
-  /** Waits until every node is up and has its share. */
-  private void settle() {
-    long deadline = timeline.now() + DEADLINE - 10 * SECOND;
-    int alive = cluster.alive().size();
-    Predicate<ClusterStatus> settled =
-        status ->
-            status.underReplicated() == 0
-                && status.moving() == 0
-                && status.nodes().size() == cluster.machines.size()
-                && status.nodes().stream().allMatch(this::isAsReported);
-    await(
-        operator
-            .poll(
-                "the cluster to settle",
-                Service::cluster,
-                settled.or(_ -> timeline.now() > deadline))
-            .thenAccept(status -> witness.see(new Observation.Settled(status, alive))));
-    timeline.tell("the cluster has settled");
-  }
-
-  private boolean isAsReported(ClusterStatus.NodeStatus node) {
-    return cluster
-        .machine(node.id())
-        .life()
-        .map(life -> node.state() == ClusterStatus.State.UP && life.pid() == node.pid())
-        .orElse(node.state() == ClusterStatus.State.DOWN);
-  }
-
-  private void checkForLeaks() {
-    Observation.Emptied clean = new Observation.Emptied(0, List.of());
-    for (int tenths = 0; tenths < 1200 && !leftovers().equals(clean); tenths++) {
-      timeline.runUntil(() -> false, SECOND / 10);
+  private void hireAnalysts() {
+    int count = setup.calm() ? 3 : setup.isStorm() ? 1 : dice.oneOf(1, 1, 1, 2, 3);
+    while (analysts.size() < count) {
+      String name = "analyst" + analysts.size();
+      Example example = Example.draw(dice.fork(), Dialect.WHOLE, drawSize());
+      timeline.tell(name + " has this program:\n" + example);
+      analysts.add(new Analyst(name, example, timeline, client, witness, dice.fork()));
     }
-    witness.see(leftovers());
+    witness.count("programs", count);
   }
 
-  private Observation.Emptied leftovers() {
-    return new Observation.Emptied(
-        cluster.machines.stream()
-            .flatMap(machine -> machine.life().stream())
-            .mapToLong(life -> life.memory().allocatedBytes())
-            .sum(),
-        cluster.alive().stream()
-            .flatMap(machine ->
-                machine.disk.list(Machine.CHECKPOINTS).stream().map(file -> machine + "/" + file))
-            .toList());
+  private Size drawSize() {
+    if (setup.isStorm() || dice.chance(setup.calm() ? 0.15 : 0.6)) {
+      return Size.DEEP;
+    }
+    return cluster.pace.equals(Pace.BRISK) && dice.chance(0.02) ? Size.LARGE : Size.SMALL;
   }
 
   private void await(CompletableFuture<?> work) {
     long began = timeline.now();
-    long patience = saboteur.causedDisaster() ? DEADLINE / 10 : DEADLINE;
     BooleanSupplier done = witness.follow("a request", work)::isDone;
     while (!timeline.runUntil(done, SECOND)) {
-      if (timeline.now() > Math.max(began, saboteur.quietFrom()) + patience) {
-        witness.see(
-            new Observation.Overdue(
-                Stream.concat(users.waiting().stream(), operator.waiting().stream()).toList()));
-        timeline.runUntil(() -> false, MILLISECOND);
-        return;
+      if (timeline.now() > Math.max(began, saboteur.quietFrom()) + DEADLINE) {
+        witness.see(new Observation.Overdue(client.waiting()));
+        break;
       }
     }
+    // A broken promise throws from the next event.
+    timeline.runUntil(() -> false, MILLISECOND);
   }
 }

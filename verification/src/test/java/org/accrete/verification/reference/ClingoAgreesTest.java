@@ -21,6 +21,7 @@ import java.util.stream.LongStream;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.Size;
 import org.junit.jupiter.api.Test;
 
 /** Checks the reference evaluator against a solver that we did not write. */
@@ -41,7 +42,7 @@ final class ClingoAgreesTest {
   }
 
   private static boolean compare(long seed) {
-    Example example = Example.draw(new Dice(seed), Dialect.PORTABLE, seed % 5 == 0);
+    Example example = Example.draw(new Dice(seed), Dialect.PORTABLE, seed % 5 == 0 ? Size.DEEP : Size.SMALL);
     Map<String, Set<List<Value>>> relations = ((Outcome.Fixpoint) example.expected()).relations();
     long cap = 30 + largestNumber(relations);
     if (cap * (example.rows() + 10) > MOST_VALUES) {

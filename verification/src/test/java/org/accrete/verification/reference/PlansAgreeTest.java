@@ -15,6 +15,7 @@ import org.accrete.language.planner.Thresholds;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.Size;
 import org.junit.jupiter.api.Test;
 
 /** The planner's stages, interpreted without the engine, mean what the program does. */
@@ -24,7 +25,7 @@ class PlansAgreeTest {
     int first = Integer.getInteger("plans.first", 0);
     IntStream.range(first, first + Integer.getInteger("plans.count", 1_000))
         .parallel()
-        .forEach(seed -> check(Example.draw(new Dice(seed), Dialect.WHOLE, seed % 4 == 0), seed));
+        .forEach(seed -> check(Example.draw(new Dice(seed), Dialect.WHOLE, seed % 4 == 0 ? Size.DEEP : Size.SMALL), seed));
   }
 
   /** Runs it twice, so that the second run finds what the first one kept. */

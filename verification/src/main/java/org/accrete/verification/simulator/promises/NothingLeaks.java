@@ -2,7 +2,7 @@ package org.accrete.verification.simulator.promises;
 
 import java.util.List;
 
-/** Whatever way queries ended, their memory and their checkpoints are given back. */
+/** Whatever way queries ended, their memory is given back, and once dropped their files too. */
 final class NothingLeaks implements Promise {
   @Override
   public void check(Observation observation) {

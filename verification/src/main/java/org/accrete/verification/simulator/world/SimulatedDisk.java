@@ -81,7 +81,12 @@ public final class SimulatedDisk implements Disk {
     files.subMap(folder + "/", folder + "0").replaceAll((_, bytes) -> dice.chance(0.35) ? Arrays.copyOf(bytes, dice.between(0, bytes.length)) : bytes);
   }
 
-  /** While full, the disk takes half of each write and then refuses. */
+  /** The names of all files. */
+public List<String> names() {
+return List.copyOf(files.keySet());
+}
+
+/** While full, the disk takes half of each write and then refuses. */
   public void setFull(boolean full) {
     this.full = full;
   }
