@@ -3,9 +3,9 @@ package org.accrete.verification.programs;
 /** How big an example is to be, and how much the reference evaluator may spend on it. */
 public enum Size {
   /** Random rules over a few dozen rows. */
-  SMALL(250_000, 3_000),
+  SMALL(300_000, 3_000),
   /** A {@link Classic} recursion over a few hundred edges, perhaps with random rules on top. */
-  DEEP(250_000, 3_000),
+  DEEP(350_000, 3_000),
   /** Random rules over enough rows to pass the block sizes that no setting can shrink. */
   LARGE(1_000_000, 200_000);
 

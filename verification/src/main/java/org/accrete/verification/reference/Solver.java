@@ -112,7 +112,8 @@ final class Solver {
             .toList();
     List<Value> key = bindings.values(known.stream().map(arguments::get).toList());
     for (List<Value> row : relations.apply(atom.relation()).matching(known, key)) {
-      Bindings extended = bindings;
+      budget.spend(1);
+Bindings extended = bindings;
       for (int column = 0; column < row.size() && extended != null; column++) {
         extended = extended.unify(arguments.get(column), row.get(column));
       }

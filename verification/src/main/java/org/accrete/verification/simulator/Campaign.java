@@ -31,7 +31,13 @@ public final class Campaign {
     NODES.setLevel(Level.OFF);
     Campaign campaign = new Campaign();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      setups.forEach(setup -> pool.execute(() -> campaign.add(Simulation.run(setup), onFailure)));
+      for (Setup setup : setups) {
+        pool.execute(() -> {
+          // A thread dump then says which seed hangs.
+          Thread.currentThread().setName(setup.replayCommand());
+          campaign.add(Simulation.run(setup), onFailure);
+        });
+      }
     }
     if (campaign.finished != setups.size()) {
       throw new IllegalStateException(setups.size() - campaign.finished + " simulations died");

@@ -46,7 +46,7 @@ private final Operator operator;
     this.setup = setup;
     dice = new Dice(setup.calm() ? ~setup.seed() : setup.seed()).fork();
     Layout layout = Layout.draw(dice, setup);
-    Pace pace = setup.calm() && dice.chance(0.7) ? Pace.BRISK : Pace.draw(dice, setup.isStorm());
+    Pace pace = setup.isBulky() || (setup.calm() && dice.chance(0.7)) ? Pace.BRISK : Pace.draw(dice, setup.isStorm());
     cluster = new Cluster(timeline, layout, pace, Tunings.draw(dice, layout, setup), dice.fork());
     client = new Client(cluster, dice.fork());
 operator = new Operator(cluster, client, witness);
@@ -98,7 +98,7 @@ operator = new Operator(cluster, client, witness);
   }
 
   private void hireAnalysts() {
-    int count = setup.calm() ? 3 : setup.isStorm() ? 1 : dice.oneOf(1, 1, 1, 2, 3);
+    int count = setup.isStorm() || setup.isBulky() ? 1 : setup.calm() ? 3 : dice.oneOf(1, 1, 1, 2, 3);
     while (analysts.size() < count) {
       String name = "analyst" + analysts.size();
       Example example = Example.draw(dice.fork(), Dialect.WHOLE, drawSize());
@@ -109,10 +109,10 @@ operator = new Operator(cluster, client, witness);
   }
 
   private Size drawSize() {
-    if (setup.isStorm() || dice.chance(setup.calm() ? 0.15 : 0.6)) {
-      return Size.DEEP;
+    if (setup.isBulky()) {
+      return Size.LARGE;
     }
-    return cluster.pace.equals(Pace.BRISK) && dice.chance(0.02) ? Size.LARGE : Size.SMALL;
+    return setup.isStorm() || dice.chance(setup.calm() ? 0.15 : 0.6) ? Size.DEEP : Size.SMALL;
   }
 
   private void await(CompletableFuture<?> work) {
