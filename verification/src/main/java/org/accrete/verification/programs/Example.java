@@ -12,6 +12,7 @@ import org.accrete.language.program.ProgramError;
 import org.accrete.verification.reference.Budget;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Reference;
+import org.accrete.verification.reference.Undecided;
 import org.accrete.verification.reference.Value;
 
 /** A program, its input, and how the reference evaluator says that it ends. */
@@ -55,8 +56,8 @@ public record Example(
         if (example.rows() <= size.mostRows && (example.isLively() || dice.chance(0.1))) {
           return example;
         }
-      } catch (Budget.Spent _) {
-        // Endless or slow: draw another.
+      } catch (Undecided _) {
+        // Draw another.
       } catch (ProgramError error) {
         throw new AssertionError(error.getMessage() + "\n" + writer.text(), error);
       }

@@ -44,6 +44,9 @@ final class Solver {
       if (!faulted && next.isPresent()) {
         throw new IllegalArgumentException("nothing binds the variables of " + next.get());
       }
+      if (open.stream().anyMatch(Solver::mayNotHold)) {
+        throw new Undecided("a min, max or mean needs a value that faulted, but may be empty whatever it was");
+      }
       return !faulted && completes(() -> found.accept(bindings));
     }
     List<Literal> rest = new ArrayList<>(open);
@@ -152,6 +155,12 @@ Bindings extended = bindings;
       }
     }
     return plain;
+  }
+
+  private static boolean mayNotHold(Literal literal) {
+    return literal instanceof Literal.Aggregate aggregate
+        && aggregate.function() != Literal.Aggregate.Function.COUNT
+        && aggregate.function() != Literal.Aggregate.Function.SUM;
   }
 
   private static boolean completes(Runnable computation) {

@@ -22,21 +22,22 @@ final class Tunings {
             dice.oneOf(0, 100_000),
             dice.oneOf(0, 100_000));
     boolean small = !layout.isLarge();
+int scale = setup.isBulky() ? 100 : 1;
     return new Tuning(
         new Timings(
             usual.heartbeatNanos(),
             usual.silenceNanos(),
             small ? dice.oneOf(1, 2, 32) : usual.fanOut()),
         thresholds,
-        new Chunking((int) dice.magnitude(200, 100_000)),
+        new Chunking((int) dice.magnitude(200L * scale, 100_000)),
         small && dice.chance(0.4) ? new Routing(0, 0, 0) : Routing.DEFAULT,
         new Sizing(
-            (int) dice.magnitude(2, 1024),
-            (int) dice.magnitude(4, setup.isStorm() ? 8 : 16_384),
-            (int) dice.magnitude(200, 4 << 20),
+            (int) dice.magnitude(2L * scale, 1024),
+            (int) dice.magnitude(4L * scale, setup.isStorm() ? 8 : 16_384),
+            (int) dice.magnitude(200L * scale, 4 << 20),
             (int) dice.magnitude(1, 100),
-            (int) dice.magnitude(setup.isStorm() ? 500 : 64, 100_000),
-            small ? dice.magnitude(2_000_000, setup.isStorm() ? 4_000_000 : 100_000_000) : 100_000_000,
+            (int) dice.magnitude(setup.isStorm() ? 500 : 64L * scale, 100_000),
+            small && !setup.isBulky() ? dice.magnitude(2_000_000, setup.isStorm() ? 4_000_000 : 100_000_000) : 100_000_000,
             1 << 30));
   }
 }

@@ -94,7 +94,7 @@ final class ReferenceTest {
   @Test
   void givesUpOnAnEndlessRecursion() {
     assertThrows(
-        Budget.Spent.class, () -> answer(".decl out(x: number) out(0). out(x + 1) :- out(x)."));
+        Undecided.class, () -> answer(".decl out(x: number) out(0). out(x + 1) :- out(x)."));
   }
 
   private static String answer(String program) {

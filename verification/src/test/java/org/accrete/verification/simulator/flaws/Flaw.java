@@ -20,7 +20,7 @@ enum Flaw {
       engine(
           "partition/Partition",
           "int point = missedPoint(rewinds);",
-          "int point = restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false;"),
+ "int point = restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false;"),
       engine(
           "partition/Partition",
           "public void restore(Standing standing) {",
@@ -77,7 +77,9 @@ enum Flaw {
       engine("partition/Partition", "Math.min(covers, missedPoint(rewinds))", "covers"),
       engine("partition/Partition", "int point = missedPoint(rewinds);", "int point = rewinds.getLast().point(); covers = Math.min(covers, point);")),
 
-  SNAPSHOT_IGNORES_ITS_PREDECESSOR(
+  NARROWED_ROWS_REMEMBERED_AS_SENT(engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
+
+SNAPSHOT_IGNORES_ITS_PREDECESSOR(
       engine("sealing/Sealer", "for (TableFile file : previous)", "for (TableFile file : List.<TableFile>of())"));
 
   // The lists are immutable.
@@ -88,7 +90,15 @@ enum Flaw {
     this.edits = List.of(edits);
   }
 
-  List<Edit> edits() {
+  /** The n-th seed to try. Some flaws show only in storms, which are every fourth seed. */
+long seed(long n) {
+return switch (this) {
+case PENDING_AGAIN_NOT_CHECKPOINTED, MISSED_REWINDS_FORGOTTEN, NARROWED_ROWS_REMEMBERED_AS_SENT -> 4 * n;
+default -> n;
+};
+}
+
+List<Edit> edits() {
     return edits;
   }
 

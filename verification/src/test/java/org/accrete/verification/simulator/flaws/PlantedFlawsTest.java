@@ -1,0 +1,46 @@
+package org.accrete.verification.simulator.flaws;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.LongStream;
+import org.accrete.verification.simulator.Setup;
+import org.accrete.verification.simulator.Simulation;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * The simulator catches each {@link Flaw}. Any change to the code moves every schedule, so no seed
+ * is recorded here: the search goes on until one catches it.
+ */
+final class PlantedFlawsTest {
+  private static final int MOST_SEEDS = 20_000;
+
+  @ParameterizedTest
+  @EnumSource
+  void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException {
+    int batch = 2 * Runtime.getRuntime().availableProcessors();
+    OptionalLong caught = OptionalLong.empty();
+    try (FlawedBuild build = new FlawedBuild(flaw, scratch)) {
+      for (long first = 1; first <= MOST_SEEDS && caught.isEmpty(); first += batch) {
+        caught =
+            LongStream.range(first, first + batch)
+                .parallel()
+                .map(flaw::seed)
+                .filter(seed -> !build.verdict(seed).endsWith("passed"))
+                .findFirst();
+      }
+      assertTrue(caught.isPresent(), flaw + " was not caught");
+      System.out.println(flaw + ": " + build.verdict(caught.getAsLong()));
+    }
+    assertEquals(
+        Optional.empty(),
+        Simulation.run(Setup.withFaults(caught.getAsLong())).failure(),
+        "that seed fails without the flaw too");
+  }
+}
