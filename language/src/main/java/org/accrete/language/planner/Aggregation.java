@@ -12,7 +12,6 @@ import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.program.Literal;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -88,9 +87,7 @@ final class Aggregation {
       cases.add(new Case(branch.and(faulted).spoiledBy(code), List.of()));
       sound = branch.and(new Goal.Absent(Atom.of(faults, group)));
     }
-    boolean canFault =
-        aggregate.function() == Literal.Aggregate.Function.SUM
-            || aggregate.function() == Literal.Aggregate.Function.MEAN;
+    boolean canFault = aggregate.addsUp();
     List<Register> row = Lists.concat(group, canFault ? List.of(value, code) : List.of(value));
     cases.add(
         new Case(

@@ -1,12 +1,17 @@
 package org.accrete.language.planner;
 
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Fault;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.program.Program;
 import org.accrete.language.program.Rule;
+import org.accrete.language.program.Stratum;
 
 /**
  * Decides whether a fault that a stage met counts. It may have been met on a value that later
@@ -33,6 +38,27 @@ final class Audit {
           }
         });
     return name;
+  }
+
+  /**
+   * The needed rules in which a fault could go unmet. A {@code min}, {@code max} or {@code mean} is
+   * joined like a relation, so it may drop a row before the value that picks its group is computed.
+   */
+  static List<Rule> alwaysSuspect(Program program, List<String> answers) {
+    Set<String> needed = new HashSet<>(answers);
+    List<Rule> suspects = new ArrayList<>();
+    for (Stratum stratum : program.strata().reversed()) {
+      if (stratum.relations().stream().anyMatch(needed::contains)) {
+        for (Rule rule : stratum.rules()) {
+          Body body = Translation.of(rule, relation -> relation).body();
+          body.relations().forEach(needed::add);
+          if (body.canFault() && body.picksGroupByComputing(List.of())) {
+            suspects.add(rule);
+          }
+        }
+      }
+    }
+    return suspects.reversed();
   }
 
   /** Why the query fails, if the finished audit says that it does. */

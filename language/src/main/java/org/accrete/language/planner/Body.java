@@ -17,6 +17,12 @@ record Body(List<Goal> goals, List<Aggregate> aggregates) {
       List<Register> group,
       List<Register> locals) {
 
+    /** Whether its result can overflow, or be NaN. */
+    boolean addsUp() {
+      return function == Literal.Aggregate.Function.SUM
+          || function == Literal.Aggregate.Function.MEAN;
+    }
+
     /** Whether it holds, as zero, for a group with no rows. */
     boolean hasDefault() {
       return function == Literal.Aggregate.Function.COUNT
@@ -40,6 +46,21 @@ record Body(List<Goal> goals, List<Aggregate> aggregates) {
     return goals.stream().anyMatch(goal -> goal.variables().contains(variable))
         || aggregates.stream()
             .anyMatch(each -> each.result().equals(variable) || each.group().contains(variable));
+  }
+
+  boolean canFault() {
+    return goals.stream().anyMatch(Goal::canFault)
+        || aggregates.stream().anyMatch(each -> each.addsUp() || each.body().canFault());
+  }
+
+  /** Whether an aggregate with no default has a group that neither these nor any atom binds. */
+  boolean picksGroupByComputing(List<Register> matchedOutside) {
+    List<Goal> matches = goals.stream().filter(Goal.Match.class::isInstance).toList();
+    List<Register> matched = Lists.concat(matchedOutside, Goal.boundBy(matches));
+    return aggregates.stream()
+        .anyMatch(each ->
+            (!each.hasDefault() && !matched.containsAll(each.group()))
+                || each.body().picksGroupByComputing(matched));
   }
 
   /** Every relation that it reads, within aggregates too. */

@@ -23,25 +23,17 @@ public final class Planner {
 
   public static Next next(Program program, Situation situation) {
     Agenda agenda = agenda(program, situation);
-    boolean audited = true;
-    for (int number : suspects(situation)) {
-      Rule rule = program.rules().get(number);
-      Optional<Extent> audit = agenda.need(Audit.define(rule, agenda));
-      Optional<String> verdict = audit.flatMap(extent -> Audit.verdict(rule, extent));
-      if (verdict.isPresent()) {
-        return new Next.Fail(verdict.get());
-      }
-      audited &= audit.isPresent();
-    }
-    if (!audited) {
-      return new Next.Run(agenda.stage().plan(), List.of());
+    Optional<Next> auditing = audit(suspects(program, situation), agenda);
+    if (auditing.isPresent()) {
+      return auditing.get();
     }
     if (!agenda.needAll(answers(program))) {
       return new Next.Run(agenda.stage().plan(), agenda.spent());
     }
     Map<String, Table> tables = new LinkedHashMap<>();
     answers(program).forEach(name -> tables.put(name, situation.table(name)));
-    return new Next.Done(tables);
+    return audit(Audit.alwaysSuspect(program, answers(program)), agenda)
+        .orElse(new Next.Done(tables));
   }
 
   /** The stages that are left, as they would be if the estimates came true. */
@@ -61,8 +53,27 @@ public final class Planner {
     return agenda;
   }
 
-  private static List<Integer> suspects(Situation situation) {
-    return situation.faults().stream().map(Fault::rule).distinct().sorted().toList();
+  /** What to do about these rules, unless all are cleared. */
+  private static Optional<Next> audit(List<Rule> rules, Agenda agenda) {
+    boolean audited = true;
+    for (Rule rule : rules) {
+      Optional<Extent> audit = agenda.need(Audit.define(rule, agenda));
+      Optional<String> verdict = audit.flatMap(extent -> Audit.verdict(rule, extent));
+      if (verdict.isPresent()) {
+        return Optional.of(new Next.Fail(verdict.get()));
+      }
+      audited &= audit.isPresent();
+    }
+    return audited ? Optional.empty() : Optional.of(new Next.Run(agenda.stage().plan(), List.of()));
+  }
+
+  private static List<Rule> suspects(Program program, Situation situation) {
+    return situation.faults().stream()
+        .map(Fault::rule)
+        .distinct()
+        .sorted()
+        .map(program.rules()::get)
+        .toList();
   }
 
   private static List<String> answers(Program program) {
