@@ -8,6 +8,7 @@ import static org.accrete.verification.programs.Shape.Mark.UNION;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.base.columns.Type;
 
 /**
@@ -20,15 +21,34 @@ record Classic(int vertices, List<Shape> derived, String rules) {
   static final Shape EDGE = shape("edge", 3, NONE);
   static final Shape SOURCE = shape("source", 1, NONE);
 
-  static final List<Classic> ALL =
+  /** Over a tree, these derive each fact in only one way, so nothing makes up for a lost one. */
+  static final List<Classic> BRITTLE =
       List.of(
+          new Classic(
+              300,
+              List.of(shape("scout", 1, NONE), shape("near", 1, NONE), shape("army", 1, NONE)),
+              """
+              scout(s), army(s) :- source(s).
+              scout(y) :- (scout(x) ; army(x), x = 0), edge(x, y, _).
+              near(y) :- army(x), edge(x, y, _).
+              army(y) :- near(y), scout(y)."""),
+          new Classic(
+              300,
+              List.of(shape("leap", 1, NONE)),
+              """
+              leap(s), leap(y) :- source(s), edge(s, y, _).
+              leap(z) :- leap(x), edge(x, y, _), edge(y, z, _)."""),
           new Classic(
               300,
               List.of(shape("distance", 2, MIN)),
               """
               distance(s, 0) :- source(s).
               distance(y, d + w) :- distance(x, d), edge(x, y, w).\
-              """),
+              """)
+          );
+
+  private static final List<Classic> OTHERS = List.of(
+          
           new Classic(
               120,
               List.of(shape("label", 2, MIN)),
@@ -113,7 +133,9 @@ record Classic(int vertices, List<Shape> derived, String rules) {
               points(p, o) :- edge(v, u, w), w >= 8, points(v, p), points(u, o).\
               """));
 
-  private static Shape shape(String name, int arity, Shape.Mark mark) {
+  static final List<Classic> ALL = Stream.concat(BRITTLE.stream(), OTHERS.stream()).toList();
+
+private static Shape shape(String name, int arity, Shape.Mark mark) {
     return new Shape(name, Collections.nCopies(arity, Type.NUMBER), mark);
   }
 }

@@ -16,14 +16,25 @@ final class Domain {
   private static final List<Long> EXTREME_BITS =
       List.of(0L, -1L, 1L, Long.MIN_VALUE, Long.MAX_VALUE, Long.MIN_VALUE + 1, 1L << 32, 1L << 53);
   private static final List<Double> EXTREME_FLOATS =
-      List.of(0.0, -0.0, 0.1, 1e16, -1e16, 1e300, -1e300, Double.MIN_VALUE, Double.MAX_VALUE, Double.POSITIVE_INFINITY, Double.NEGATIVE_INFINITY);
+      List.of(
+          0.0,
+          -0.0,
+          0.1,
+          1e16,
+          -1e16,
+          1e300,
+          -1e300,
+          Double.MIN_VALUE,
+          Double.MAX_VALUE,
+          Double.POSITIVE_INFINITY,
+          Double.NEGATIVE_INFINITY);
   private static final List<String> ODD_SYMBOLS =
       List.of("", " ", "é", "\uFF5E", "\uD83C\uDF0C", "12", "-3", "a-symbol-longer-than-two-words");
 
   /** Their hashes agree in the half that is part of a symbol's id. */
-private static final List<String> TWINS = List.of("h35h0", "h373n");
+  private static final List<String> TWINS = List.of("h35h0", "h373n");
 
-private final Dice dice;
+  private final Dice dice;
   private final Dialect dialect;
   private final boolean wild;
   private final Map<Type, List<Value>> pools = new EnumMap<>(Type.class);
@@ -91,7 +102,10 @@ private final Dice dice;
       case NUMBER -> Value.of(wild ? bits : bits - 2);
       case UNSIGNED -> new Value.Whole(new BigInteger(Long.toUnsignedString(bits)));
       case FLOAT -> new Value.Real(extreme ? dice.pick(EXTREME_FLOATS) : (index - 3) / 4.0);
-      case SYMBOL -> wild && index < TWINS.size() ? Value.of(TWINS.get(index)) : Value.of(extreme ? dice.pick(ODD_SYMBOLS) : Integer.toString(index + 10, 13));
+      case SYMBOL ->
+          wild && index < TWINS.size()
+              ? Value.of(TWINS.get(index))
+              : Value.of(extreme ? dice.pick(ODD_SYMBOLS) : Integer.toString(index + 10, 13));
     };
   }
 }

@@ -42,8 +42,11 @@ public record Example(
 
   /** A random program that reads this one's outputs, if it has some and they are small. */
   public Optional<Example> sequel(Dice dice) {
-    return expected instanceof Outcome.Fixpoint(var rows) && !program.outputs().isEmpty() && rows() <= Size.SMALL.mostRows
-        ? Optional.of(firstGood(dice, Size.SMALL, () -> ProgramWriter.over(dice, program.outputs(), rows)))
+    return expected instanceof Outcome.Fixpoint(var rows)
+            && !program.outputs().isEmpty()
+            && rows() <= Size.SMALL.mostRows
+        ? Optional.of(
+            firstGood(dice, Size.SMALL, () -> ProgramWriter.over(dice, program.outputs(), rows)))
         : Optional.empty();
   }
 
@@ -57,7 +60,7 @@ public record Example(
           return example;
         }
       } catch (Undecided _) {
-        // Draw another.
+        // Endless or slow: draw another.
       } catch (ProgramError error) {
         throw new AssertionError(error.getMessage() + "\n" + writer.text(), error);
       }
@@ -66,7 +69,8 @@ public record Example(
 
   private static Example of(String text, Map<String, List<List<Value>>> inputs, Size size) {
     Program program = Compiler.compile(FILE, text);
-    return new Example(text, program, inputs, Reference.evaluate(program, inputs, new Budget(size.steps)));
+    return new Example(
+        text, program, inputs, Reference.evaluate(program, inputs, new Budget(size.steps)));
   }
 
   /** How many rows the answer has. */

@@ -8,17 +8,20 @@ import org.accrete.verification.reference.Value;
 final class Graphs {
   private Graphs() {}
 
-  static List<List<Value>> edges(Dice dice, List<Value> vertices) {
+  /** Each vertex hangs from one of the {@code reach} before it, so a short reach makes it deep. */
+  static List<List<Value>> tree(Dice dice, List<Value> vertices, int reach) {
+    List<List<Value>> edges = new ArrayList<>();
+    for (int to = 1; to < vertices.size(); to++) {
+      edges.add(edge(dice, vertices.get(to - dice.between(1, Math.min(to, reach))), vertices.get(to)));
+    }
+    return edges;
+  }
+
+  static List<List<Value>> any(Dice dice, List<Value> vertices) {
     int size = vertices.size();
     int reach = dice.oneOf(1, 3, 8, size);
-    List<List<Value>> edges = new ArrayList<>();
-    // A tree with short edges is deep, and has only one way to each vertex: nothing hides a loss.
-    for (int to = 1; to < size; to++) {
-      if (dice.chance(0.99)) {
-        edges.add(
-            edge(dice, vertices.get(Math.max(0, to - dice.between(1, reach))), vertices.get(to)));
-      }
-    }
+    List<List<Value>> edges = tree(dice, vertices, reach);
+    edges.removeIf(_ -> dice.chance(0.01));
     for (int extra = dice.oneOf(0, size / 8, size); extra > 0; extra--) {
       int from = dice.below(size);
       int to = Math.floorMod(from + dice.between(-reach, reach + 1), size);

@@ -29,16 +29,21 @@ final class ProgramWriter {
   }
 
   static ProgramWriter draw(Dice dice, Dialect dialect, Size size) {
-    if (size == Size.DEEP) {
-      Classic classic = dice.pick(Classic.ALL);
-      ProgramWriter writer = new ProgramWriter(dice, dialect, dice.between(classic.vertices() / 4, classic.vertices()));
-      writer.addClassic(classic);
-      writer.addInputs(dice.below(2));
-      writer.addStrata(dice.oneOf(0, 0, 1, 2));
+    if (size == Size.DEEP || size == Size.BRITTLE) {
+boolean brittle = size == Size.BRITTLE;
+Classic classic = dice.pick(brittle ? Classic.BRITTLE : Classic.ALL);
+      ProgramWriter writer =
+          new ProgramWriter(
+              dice, dialect, dice.between(classic.vertices() / 4, classic.vertices()));
+      writer.addClassic(classic, brittle);
+if (!brittle) {
+writer.addInputs(dice.below(2)); writer.addStrata(dice.oneOf(0, 0, 1, 2));
+}
       return writer;
     }
     boolean large = size == Size.LARGE;
-    ProgramWriter writer = new ProgramWriter(dice, dialect, large ? dice.between(1_000, 10_000) : dice.between(3, 16));
+    ProgramWriter writer =
+        new ProgramWriter(dice, dialect, large ? dice.between(1_000, 10_000) : dice.between(3, 16));
     writer.addInputs(dice.between(1, 3));
     writer.addStrata(large ? 1 : dice.between(1, 3));
     return writer;
@@ -65,10 +70,10 @@ final class ProgramWriter {
     return inputs;
   }
 
-  private void addClassic(Classic classic) {
+  private void addClassic(Classic classic, boolean tree) {
     List<Value> vertices = domain.pool(Type.NUMBER);
     vertices = dice.chance(0.5) ? dice.shuffled(vertices) : vertices;
-    addInput(Classic.EDGE, Graphs.edges(dice, vertices));
+    addInput(Classic.EDGE, tree ? Graphs.tree(dice, vertices, dice.oneOf(8, 30, 300)) : Graphs.any(dice, vertices));
     List<List<Value>> sources = domain.rows(Classic.SOURCE.types(), dice.below(3));
     sources.add(List.of(vertices.getFirst()));
     addInput(Classic.SOURCE, sources);
@@ -104,7 +109,8 @@ final class ProgramWriter {
   private void addStratum(boolean last) {
     List<Shape> stratum = new ArrayList<>();
     for (int count = dice.oneOf(1, 1, 1, 2, 2, 3); count > 0; count--) {
-      Shape shape = shape((sequel ? "s" : "r") + (finished.size() + stratum.size()), dice.chance(0.45));
+      Shape shape =
+          shape((sequel ? "s" : "r") + (finished.size() + stratum.size()), dice.chance(0.45));
       boolean shown = last || domain.dialect() == Dialect.PORTABLE || dice.chance(0.6);
       declare(shape, shown ? ".output" : dice.oneOf(".printsize", "// not shown:"));
       stratum.add(shape);
@@ -112,7 +118,8 @@ final class ProgramWriter {
     boolean recursive = dice.chance(0.65);
     List<String> rules = new ArrayList<>();
     for (Shape shape : stratum) {
-      if (!sequel && dice.chance(0.06)) { lines.add(".input " + shape.name());
+      if (!sequel && dice.chance(0.06)) {
+        lines.add(".input " + shape.name());
         inputs.put(shape.name(), domain.rows(shape.types(), dice.between(0, 8)));
       }
       for (int count = dice.oneOf(0, 0, 0, 0, 1, 3); count > 0; count--) {

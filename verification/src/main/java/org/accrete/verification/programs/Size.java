@@ -6,7 +6,9 @@ public enum Size {
   SMALL(300_000, 3_000),
   /** A {@link Classic} recursion over a few hundred edges, perhaps with random rules on top. */
   DEEP(350_000, 3_000),
-  /** Random rules over enough rows to pass the block sizes that no setting can shrink. */
+  /** One of {@link Classic#BRITTLE} over a tree. */
+BRITTLE(350_000, 3_000),
+/** Random rules over enough rows to pass the block sizes that no setting can shrink. */
   LARGE(1_000_000, 200_000);
 
   final long steps;

@@ -33,7 +33,7 @@ public final class Reference {
     this.solver = new Solver(this::contents, budget);
   }
 
-  /** Throws {@link Undecided} if that takes too long, or the language leaves the outcome open. */
+  /** Throws {@link Undecided} if that takes too long. */
   public static Outcome evaluate(
       Program program, Map<String, List<List<Value>>> inputs, Budget budget) {
     Reference reference = new Reference(program, budget);

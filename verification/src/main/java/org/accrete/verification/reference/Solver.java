@@ -44,9 +44,6 @@ final class Solver {
       if (!faulted && next.isPresent()) {
         throw new IllegalArgumentException("nothing binds the variables of " + next.get());
       }
-      if (open.stream().anyMatch(Solver::mayNotHold)) {
-        throw new Undecided("a min, max or mean needs a value that faulted, but may be empty whatever it was");
-      }
       return !faulted && completes(() -> found.accept(bindings));
     }
     List<Literal> rest = new ArrayList<>(open);
@@ -116,7 +113,7 @@ final class Solver {
     List<Value> key = bindings.values(known.stream().map(arguments::get).toList());
     for (List<Value> row : relations.apply(atom.relation()).matching(known, key)) {
       budget.spend(1);
-Bindings extended = bindings;
+      Bindings extended = bindings;
       for (int column = 0; column < row.size() && extended != null; column++) {
         extended = extended.unify(arguments.get(column), row.get(column));
       }
@@ -155,12 +152,6 @@ Bindings extended = bindings;
       }
     }
     return plain;
-  }
-
-  private static boolean mayNotHold(Literal literal) {
-    return literal instanceof Literal.Aggregate aggregate
-        && aggregate.function() != Literal.Aggregate.Function.COUNT
-        && aggregate.function() != Literal.Aggregate.Function.SUM;
   }
 
   private static boolean completes(Runnable computation) {

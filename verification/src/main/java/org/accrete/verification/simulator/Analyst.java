@@ -70,7 +70,7 @@ final class Analyst {
             .load(stored)
             .thenRun(() -> timeline.tell(caller.analyst() + "'s load is acknowledged"))
             .thenCompose(_ -> round(1, more))
-.thenCompose(_ -> dice.chance(0.15) ? saveAndBuildOn() : completedFuture(null)));
+            .thenCompose(_ -> dice.chance(0.15) ? saveAndBuildOn() : completedFuture(null)));
   }
 
   /** Reads the data set and the results again. */
@@ -86,7 +86,9 @@ final class Analyst {
   private CompletableFuture<Void> round(int number, BooleanSupplier more) {
     // Two at once race to build the same indexes.
     CompletableFuture<?> beside =
-        dice.chance(0.1) ? ask(example, request(Optional.empty())) : dice.chance(0.02) ? askEndlessly() : completedFuture(null);
+        dice.chance(0.1)
+            ? ask(example, request(Optional.empty()))
+            : dice.chance(0.02) ? askEndlessly() : completedFuture(null);
     return CompletableFuture.allOf(ask(example, request(Optional.empty())), beside)
         .thenCompose(_ ->
             number < MOST_ROUNDS && (more.getAsBoolean() || dice.chance(0.1))
@@ -112,13 +114,27 @@ final class Analyst {
   private CompletableFuture<?> askEndlessly() {
     Example endless = Example.endless();
     long limitMillis = dice.between(100, 1000);
-    return ask(endless, new QueryRequest(requestId(), Example.FILE, endless.text(), Optional.empty(), Map.of(), Optional.empty(), limitMillis, 0));
+    return ask(
+        endless,
+        new QueryRequest(
+            requestId(),
+            Example.FILE,
+            endless.text(),
+            Optional.empty(),
+            Map.of(),
+            Optional.empty(),
+            limitMillis,
+            0));
   }
 
   private CompletableFuture<QueryStatus.State> ask(Example asked, QueryRequest request) {
     return submit(request)
         .thenCompose(status -> {
-          timeline.tell(caller.analyst() + " has submitted query " + status.id() + (asked.equals(example) ? "" : ":\n" + asked.text()));
+          timeline.tell(
+              caller.analyst()
+                  + " has submitted query "
+                  + status.id()
+                  + (asked.equals(example) ? "" : ":\n" + asked.text()));
           witness.see(new Observation.Submitted(status.id(), asked));
           inquiries.add(new Inquiry(timeline, client, witness, dice, status));
           return inquiries.getLast().pursue(caller);
@@ -146,7 +162,15 @@ final class Analyst {
   }
 
   private QueryRequest request(Optional<String> saveAs) {
-    return new QueryRequest(requestId(), Example.FILE, example.text(), Optional.of(caller.analyst()), supplied, saveAs, 0, 0);
+    return new QueryRequest(
+        requestId(),
+        Example.FILE,
+        example.text(),
+        Optional.of(caller.analyst()),
+        supplied,
+        saveAs,
+        0,
+        0);
   }
 
   private String requestId() {

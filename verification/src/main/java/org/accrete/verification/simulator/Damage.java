@@ -48,10 +48,10 @@ final class Damage {
         yield victim::start;
       }
       case KILL_WITH_STALE_CHECKPOINTS -> {
-cluster.machines.forEach(machine -> machine.disk.truncateSome(Machine.CHECKPOINTS, dice));
-yield inflict(Mishap.KILL, victim);
-}
-case POWER_CUT -> powerOff(host, _ -> {});
+        cluster.machines.forEach(machine -> machine.disk.truncateSome(Machine.CHECKPOINTS, dice));
+        yield inflict(Mishap.KILL, victim);
+      }
+      case POWER_CUT -> powerOff(host, _ -> {});
       case EMPTY_DISK -> powerOff(host, machine -> machine.disk.restore(new TreeMap<>()));
       case OLD_DISK ->
           powerOff(host, machine -> machine.disk.restore(dice.pick(backupsOf(machine))));
@@ -80,7 +80,11 @@ case POWER_CUT -> powerOff(host, _ -> {});
           cut(
               linksOf(victim),
               EnumSet.of(
-                  dice.oneOf(Traffic.FACTS, Traffic.RELAYED, Traffic.CHECKPOINTS, Traffic.CHECKPOINTS,
+                  dice.oneOf(
+                      Traffic.FACTS,
+                      Traffic.RELAYED,
+                      Traffic.CHECKPOINTS,
+                      Traffic.CHECKPOINTS,
                       Traffic.PARTS,
                       Traffic.WAVES)));
       case FLAKY_LINKS -> {
@@ -93,10 +97,10 @@ case POWER_CUT -> powerOff(host, _ -> {});
       }
       case DRAIN -> drain(victim);
       case NEW_HOST -> {
-cluster.add("new" + cluster.machines.size(), dice).start();
-yield () -> {};
-}
-case FULL_DISK -> {
+        cluster.add("new" + cluster.machines.size(), dice).start();
+        yield () -> {};
+      }
+      case FULL_DISK -> {
         victim.disk.setFull(true);
         yield () -> victim.disk.setFull(false);
       }

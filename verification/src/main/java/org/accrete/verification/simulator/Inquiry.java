@@ -44,7 +44,7 @@ final class Inquiry {
   }
 
   /** Says how the query ended. */
-CompletableFuture<QueryStatus.State> pursue(Caller caller) {
+  CompletableFuture<QueryStatus.State> pursue(Caller caller) {
     List<CompletableFuture<?>> doings = new ArrayList<>();
     for (int watchers = dice.oneOf(0, 0, 1, 1, 2); watchers > 0; watchers--) {
       doings.add(takeSnapshots(dice.magnitude(20 * MILLISECOND, SECOND), 8));
@@ -54,7 +54,8 @@ CompletableFuture<QueryStatus.State> pursue(Caller caller) {
           client.sleep(dice.magnitude(MILLISECOND, SECOND)).thenCompose(_ -> cancel(caller)));
     }
     doings.add(awaitEnd().thenCompose(_ -> conclude()));
-    return CompletableFuture.allOf(doings.toArray(CompletableFuture<?>[]::new)).thenApply(_ -> last.state());
+    return CompletableFuture.allOf(doings.toArray(CompletableFuture<?>[]::new))
+        .thenApply(_ -> last.state());
   }
 
   /** Fetches the result, if there is one. */

@@ -23,9 +23,9 @@ final class Machine implements SimulatedNetwork.Endpoint {
   record Life(long pid, SimulatedProcess process, SimulatedMemory memory, Node node) {}
 
   /** The folder of the files that are never synced. */
-static final String CHECKPOINTS = "checkpoints";
+  static final String CHECKPOINTS = "checkpoints";
 
-final NodeId id;
+  final NodeId id;
   final String host;
   final SimulatedDisk disk;
   private final Cluster cluster;

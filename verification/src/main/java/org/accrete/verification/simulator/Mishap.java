@@ -13,8 +13,8 @@ enum Mishap {
   /** A host goes silent, and loses what it had not synced. */
   POWER_CUT(10, Harm.CRASH),
   /** A process dies, and some checkpoints everywhere turn out to have lost their ends. */
-KILL_WITH_STALE_CHECKPOINTS(4, Harm.DISTURBANCE),
-EMPTY_DISK(6, Harm.CRASH),
+  KILL_WITH_STALE_CHECKPOINTS(4, Harm.DISTURBANCE),
+  EMPTY_DISK(6, Harm.CRASH),
   OLD_DISK(6, Harm.CRASH),
   CORRUPT_DISK(4, Harm.CRASH),
   /** A host goes silent for good. */
@@ -29,12 +29,12 @@ EMPTY_DISK(6, Harm.CRASH),
   /** Some bulk traffic is held up or lost, while heartbeats pass. */
   BAD_LINK(8, Harm.DISTURBANCE),
   /** Links break again and again, and each time lose one frame. */
-FLAKY_LINKS(8, Harm.DISTURBANCE),
-ELECTION(4, Harm.DISTURBANCE),
+  FLAKY_LINKS(8, Harm.DISTURBANCE),
+  ELECTION(4, Harm.DISTURBANCE),
   /** The operator takes a node's partitions away, and later lets it have them back. */
   DRAIN(2, Harm.DISTURBANCE),
   NEW_HOST(3, Harm.DISTURBANCE),
-FULL_DISK(3, Harm.SHORTAGE),
+  FULL_DISK(3, Harm.SHORTAGE),
   FULL_MEMORY(2, Harm.SHORTAGE);
 
   private static final List<Mishap> URN =
@@ -55,10 +55,13 @@ FULL_DISK(3, Harm.SHORTAGE),
    * fault several times running, and any other would tidy up after it.
    */
   static List<Mishap> repertoire(Dice dice, Setup setup) {
-if (setup.isStorm()) {
-return List.of(KILL, KILL_WITH_STALE_CHECKPOINTS, dice.oneOf(KILL_WITH_STALE_CHECKPOINTS, FLAKY_LINKS));
-}
-    return dice.chance(0.5) ? URN : List.of(KILL, dice.pick(URN), dice.oneOf(KILL, FLAKY_LINKS, BAD_LINK));
+    if (setup.isStorm()) {
+      return List.of(
+          KILL, KILL_WITH_STALE_CHECKPOINTS, dice.oneOf(KILL_WITH_STALE_CHECKPOINTS, FLAKY_LINKS));
+    }
+    return dice.chance(0.5)
+        ? URN
+        : List.of(KILL, dice.pick(URN), dice.oneOf(KILL, FLAKY_LINKS, BAD_LINK));
   }
 
   /** Whether synced data is lost. */

@@ -23,13 +23,18 @@ record Operator(Cluster cluster, Client client, Witness witness) {
                 && status.nodes().size() == cluster.machines.size()
                 && status.nodes().stream().allMatch(this::isAsReported);
     return client
-        .poll("the cluster to settle", Service::cluster, settled.or(_ -> cluster.timeline.now() > deadline))
+        .poll(
+            "the cluster to settle",
+            Service::cluster,
+            settled.or(_ -> cluster.timeline.now() > deadline))
         .thenAccept(status -> witness.see(new Observation.Settled(status, cluster.alive().size())))
         .thenRun(() -> cluster.timeline.tell("the cluster has settled"));
   }
 
   CompletableFuture<Void> listQueries() {
-    return client.call("the list of queries", Service::queries).thenAccept(all -> witness.see(new Observation.Listed(all)));
+    return client
+        .call("the list of queries", Service::queries)
+        .thenAccept(all -> witness.see(new Observation.Listed(all)));
   }
 
   /** Deletes every query and data set, and sees what is left when the nodes have had time. */
@@ -38,11 +43,25 @@ record Operator(Cluster cluster, Client client, Witness witness) {
     CompletableFuture<Void> forgotten =
         client
             .call("the list of queries", Service::queries)
-            .thenCompose(queries -> all(queries.stream().map(query -> client.call("forgetting", service -> service.forget(Caller.OPERATOR, query.id())))));
+            .thenCompose(queries ->
+                all(
+                    queries.stream()
+                        .map(query ->
+                            client.call(
+                                "forgetting",
+                                service -> service.forget(Caller.OPERATOR, query.id())))));
     CompletableFuture<Void> dropped =
         client
             .call("the list of data sets", Service::datasets)
-            .thenCompose(datasets -> all(datasets.stream().map(dataset -> client.call("dropping", service -> service.drop(Caller.OPERATOR, dataset.name(), dataset.name())))));
+            .thenCompose(datasets ->
+                all(
+                    datasets.stream()
+                        .map(dataset ->
+                            client.call(
+                                "dropping",
+                                service ->
+                                    service.drop(
+                                        Caller.OPERATOR, dataset.name(), dataset.name())))));
     return CompletableFuture.allOf(forgotten, dropped).thenCompose(_ -> inspect(deadline));
   }
 
@@ -52,9 +71,14 @@ record Operator(Cluster cluster, Client client, Witness witness) {
 
   private CompletableFuture<Void> inspect(long deadline) {
     long memoryBytes =
-        cluster.machines.stream().flatMap(machine -> machine.life().stream()).mapToLong(life -> life.memory().allocatedBytes()).sum();
+        cluster.machines.stream()
+            .flatMap(machine -> machine.life().stream())
+            .mapToLong(life -> life.memory().allocatedBytes())
+            .sum();
     List<String> files =
-        cluster.alive().stream().flatMap(machine -> machine.disk.names().stream().map(file -> machine + "/" + file)).toList();
+        cluster.alive().stream()
+            .flatMap(machine -> machine.disk.names().stream().map(file -> machine + "/" + file))
+            .toList();
     if ((memoryBytes > 0 || !files.isEmpty()) && cluster.timeline.now() < deadline) {
       return client.sleep(SECOND / 5).thenCompose(_ -> inspect(deadline));
     }

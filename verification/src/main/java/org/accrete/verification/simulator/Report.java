@@ -26,7 +26,10 @@ public record Report(
   }
 
   private static String describe(Throwable failure) {
-    String what = failure instanceof AssertionError ? String.valueOf(failure.getMessage()) : failure + " at " + Arrays.stream(failure.getStackTrace()).limit(1).toList();
+    String what =
+        failure instanceof AssertionError
+            ? String.valueOf(failure.getMessage())
+            : failure + " at " + Arrays.stream(failure.getStackTrace()).limit(1).toList();
     return what.replace('\n', ' ');
   }
 }

@@ -29,9 +29,9 @@ final class Saboteur {
   private final Dice dice;
   private final Damage damage;
   private final boolean storm;
-private final boolean reckless;
-private final List<Mishap> repertoire;
-private final long longest;
+  private final boolean reckless;
+  private final List<Mishap> repertoire;
+  private final long longest;
   private int remaining;
   private @Nullable Traffic awaited;
   private long framesToGo;
@@ -48,9 +48,9 @@ private final long longest;
     this.damage = new Damage(cluster, operator, witness, dice.fork());
     this.reckless = dice.chance(0.06);
     this.storm = setup.isStorm();
-this.repertoire = Mishap.repertoire(dice, setup);
-this.remaining = setup.calm() ? 0 : storm ? 8 : dice.oneOf(1, 1, 2, 2, 3, 4, 6);
-this.longest = storm ? 300 * MILLISECOND : 12 * SECOND;
+    this.repertoire = Mishap.repertoire(dice, setup);
+    this.remaining = setup.calm() ? 0 : storm ? 8 : dice.oneOf(1, 1, 2, 2, 3, 4, 6);
+    this.longest = storm ? 300 * MILLISECOND : 12 * SECOND;
   }
 
   void begin() {
@@ -81,29 +81,36 @@ this.longest = storm ? 300 * MILLISECOND : 12 * SECOND;
   }
 
   private void arm() {
-if (storm) {
-awaited = Traffic.CHECKPOINTS;
-framesToGo = dice.magnitude(4, 200);
-return;
-}
+    if (storm) {
+      awaited = Traffic.CHECKPOINTS;
+      framesToGo = dice.magnitude(4, 200);
+      return;
+    }
     awaited =
         dice.oneOf(
             Traffic.FACTS,
             Traffic.FACTS,
-            Traffic.CHECKPOINTS, Traffic.CHECKPOINTS, Traffic.PARTS,
+            Traffic.CHECKPOINTS,
+            Traffic.CHECKPOINTS,
+            Traffic.PARTS,
             Traffic.WAVES,
             Traffic.CONTROL);
     // Facts follow the query's size, and all other traffic the cluster's.
-framesToGo = dice.magnitude(2, awaited == Traffic.FACTS ? 300 : 100L * Math.ceilDiv(cluster.layout.nodes(), 6));
+    framesToGo =
+        dice.magnitude(
+            2, awaited == Traffic.FACTS ? 300 : 100L * Math.ceilDiv(cluster.layout.nodes(), 6));
   }
 
   private void count(Frame frame) {
-    if ((frame.traffic() == Traffic.RELAYED ? Traffic.FACTS : frame.traffic()) == awaited && --framesToGo == 0) {
+    if ((frame.traffic() == Traffic.RELAYED ? Traffic.FACTS : frame.traffic()) == awaited
+        && --framesToGo == 0) {
       awaited = null;
       NodeId suspect = dice.oneOf(frame.from(), frame.to());
       cluster.timeline.after(dice.magnitude(1, 20 * MILLISECOND), () -> strike(suspect));
     } else if (frame.traffic() == Traffic.CHECKPOINTS
-        && hasMore() && repertoire.contains(Mishap.OLD_DISK) && dice.chance(0.2 / cluster.layout.nodes())) {
+        && hasMore()
+        && repertoire.contains(Mishap.OLD_DISK)
+        && dice.chance(0.2 / cluster.layout.nodes())) {
       damage.backUp();
     }
   }

@@ -8,11 +8,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
-import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.Service;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
@@ -29,8 +24,8 @@ public final class Simulation {
   /** How long anything may take once the last fault is over. */
   private static final long DEADLINE = 180 * SECOND;
 
-/** A little less, so that the operator can say what is wrong. */
-private static final long OPERATORS_PATIENCE = DEADLINE - 10 * SECOND;
+  /** A little less, so that the operator can say what is wrong. */
+  private static final long OPERATORS_PATIENCE = DEADLINE - 10 * SECOND;
 
   private final Timeline timeline = new Timeline();
   private final Witness witness = new Witness(timeline);
@@ -38,7 +33,7 @@ private static final long OPERATORS_PATIENCE = DEADLINE - 10 * SECOND;
   private final Dice dice;
   private final Cluster cluster;
   private final Client client;
-private final Operator operator;
+  private final Operator operator;
   private final Saboteur saboteur;
   private final List<Analyst> analysts = new ArrayList<>();
 
@@ -46,11 +41,14 @@ private final Operator operator;
     this.setup = setup;
     dice = new Dice(setup.calm() ? ~setup.seed() : setup.seed()).fork();
     Layout layout = Layout.draw(dice, setup);
-    Pace pace = setup.isBulky() || (setup.calm() && dice.chance(0.7)) ? Pace.BRISK : Pace.draw(dice, setup.isStorm());
+    Pace pace =
+        setup.isBulky() || (setup.calm() && dice.chance(0.7))
+            ? Pace.BRISK
+            : Pace.draw(dice, setup.isStorm());
     cluster = new Cluster(timeline, layout, pace, Tunings.draw(dice, layout, setup), dice.fork());
     client = new Client(cluster, dice.fork());
-operator = new Operator(cluster, client, witness);
-    
+    operator = new Operator(cluster, client, witness);
+
     saboteur = new Saboteur(cluster, client, witness, dice.fork(), setup);
     timeline.tell(layout + "\n" + pace + "\n" + cluster.tuning);
   }
@@ -98,7 +96,8 @@ operator = new Operator(cluster, client, witness);
   }
 
   private void hireAnalysts() {
-    int count = setup.isStorm() || setup.isBulky() ? 1 : setup.calm() ? 3 : dice.oneOf(1, 1, 1, 2, 3);
+    int count =
+        setup.isStorm() || setup.isBulky() ? 1 : setup.calm() ? 3 : dice.oneOf(1, 1, 1, 2, 3);
     while (analysts.size() < count) {
       String name = "analyst" + analysts.size();
       Example example = Example.draw(dice.fork(), Dialect.WHOLE, drawSize());
@@ -112,7 +111,10 @@ operator = new Operator(cluster, client, witness);
     if (setup.isBulky()) {
       return Size.LARGE;
     }
-    return setup.isStorm() || dice.chance(setup.calm() ? 0.15 : 0.6) ? Size.DEEP : Size.SMALL;
+    if (setup.isStorm()) {
+return dice.oneOf(Size.DEEP, Size.BRITTLE, Size.BRITTLE);
+}
+return dice.chance(setup.calm() ? 0.15 : 0.6) ? Size.DEEP : Size.SMALL;
   }
 
   private void await(CompletableFuture<?> work) {

@@ -16,13 +16,13 @@ final class Tunings {
     Timings usual = Timings.DEFAULT;
     Thresholds thresholds =
         new Thresholds(
-            dice.oneOf(0, 0, 30, 300, 100_000),
+            setup.isStorm() ? 0 : dice.oneOf(0, 0, 30, 300, 100_000),
             dice.oneOf(2, 5, 20, 2_000),
             dice.oneOf(0, 20, 100_000),
             dice.oneOf(0, 100_000),
             dice.oneOf(0, 100_000));
     boolean small = !layout.isLarge();
-int scale = setup.isBulky() ? 100 : 1;
+    int scale = setup.isBulky() ? 100 : 1;
     return new Tuning(
         new Timings(
             usual.heartbeatNanos(),
@@ -37,7 +37,9 @@ int scale = setup.isBulky() ? 100 : 1;
             (int) dice.magnitude(200L * scale, 4 << 20),
             (int) dice.magnitude(1, 100),
             (int) dice.magnitude(setup.isStorm() ? 500 : 64L * scale, 100_000),
-            small && !setup.isBulky() ? dice.magnitude(2_000_000, setup.isStorm() ? 4_000_000 : 100_000_000) : 100_000_000,
+            small && !setup.isBulky()
+                ? dice.magnitude(2_000_000, setup.isStorm() ? 4_000_000 : 100_000_000)
+                : 100_000_000,
             1 << 30));
   }
 }

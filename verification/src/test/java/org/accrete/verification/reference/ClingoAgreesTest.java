@@ -42,7 +42,8 @@ final class ClingoAgreesTest {
   }
 
   private static boolean compare(long seed) {
-    Example example = Example.draw(new Dice(seed), Dialect.PORTABLE, seed % 5 == 0 ? Size.DEEP : Size.SMALL);
+    Example example =
+        Example.draw(new Dice(seed), Dialect.PORTABLE, seed % 5 == 0 ? Size.DEEP : Size.SMALL);
     Map<String, Set<List<Value>>> relations = ((Outcome.Fixpoint) example.expected()).relations();
     long cap = 30 + largestNumber(relations);
     if (cap * (example.rows() + 10) > MOST_VALUES) {

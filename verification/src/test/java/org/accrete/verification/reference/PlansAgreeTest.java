@@ -5,6 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -25,7 +26,24 @@ class PlansAgreeTest {
     int first = Integer.getInteger("plans.first", 0);
     IntStream.range(first, first + Integer.getInteger("plans.count", 1_000))
         .parallel()
-        .forEach(seed -> check(Example.draw(new Dice(seed), Dialect.WHOLE, seed % 4 == 0 ? Size.DEEP : Size.SMALL), seed));
+        .forEach(seed ->
+            check(
+                Example.draw(new Dice(seed), Dialect.WHOLE, seed % 4 == 0 ? Size.DEEP : Size.SMALL),
+                seed));
+  }
+
+  @Test
+  void whenAFaultPicksTheGroupOfAnEmptyAggregate() {
+    Example example =
+        Example.of(
+            """
+            .decl e(x: number, y: number) e(9223372036854775807, 1). e(9223372036854775807, 2).
+            .decl out(x: number) .output out
+            out(m) :- e(x, _), s = sum v : { e(v, _), e(x, _) }, m = min y : { e(s, y), y > 2 }.
+            """,
+            Map.of());
+    assertInstanceOf(Outcome.Faulted.class, example.expected());
+    IntStream.range(0, 20).forEach(seed -> check(example, seed));
   }
 
   /** Runs it twice, so that the second run finds what the first one kept. */
@@ -69,7 +87,8 @@ class PlansAgreeTest {
       case Outcome.Fixpoint(var relations) ->
           assertEquals(
               relations, query.rows(assertInstanceOf(Next.Done.class, actual, actual::toString)));
-      case Outcome.Faulted(Set<Integer> lines) -> {
+      case Outcome.Endless _ -> throw new IllegalArgumentException("an endless example");
+ case Outcome.Faulted(Set<Integer> lines) -> {
         String reason = assertInstanceOf(Next.Fail.class, actual).reason();
         assertTrue(
             lines.stream().anyMatch(line -> reason.startsWith(Example.FILE + ":" + line + ":")),

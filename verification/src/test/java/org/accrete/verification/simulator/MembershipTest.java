@@ -20,6 +20,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Service;
+import org.accrete.control.port.Tuning;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.simulator.world.Pace;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
@@ -37,7 +38,7 @@ class MembershipTest {
 
   private final Timeline timeline = new Timeline();
   private final Cluster cluster =
-      new Cluster(timeline, new Layout(NODES, NODES / HOSTS, 3, 1, 0), Pace.BRISK, new Dice(1));
+      new Cluster(timeline, new Layout(NODES, NODES / HOSTS, 3, 1, 0), Pace.BRISK, Tuning.DEFAULT, new Dice(1));
   private final ClusterStatus formed;
   private final Machine leader;
 

@@ -35,14 +35,13 @@ final class SimulationTest {
     LongStream.rangeClosed(1, 40)
         .parallel()
         .mapToObj(Setup::withFaults)
-        .forEach(
-            setup -> {
-              Report first = Simulation.run(setup);
-              Report second = Simulation.run(setup);
-              assertEquals(first.story(), second.story(), setup::replayCommand);
-              assertEquals(first.fingerprint(), second.fingerprint(), setup::replayCommand);
-              assertNotEquals(0, first.fingerprint());
-            });
+        .forEach(setup -> {
+          Report first = Simulation.run(setup);
+          Report second = Simulation.run(setup);
+          assertEquals(first.story(), second.story(), setup::replayCommand);
+          assertEquals(first.fingerprint(), second.fingerprint(), setup::replayCommand);
+          assertNotEquals(0, first.fingerprint());
+        });
   }
 
   private static Map<String, Long> run(int seeds, LongFunction<Setup> setup) {

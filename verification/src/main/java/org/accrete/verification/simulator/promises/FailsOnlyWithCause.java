@@ -10,7 +10,8 @@ import org.accrete.verification.simulator.promises.Observation.Harm;
 
 /**
  * A survivable fault costs time and nothing else. A request fails only if a rule faults on final
- * values, it never ends, a client cancelled it, it met a full disk or memory, or too much was destroyed.
+ * values, it never ends, a client cancelled it, it met a full disk or memory, or too much was
+ * destroyed.
  */
 final class FailsOnlyWithCause extends QueryPromise {
   private static final Pattern SHORTAGE = Pattern.compile("No space left|simulated memory is full");
@@ -35,7 +36,11 @@ final class FailsOnlyWithCause extends QueryPromise {
 
   private boolean isJustified(QueryStatus status) {
     return switch (status.state()) {
-      case FAILED -> isExcused(status.reason()) || blamesFaultyRule(status) || (exampleOf(status.id()).expected() instanceof Outcome.Endless && status.reason().contains("time limit"));
+      case FAILED ->
+          isExcused(status.reason())
+              || blamesFaultyRule(status)
+              || (exampleOf(status.id()).expected() instanceof Outcome.Endless
+                  && status.reason().contains("time limit"));
       case CANCELLED -> cancelled.contains(status.id());
       case STALLED -> !status.reason().isBlank();
       default -> true;

@@ -6,20 +6,28 @@ import java.util.TreeMap;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.verification.simulator.promises.Observation.Harm;
 
-/** When the faults are over, every load, query and fetch ends. If too much was destroyed, a query may instead say that it is stalled. */
+/**
+ * When the faults are over, every load, query and fetch ends. If too much was destroyed, a query
+ * may instead say that it is stalled.
+ */
 final class FinishesOnceFaultsStop implements Promise {
   private final Map<Long, QueryStatus> latest = new TreeMap<>();
-private boolean excused;
+  private boolean excused;
 
   @Override
   public void check(Observation observation) {
     excused |= observation.equals(new Observation.Struck(Harm.DISASTER));
     if (observation instanceof Observation.Reported(QueryStatus status)) {
-latest.put(status.id(), status);
-} else if (observation instanceof Observation.Overdue(List<String> waiting)) { require(excused, () -> "still waiting for " + waiting);
-for (QueryStatus status : latest.values()) {
-require(status.state().ended() || status.state() == QueryStatus.State.STALLED, () -> "query %d cannot go on, but is %s: %s".formatted(status.id(), status.state(), status.reason()));
-}
+      latest.put(status.id(), status);
+    } else if (observation instanceof Observation.Overdue(List<String> waiting)) {
+      require(excused, () -> "still waiting for " + waiting);
+      for (QueryStatus status : latest.values()) {
+        require(
+            status.state().ended() || status.state() == QueryStatus.State.STALLED,
+            () ->
+                "query %d cannot go on, but is %s: %s"
+                    .formatted(status.id(), status.state(), status.reason()));
+      }
     }
   }
 }

@@ -27,7 +27,12 @@ public record Pace(
 
   /** A good local network and idle machines. */
   public static final Pace BRISK =
-      new Pace(20 * MICROSECOND, 100, MILLISECOND, MILLISECOND, MILLISECOND, MILLISECOND, MILLISECOND, 0);
+      new Pace(
+          20 * MICROSECOND,
+          100, MILLISECOND, 200 * MICROSECOND, 200 * MICROSECOND,
+          MILLISECOND,
+          MILLISECOND,
+          0);
 
   /** Slow agents make a tiny query last many generations. Like any fault, that comes to an end. */
   private static final long SLOW_UNTIL = 30 * SECOND;
@@ -35,7 +40,10 @@ public record Pace(
   private static final int MOST_ROWS_CHARGED = 64;
 
   /**
-   * @param backlogged whether firing must be much slower than waves, so that facts stay pending for several generations
+   * Draws one.
+   *
+   * @param backlogged whether firing must be much slower than waves, so that facts stay pending for
+   *     several generations
    */
   public static Pace draw(Dice dice, boolean backlogged) {
     return new Pace(
@@ -62,6 +70,7 @@ public record Pace(
   }
 
   long frame(Traffic traffic, Dice dice) {
-    return around(traffic == Traffic.WAVES ? waveFrame : traffic.urgent() ? controlFrame : bulkFrame, dice);
+    return around(
+        traffic == Traffic.WAVES ? waveFrame : traffic.urgent() ? controlFrame : bulkFrame, dice);
   }
 }

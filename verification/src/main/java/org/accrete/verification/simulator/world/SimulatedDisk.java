@@ -78,15 +78,18 @@ public final class SimulatedDisk implements Disk {
 
   /** Cuts about a third of a folder's files short. */
   public void truncateSome(String folder, Dice dice) {
-    files.subMap(folder + "/", folder + "0").replaceAll((_, bytes) -> dice.chance(0.35) ? Arrays.copyOf(bytes, dice.between(0, bytes.length)) : bytes);
+    files
+        .subMap(folder + "/", folder + "0")
+        .replaceAll((_, bytes) ->
+            dice.chance(0.35) ? Arrays.copyOf(bytes, dice.between(0, bytes.length)) : bytes);
   }
 
   /** The names of all files. */
-public List<String> names() {
-return List.copyOf(files.keySet());
-}
+  public List<String> names() {
+    return List.copyOf(files.keySet());
+  }
 
-/** While full, the disk takes half of each write and then refuses. */
+  /** While full, the disk takes half of each write and then refuses. */
   public void setFull(boolean full) {
     this.full = full;
   }

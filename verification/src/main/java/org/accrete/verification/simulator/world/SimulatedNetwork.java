@@ -55,7 +55,7 @@ public final class SimulatedNetwork {
   private final List<Cut> cuts = new ArrayList<>();
   private Consumer<Frame> watcher = _ -> {};
   private long fingerprint;
-private double loss;
+  private double loss;
 
   public SimulatedNetwork(Timeline timeline, Pace pace, Dice dice) {
     this.timeline = timeline;
@@ -119,7 +119,9 @@ private double loss;
     }
     if (!frame.traffic().urgent() && !frame.from().equals(frame.to()) && dice.chance(loss)) {
       // The longer until the sender notices, the more the cluster concludes without the frame.
-      timeline.after(dice.magnitude(MILLISECOND, 300 * MILLISECOND), () -> endpoint(frame.from()).linkBroken(frame.to()));
+      timeline.after(
+          dice.magnitude(MILLISECOND, 300 * MILLISECOND),
+          () -> endpoint(frame.from()).linkBroken(frame.to()));
       return;
     }
     Endpoint destination = endpoint(frame.to());

@@ -90,8 +90,8 @@ public final class SimulatedProcess implements Scheduler {
   private final class Runner {
     private final Agent agent;
     private boolean due;
-private boolean stepping;
-private boolean wokenMeanwhile;
+    private boolean stepping;
+    private boolean wokenMeanwhile;
     private long naps;
 
     Runner(Agent agent) {

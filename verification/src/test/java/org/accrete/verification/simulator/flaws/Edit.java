@@ -16,7 +16,12 @@ record Edit(String file, String sound, String flawed) {
 
   String applyTo(String source) {
     Pattern code =
-        Pattern.compile(TOKEN.matcher(sound).results().map(token -> Pattern.quote(token.group())).collect(joining("\\s*")));
+        Pattern.compile(
+            TOKEN
+                .matcher(sound)
+                .results()
+                .map(token -> Pattern.quote(token.group()))
+                .collect(joining("\\s*")));
     assertEquals(
         1,
         code.matcher(source).results().count(),

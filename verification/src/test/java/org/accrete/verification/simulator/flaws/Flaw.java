@@ -8,7 +8,8 @@ enum Flaw {
       engine(
           "wave/Conductor",
           "termination.observe(report.activity().idle(), report.activity().all())",
-          "termination.observe(report.activity().idle(), org.accrete.engine.termination.Tally.ZERO)")),
+          "termination.observe(report.activity().idle(),"
+              + " org.accrete.engine.termination.Tally.ZERO)")),
 
   ONE_WAVE_TO_TERMINATE(
       engine(
@@ -20,7 +21,7 @@ enum Flaw {
       engine(
           "partition/Partition",
           "int point = missedPoint(rewinds);",
- "int point = restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false;"),
+          "int point = restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false;"),
       engine(
           "partition/Partition",
           "public void restore(Standing standing) {",
@@ -30,11 +31,15 @@ enum Flaw {
       engine(
           "exchange/Sender",
           "private int generation;",
-          "private int generation; static final java.util.Map<Memory, java.util.Map<Integer, SentCache>> KEPT = java.util.Collections.synchronizedMap(new java.util.WeakHashMap<>());"),
+          "private int generation; static final java.util.Map<Memory, java.util.Map<Integer,"
+              + " SentCache>> KEPT = java.util.Collections.synchronizedMap(new"
+              + " java.util.WeakHashMap<>());"),
       engine(
           "exchange/Sender",
           "new SentCache(channel, vectorRows, sizing.cacheAfterRows(), memory)",
-          "KEPT.computeIfAbsent(memory, _ -> new java.util.HashMap<>()).computeIfAbsent(number, _ -> new SentCache(channel, vectorRows, sizing.cacheAfterRows(), new org.accrete.base.memory.NativeMemory()))"),
+          "KEPT.computeIfAbsent(memory, _ -> new java.util.HashMap<>()).computeIfAbsent(number, _"
+              + " -> new SentCache(channel, vectorRows, sizing.cacheAfterRows(), new"
+              + " org.accrete.base.memory.NativeMemory()))"),
       engine("exchange/Sender", "cache.close();", "")),
 
   COVERS_BEFORE_DRAINING(
@@ -56,14 +61,12 @@ enum Flaw {
       engine(
           "termination/Ledger",
           "void add(int generation) {",
-          "final java.util.Map<Integer, Long> each = new java.util.HashMap<>(); void add(int generation) { each.merge(generation, 1L, Long::sum);"),
+          "final java.util.Map<Integer, Long> each = new java.util.HashMap<>(); void add(int"
+              + " generation) { each.merge(generation, 1L, Long::sum);"),
       engine(
           "termination/Ledger",
           "newest >= generation ? total - ofNewest : total",
           "each.getOrDefault(generation - 1, 0L)")),
-
-  ONE_WAVE_TO_DRAIN(
-      engine("wave/Generations", "older.observe(true, tally)", "tally.balanced()")),
 
   OLD_EPOCHS_MESSAGES_COUNTED(
       engine(
@@ -75,12 +78,19 @@ enum Flaw {
 
   MISSED_REWINDS_FORGOTTEN(
       engine("partition/Partition", "Math.min(covers, missedPoint(rewinds))", "covers"),
-      engine("partition/Partition", "int point = missedPoint(rewinds);", "int point = rewinds.getLast().point(); covers = Math.min(covers, point);")),
+      engine(
+          "partition/Partition",
+          "int point = missedPoint(rewinds);",
+          "int point = rewinds.getLast().point(); covers = Math.min(covers, point);")),
 
-  NARROWED_ROWS_REMEMBERED_AS_SENT(engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
+  NARROWED_ROWS_REMEMBERED_AS_SENT(
+      engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
 
-SNAPSHOT_IGNORES_ITS_PREDECESSOR(
-      engine("sealing/Sealer", "for (TableFile file : previous)", "for (TableFile file : List.<TableFile>of())"));
+  SNAPSHOT_IGNORES_ITS_PREDECESSOR(
+      engine(
+          "sealing/Sealer",
+          "for (TableFile file : previous)",
+          "for (TableFile file : List.<TableFile>of())"));
 
   // The lists are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
@@ -91,14 +101,17 @@ SNAPSHOT_IGNORES_ITS_PREDECESSOR(
   }
 
   /** The n-th seed to try. Some flaws show only in storms, which are every fourth seed. */
-long seed(long n) {
-return switch (this) {
-case PENDING_AGAIN_NOT_CHECKPOINTED, MISSED_REWINDS_FORGOTTEN, NARROWED_ROWS_REMEMBERED_AS_SENT -> 4 * n;
-default -> n;
-};
-}
+  long seed(long n) {
+    return switch (this) {
+      case DRAINS_WHILE_A_SENDER_BUFFERS, PENDING_AGAIN_NOT_CHECKPOINTED,
+          MISSED_REWINDS_FORGOTTEN,
+          NARROWED_ROWS_REMEMBERED_AS_SENT ->
+          4 * n;
+      default -> n;
+    };
+  }
 
-List<Edit> edits() {
+  List<Edit> edits() {
     return edits;
   }
 

@@ -28,16 +28,20 @@ final class FlawedBuild implements AutoCloseable {
     String classPath = System.getProperty("java.class.path");
     Map<String, String> sources = new LinkedHashMap<>();
     for (Edit edit : flaw.edits()) {
-      String source = sources.getOrDefault(edit.file(), Files.readString(ROOT.resolve(edit.file())));
+      String source =
+          sources.getOrDefault(edit.file(), Files.readString(ROOT.resolve(edit.file())));
       sources.put(edit.file(), edit.applyTo(source));
     }
-    List<String> arguments = new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", scratch.toString()));
+    List<String> arguments =
+        new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", scratch.toString()));
     for (Map.Entry<String, String> source : sources.entrySet()) {
       Path copy = scratch.resolve(Path.of(source.getKey()).getFileName());
       arguments.add(Files.writeString(copy, source.getValue()).toString());
     }
     ByteArrayOutputStream errors = new ByteArrayOutputStream();
-    int status = ToolProvider.getSystemJavaCompiler().run(null, null, errors, arguments.toArray(String[]::new));
+    int status =
+        ToolProvider.getSystemJavaCompiler()
+            .run(null, null, errors, arguments.toArray(String[]::new));
     assertEquals(0, status, () -> flaw + " no longer compiles:\n" + errors.toString(UTF_8));
     List<URL> path = new ArrayList<>(List.of(scratch.toUri().toURL()));
     for (String entry : classPath.split(File.pathSeparator, -1)) {
