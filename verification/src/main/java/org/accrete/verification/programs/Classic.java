@@ -31,24 +31,25 @@ record Classic(int vertices, List<Shape> derived, String rules) {
               scout(s), army(s) :- source(s).
               scout(y) :- (scout(x) ; army(x), x = 0), edge(x, y, _).
               near(y) :- army(x), edge(x, y, _).
-              army(y) :- near(y), scout(y)."""),
+              army(y) :- near(y), scout(y).\
+              """),
           new Classic(
               300,
               List.of(shape("leap", 1, NONE)),
               """
               leap(s), leap(y) :- source(s), edge(s, y, _).
-              leap(z) :- leap(x), edge(x, y, _), edge(y, z, _)."""),
+              leap(z) :- leap(x), edge(x, y, _), edge(y, z, _).\
+              """),
           new Classic(
               300,
               List.of(shape("distance", 2, MIN)),
               """
               distance(s, 0) :- source(s).
               distance(y, d + w) :- distance(x, d), edge(x, y, w).\
-              """)
-          );
+              """));
 
-  private static final List<Classic> OTHERS = List.of(
-          
+  private static final List<Classic> OTHERS =
+      List.of(
           new Classic(
               120,
               List.of(shape("label", 2, MIN)),
@@ -135,7 +136,7 @@ record Classic(int vertices, List<Shape> derived, String rules) {
 
   static final List<Classic> ALL = Stream.concat(BRITTLE.stream(), OTHERS.stream()).toList();
 
-private static Shape shape(String name, int arity, Shape.Mark mark) {
+  private static Shape shape(String name, int arity, Shape.Mark mark) {
     return new Shape(name, Collections.nCopies(arity, Type.NUMBER), mark);
   }
 }

@@ -12,7 +12,8 @@ final class Graphs {
   static List<List<Value>> tree(Dice dice, List<Value> vertices, int reach) {
     List<List<Value>> edges = new ArrayList<>();
     for (int to = 1; to < vertices.size(); to++) {
-      edges.add(edge(dice, vertices.get(to - dice.between(1, Math.min(to, reach))), vertices.get(to)));
+      edges.add(
+          edge(dice, vertices.get(to - dice.between(1, Math.min(to, reach))), vertices.get(to)));
     }
     return edges;
   }

@@ -30,15 +30,16 @@ final class ProgramWriter {
 
   static ProgramWriter draw(Dice dice, Dialect dialect, Size size) {
     if (size == Size.DEEP || size == Size.BRITTLE) {
-boolean brittle = size == Size.BRITTLE;
-Classic classic = dice.pick(brittle ? Classic.BRITTLE : Classic.ALL);
+      boolean brittle = size == Size.BRITTLE;
+      Classic classic = dice.pick(brittle ? Classic.BRITTLE : Classic.ALL);
       ProgramWriter writer =
           new ProgramWriter(
               dice, dialect, dice.between(classic.vertices() / 4, classic.vertices()));
       writer.addClassic(classic, brittle);
-if (!brittle) {
-writer.addInputs(dice.below(2)); writer.addStrata(dice.oneOf(0, 0, 1, 2));
-}
+      if (!brittle) {
+        writer.addInputs(dice.below(2));
+        writer.addStrata(dice.oneOf(0, 0, 1, 2));
+      }
       return writer;
     }
     boolean large = size == Size.LARGE;
@@ -73,7 +74,9 @@ writer.addInputs(dice.below(2)); writer.addStrata(dice.oneOf(0, 0, 1, 2));
   private void addClassic(Classic classic, boolean tree) {
     List<Value> vertices = domain.pool(Type.NUMBER);
     vertices = dice.chance(0.5) ? dice.shuffled(vertices) : vertices;
-    addInput(Classic.EDGE, tree ? Graphs.tree(dice, vertices, dice.oneOf(8, 30, 300)) : Graphs.any(dice, vertices));
+    addInput(
+        Classic.EDGE,
+        tree ? Graphs.tree(dice, vertices, dice.oneOf(8, 30, 300)) : Graphs.any(dice, vertices));
     List<List<Value>> sources = domain.rows(Classic.SOURCE.types(), dice.below(3));
     sources.add(List.of(vertices.getFirst()));
     addInput(Classic.SOURCE, sources);

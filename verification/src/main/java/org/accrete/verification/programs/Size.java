@@ -7,8 +7,8 @@ public enum Size {
   /** A {@link Classic} recursion over a few hundred edges, perhaps with random rules on top. */
   DEEP(350_000, 3_000),
   /** One of {@link Classic#BRITTLE} over a tree. */
-BRITTLE(350_000, 3_000),
-/** Random rules over enough rows to pass the block sizes that no setting can shrink. */
+  BRITTLE(350_000, 3_000),
+  /** Random rules over enough rows to pass the block sizes that no setting can shrink. */
   LARGE(1_000_000, 200_000);
 
   final long steps;

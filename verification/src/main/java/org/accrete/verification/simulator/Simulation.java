@@ -112,9 +112,9 @@ public final class Simulation {
       return Size.LARGE;
     }
     if (setup.isStorm()) {
-return dice.oneOf(Size.DEEP, Size.BRITTLE, Size.BRITTLE);
-}
-return dice.chance(setup.calm() ? 0.15 : 0.6) ? Size.DEEP : Size.SMALL;
+      return dice.oneOf(Size.DEEP, Size.BRITTLE, Size.BRITTLE);
+    }
+    return dice.chance(setup.calm() ? 0.15 : 0.6) ? Size.DEEP : Size.SMALL;
   }
 
   private void await(CompletableFuture<?> work) {

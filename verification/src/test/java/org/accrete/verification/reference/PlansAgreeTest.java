@@ -88,7 +88,7 @@ class PlansAgreeTest {
           assertEquals(
               relations, query.rows(assertInstanceOf(Next.Done.class, actual, actual::toString)));
       case Outcome.Endless _ -> throw new IllegalArgumentException("an endless example");
- case Outcome.Faulted(Set<Integer> lines) -> {
+      case Outcome.Faulted(Set<Integer> lines) -> {
         String reason = assertInstanceOf(Next.Fail.class, actual).reason();
         assertTrue(
             lines.stream().anyMatch(line -> reason.startsWith(Example.FILE + ":" + line + ":")),

@@ -38,7 +38,12 @@ class MembershipTest {
 
   private final Timeline timeline = new Timeline();
   private final Cluster cluster =
-      new Cluster(timeline, new Layout(NODES, NODES / HOSTS, 3, 1, 0), Pace.BRISK, Tuning.DEFAULT, new Dice(1));
+      new Cluster(
+          timeline,
+          new Layout(NODES, NODES / HOSTS, 3, 1, 0),
+          Pace.BRISK,
+          Tuning.DEFAULT,
+          new Dice(1));
   private final ClusterStatus formed;
   private final Machine leader;
 

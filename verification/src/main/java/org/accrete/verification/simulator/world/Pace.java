@@ -29,7 +29,10 @@ public record Pace(
   public static final Pace BRISK =
       new Pace(
           20 * MICROSECOND,
-          100, MILLISECOND, 200 * MICROSECOND, 200 * MICROSECOND,
+          100,
+          MILLISECOND,
+          200 * MICROSECOND,
+          200 * MICROSECOND,
           MILLISECOND,
           MILLISECOND,
           0);

@@ -103,7 +103,8 @@ enum Flaw {
   /** The n-th seed to try. Some flaws show only in storms, which are every fourth seed. */
   long seed(long n) {
     return switch (this) {
-      case DRAINS_WHILE_A_SENDER_BUFFERS, PENDING_AGAIN_NOT_CHECKPOINTED,
+      case DRAINS_WHILE_A_SENDER_BUFFERS,
+          PENDING_AGAIN_NOT_CHECKPOINTED,
           MISSED_REWINDS_FORGOTTEN,
           NARROWED_ROWS_REMEMBERED_AS_SENT ->
           4 * n;
