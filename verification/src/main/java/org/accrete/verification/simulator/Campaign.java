@@ -27,8 +27,7 @@ public final class Campaign {
    * @param onFailure is told of each as it happens, by one thread at a time
    */
   public static Campaign run(List<Setup> setups, int threads, Consumer<Report> onFailure) {
-    // Thousands of nodes complain of the faults. A replay shows what one seed's said.
-    NODES.setLevel(Level.OFF);
+    silenceNodes();
     Campaign campaign = new Campaign();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
       for (Setup setup : setups) {
@@ -43,6 +42,11 @@ public final class Campaign {
       throw new IllegalStateException(setups.size() - campaign.finished + " simulations died");
     }
     return campaign;
+  }
+
+  /** Thousands of nodes would complain of the faults. A replay shows what one seed's said. */
+  public static void silenceNodes() {
+    NODES.setLevel(Level.OFF);
   }
 
   /** The verdicts of those that failed, lowest seed first. */

@@ -44,7 +44,9 @@ final class ClingoAgreesTest {
   private static boolean compare(long seed) {
     Example example =
         Example.draw(new Dice(seed), Dialect.PORTABLE, seed % 5 == 0 ? Size.DEEP : Size.SMALL);
-    Map<String, Set<List<Value>>> relations = ((Outcome.Fixpoint) example.expected()).relations();
+    if (!(example.expected() instanceof Outcome.Fixpoint(var relations))) {
+      return false; // It overflows, which clingo would not notice.
+    }
     long cap = 30 + largestNumber(relations);
     if (cap * (example.rows() + 10) > MOST_VALUES) {
       return false;

@@ -16,6 +16,7 @@ import org.accrete.language.program.Relation;
 import org.accrete.verification.faults.history.Expectation;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.Size;
 import org.accrete.verification.reference.Blocks;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Value;
@@ -27,7 +28,9 @@ final class Puzzle {
 
   /** Empty if the load was refused. */
   static Optional<Question> load(Desk desk) {
-    Example example = Example.draw(desk.dice.fork(), Dialect.WHOLE, desk.dice.chance(0.5));
+    Example example =
+        Example.draw(
+            desk.dice.fork(), Dialect.WHOLE, desk.dice.chance(0.5) ? Size.DEEP : Size.SMALL);
     List<RowSource> sources = new ArrayList<>();
     long rows = 0;
     for (Relation input : example.program().inputs()) {
@@ -50,6 +53,7 @@ final class Puzzle {
 
   private static Expectation expectation(Example example) {
     return switch (example.expected()) {
+      case Outcome.Endless _ -> throw new IllegalArgumentException("an endless example");
       case Outcome.Faulted(Set<Integer> lines) ->
           Expectation.toFail(
               lines.stream().map(String::valueOf).collect(Collectors.joining("|", "\\b(", ")\\b")));

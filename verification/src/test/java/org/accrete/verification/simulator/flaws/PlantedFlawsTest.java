@@ -8,6 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.stream.LongStream;
+import org.accrete.verification.simulator.Campaign;
 import org.accrete.verification.simulator.Setup;
 import org.accrete.verification.simulator.Simulation;
 import org.junit.jupiter.api.io.TempDir;
@@ -24,6 +25,7 @@ final class PlantedFlawsTest {
   @ParameterizedTest
   @EnumSource
   void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException {
+    Campaign.silenceNodes();
     int batch = 2 * Runtime.getRuntime().availableProcessors();
     OptionalLong caught = OptionalLong.empty();
     try (FlawedBuild build = new FlawedBuild(flaw, scratch)) {
