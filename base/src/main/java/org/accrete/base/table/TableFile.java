@@ -126,8 +126,9 @@ public final class TableFile {
   }
 
   /**
-   * Finds each key's group, or {@link #ABSENT}. The first two loops have no branches, so that the
-   * processor overlaps their cache misses; the third then finds everything at hand.
+   * Finds each key's group, or {@link #ABSENT}. It works in passes without branches, so that the
+   * processor overlaps their cache misses and has nothing to mispredict. Only the few keys that the
+   * passes leave in doubt are searched for one by one.
    *
    * @param keys one array for each key column, in the table's key order
    */
@@ -137,29 +138,69 @@ public final class TableFile {
       return;
     }
     int bits = header.bucketBits();
-    for (int i = 0; i < count; i++) {
-      groups[i] = (int) buckets.get(Key.bucket(hashes[i], bits));
-    }
-    Field.Placed first = columns[key[0]];
     int last = header.groups() - 1;
-    long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += first.get(Math.min(groups[i], last));
+      groups[i] = Math.min(last, (int) buckets.get(Key.bucket(hashes[i], bits)));
     }
-    touched = sum;
+    touch(columns[key[0]], groups, count);
+    if (!isSymbol[key[0]]) {
+      pickLikely(keys[0], count, groups);
+    }
     for (int i = 0; i < count; i++) {
-      int end = (int) buckets.get(Key.bucket(hashes[i], bits) + 1);
-      int group = groups[i];
-      while (group < end && !hasKey(group, keys, i)) {
-        group++;
+      if (!hasKey(groups[i], keys, i)) {
+        groups[i] = search(Key.bucket(hashes[i], bits), keys, i);
       }
-      groups[i] = group < end ? group : ABSENT;
     }
     Reference.reachabilityFence(file);
   }
 
+  private void touch(Field.Placed field, int[] positions, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += field.get(positions[i]);
+    }
+    touched = sum;
+  }
+
+  /** Moves each position on to whichever of the next few groups starts with the right value. */
+  private void pickLikely(long[] wanted, int count, int[] groups) {
+    Field.Placed field = columns[key[0]];
+    int last = header.groups() - 1;
+    for (int i = 0; i < count; i++) {
+      int first = groups[i];
+      int second = Math.min(last, first + 1);
+      int third = Math.min(last, first + 2);
+      int fourth = Math.min(last, first + 3);
+      groups[i] =
+          Math.max(
+              Math.max(first, second & isEqual(field.get(second), wanted[i])),
+              Math.max(
+                  third & isEqual(field.get(third), wanted[i]),
+                  fourth & isEqual(field.get(fourth), wanted[i])));
+    }
+  }
+
+  /** All ones if so, and otherwise zero. */
+  private static int isEqual(long left, long right) {
+    long difference = left ^ right;
+    return (int) ((difference | -difference) >>> 63) - 1;
+  }
+
+  private int search(int bucket, long[][] keys, int i) {
+    int end = (int) buckets.get(bucket + 1);
+    for (int group = (int) buckets.get(bucket); group < end; group++) {
+      if (hasKey(group, keys, i)) {
+        return group;
+      }
+    }
+    return ABSENT;
+  }
+
   private boolean hasKey(int group, long[][] keys, int i) {
-    for (int k = 0; k < key.length; k++) {
+    if (value(key[0], group) != keys[0][i]) {
+      return false;
+    }
+    for (int k = 1; k < key.length; k++) {
       if (value(key[k], group) != keys[k][i]) {
         return false;
       }
