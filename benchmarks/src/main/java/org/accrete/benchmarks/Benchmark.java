@@ -9,6 +9,8 @@ import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
 import org.accrete.benchmarks.Run.Sort;
+import org.accrete.benchmarks.sharing.Laboratory;
+import org.accrete.benchmarks.sharing.Scenario;
 import org.accrete.cli.Failures;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.Failure;
@@ -65,11 +67,17 @@ public final class Benchmark implements Callable<Integer> {
     checkGeneratorOptions();
     Terminal terminal = terminal();
     Report report = new Report(terminal);
-    boolean losing = settings.loss != Settings.Loss.NONE;
+    boolean losing = settings.loss != Loss.NONE;
     try (TemporaryCluster temporary = new TemporaryCluster()) {
       Testbed testbed = Testbed.open(settings, temporary, terminal);
       if (losing) {
         testbed.requireLosable();
+      }
+      if (!settings.scenarios.isEmpty()) {
+        for (Scenario scenario : settings.scenarios) {
+          scenario.run(new Laboratory(testbed, settings.rows, settings.repeats, losing));
+        }
+        return 0;
       }
       report.begin(describe(testbed.client().cluster()));
       Random losses = new Random(settings.seed);

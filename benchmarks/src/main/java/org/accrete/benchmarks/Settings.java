@@ -4,21 +4,13 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.accrete.benchmarks.sharing.Scenario;
 import org.accrete.cli.command.Commands;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** What the command line asks for. */
 final class Settings {
-  /** How a machine is lost. */
-  enum Loss {
-    /** SIGSTOP: no connection is reset, so only missed heartbeats give it away. */
-    SILENT,
-    /** SIGKILL. */
-    CRASH,
-    NONE
-  }
-
   /** What else answers the same questions. The one-thread program always does. */
   enum Rival {
     DUCKDB,
@@ -32,6 +24,13 @@ final class Settings {
       description = "From ${COMPLETION-CANDIDATES}. Default: the first three, the main job.")
   List<Workload> workloads =
       List.of(Workload.LINEAGE, Workload.COMPONENTS, Workload.SHORTEST_PATHS);
+
+  @Option(
+      names = "--scenarios",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Instead of the workloads, any of ${COMPLETION-CANDIDATES}.")
+  List<Scenario> scenarios = List.of();
 
   @Option(
       names = "--rows",

@@ -5,6 +5,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.IntSummaryStatistics;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
 import org.accrete.cli.command.Whereabouts;
 import org.accrete.cli.local.Layout;
@@ -12,16 +13,18 @@ import org.accrete.cli.local.LocalCluster;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.Failure;
 import org.accrete.cli.terminal.Terminal;
+import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.cluster.api.ClusterStatus;
 import org.accrete.cluster.api.ClusterStatus.Member;
+import org.accrete.cluster.api.QueryStatus;
 
 /**
  * The cluster being timed.
  *
  * @param processes present if its nodes are on this machine, and so can be lost and brought back
  */
-record Testbed(Client client, Optional<LocalCluster> processes, Terminal terminal) {
+public record Testbed(Client client, Optional<LocalCluster> processes, Terminal terminal) {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(10);
 
@@ -55,19 +58,19 @@ record Testbed(Client client, Optional<LocalCluster> processes, Terminal termina
     }
   }
 
-  void lose(Member victim, Settings.Loss how) throws IOException, InterruptedException {
-    signal(how == Settings.Loss.SILENT ? "STOP" : "KILL", victim);
+  public void lose(Member victim, Loss how) throws IOException, InterruptedException {
+    signal(how == Loss.SILENT ? "STOP" : "KILL", victim);
   }
 
-  void bringBack(Member victim, Settings.Loss how) throws IOException, InterruptedException {
-    if (how == Settings.Loss.SILENT) {
+  public void bringBack(Member victim, Loss how) throws IOException, InterruptedException {
+    if (how == Loss.SILENT) {
       signal("CONT", victim);
     }
     processes.orElseThrow().start(terminal);
   }
 
   /** Waits until every node is up, every copy is made, and partitions are shared out evenly. */
-  List<Member> awaitHealth() throws InterruptedException {
+  public List<Member> awaitHealth() throws InterruptedException {
     Instant deadline = Instant.now().plus(TIME_TO_HEAL);
     while (true) {
       ClusterStatus status = client.cluster();
@@ -85,6 +88,20 @@ record Testbed(Client client, Optional<LocalCluster> processes, Terminal termina
       terminal.progress("Waiting for the cluster to return to health");
       Thread.sleep(BETWEEN_LOOKS);
     }
+  }
+
+  /** How unevenly the query's stages loaded the workers, and the most memory that one held. */
+  public String strain(QueryStatus status) {
+    int workers = client.cluster().nodes().stream().mapToInt(Member::threads).sum();
+    List<QueryStatus.Stage> stages = status.stages();
+    double work = stages.stream().mapToLong(QueryStatus.Stage::work).sum();
+    double busiest = stages.stream().mapToLong(QueryStatus.Stage::busiestWork).sum();
+    long peakBytes = stages.stream().mapToLong(QueryStatus.Stage::peakMemoryBytes).max().orElse(0);
+    return String.format(
+        Locale.ROOT,
+        "busiest worker %.2fx, peak %s",
+        busiest * workers / work,
+        Units.bytes(peakBytes));
   }
 
   private static void signal(String name, Member node) throws IOException, InterruptedException {

@@ -58,7 +58,7 @@ final class Trial {
       while (kept.size() < settings.repeats) {
         kept.add(report.add(faultFree(Sort.KEPT)));
       }
-      if (settings.loss != Settings.Loss.NONE) {
+      if (settings.loss != Loss.NONE) {
         loseMachines(Summary.median(kept));
       }
     }
@@ -87,7 +87,11 @@ final class Trial {
     QueryStatus status = await(submit());
     client.forget(status.id());
     return judge(
-        status, sort, status.recoveries().isEmpty() ? "" : "unprovoked:" + recoveries(status));
+        status,
+        sort,
+        status.recoveries().isEmpty()
+            ? testbed.strain(status)
+            : "unprovoked:" + recoveries(status));
   }
 
   private void loseMachines(double faultFreeSeconds) throws IOException, InterruptedException {

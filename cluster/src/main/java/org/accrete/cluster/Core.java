@@ -43,7 +43,7 @@ record Core(
                 ProcessHandle.current().pid(),
                 folder.root().toString(),
                 settings.partitions(),
-                0),
+                settings.memoryBytes()),
             threads,
             InstantSource.system(),
             network,

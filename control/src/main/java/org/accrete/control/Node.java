@@ -206,7 +206,6 @@ public final class Node implements Network.Receiver {
         self,
         settings.coordinators(),
         settings.partitions(),
-        settings.quotaBytes(),
         timings,
         settings.tuning().planner(),
         scheduler,

@@ -10,7 +10,7 @@ import org.accrete.control.state.Identity;
  *
  * @param incarnation drawn at random each time the node starts
  * @param partitions how many there are to be; 0 to suit the nodes present at the first table
- * @param quotaBytes the most that one stage may hold on all nodes together; 0 for no limit
+ * @param memoryBytes the bound on the process, from which the usual quota follows
  */
 public record NodeSettings(
     NodeId id,
@@ -21,7 +21,7 @@ public record NodeSettings(
     long pid,
     String dataDirectory,
     int partitions,
-    long quotaBytes,
+    long memoryBytes,
     Tuning tuning) {
 
   /** With the usual tuning. */
@@ -34,7 +34,7 @@ public record NodeSettings(
       long pid,
       String dataDirectory,
       int partitions,
-      long quotaBytes) {
+      long memoryBytes) {
     this(
         id,
         host,
@@ -44,11 +44,12 @@ public record NodeSettings(
         pid,
         dataDirectory,
         partitions,
-        quotaBytes,
+        memoryBytes,
         Tuning.DEFAULT);
   }
 
   Identity identity(boolean coordinator) {
-    return new Identity(id, host, workers, incarnation, coordinator, pid, dataDirectory);
+    return new Identity(
+        id, host, workers, memoryBytes, incarnation, coordinator, pid, dataDirectory);
   }
 }

@@ -42,7 +42,9 @@ final class QueryOptions {
       names = "--quota",
       paramLabel = "SIZE",
       converter = Commands.Bytes.class,
-      description = "Fail if derived facts take more than this on all nodes together.")
+      description =
+          "Fail if derived facts take more than this on all nodes together. Default: 8 times their"
+              + " memory, and 4 times the input.")
   private @Nullable Long quotaBytes;
 
   /** The relations that a submission brings itself. Throws if a fact does not fit the program. */

@@ -48,11 +48,15 @@ public record ClusterFolder(Path path) {
 
   /** A client with the operator's token. */
   public Client connect(Duration patience) throws IOException {
+    return connect(new Credentials(credentials()).operatorToken(), patience);
+  }
+
+  public Client connect(String token, Duration patience) throws IOException {
     Layout layout = layout();
     Credentials credentials = new Credentials(credentials());
     HttpTransport transport =
         new HttpTransport(
-            credentials.operatorToken(),
+            token,
             layout.settings().tls()
                 ? Optional.of(Tls.forClient(credentials.certificate()))
                 : Optional.empty());

@@ -49,9 +49,22 @@ public record QueryStatus(
   /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
   public record Recovery(String cause, double lostSeconds, double atSeconds) {}
 
-  /** A stage that has sealed, or the one that is running. */
+  /**
+   * A stage that has sealed, or the one that is running.
+   *
+   * @param work rows joined and merged by all workers
+   * @param busiestWork those of the worker that had most
+   * @param peakMemoryBytes the most that it held, on all nodes together
+   */
   public record Stage(
-      String title, double atSeconds, double seconds, boolean sealed, List<RuleLoad> rules) {}
+      String title,
+      double atSeconds,
+      double seconds,
+      boolean sealed,
+      long work,
+      long busiestWork,
+      long peakMemoryBytes,
+      List<RuleLoad> rules) {}
 
   /** The running stage, as the last wave saw it. */
   public record Running(

@@ -46,7 +46,14 @@ final class QueryViews {
 
   private static QueryStatus.Stage stage(Stage stage) {
     return new QueryStatus.Stage(
-        stage.title(), stage.atSeconds(), stage.seconds(), stage.sealed(), rules(stage));
+        stage.title(),
+        stage.atSeconds(),
+        stage.seconds(),
+        stage.sealed(),
+        stage.strain().work(),
+        stage.strain().busiestWork(),
+        stage.strain().peakBytes(),
+        rules(stage));
   }
 
   private static QueryStatus.@Nullable Running running(List<Stage> stages) {

@@ -13,7 +13,7 @@ import java.util.Optional;
  *     the data set's relation of that name
  * @param saveAs the data set that the outputs become
  * @param timeLimitMillis from submission; 0 for none
- * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the cluster's limit
+ * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the usual limit
  */
 public record QueryRequest(
     String requestId,

@@ -3,6 +3,7 @@ package org.accrete.control.api;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.engine.port.Progress;
+import org.accrete.engine.port.Strain;
 
 /**
  * A query as the leader sees it. Times are in seconds since its submission.
@@ -70,6 +71,7 @@ public record QueryStatus(
       boolean sealed,
       List<Count> joinedByRule,
       List<Count> rowsByRelation,
+      Strain strain,
       Optional<Progress> progress) {}
 
   /** A number that belongs to a rule's text or a relation's name. */

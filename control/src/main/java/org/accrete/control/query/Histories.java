@@ -12,6 +12,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.History;
 import org.accrete.control.state.Stage;
 import org.accrete.engine.port.Progress;
+import org.accrete.engine.port.Strain;
 import org.accrete.language.plan.StagePlan;
 
 /** Keeps each query's account of its stages, and of what faults cost it. */
@@ -103,6 +104,7 @@ final class Histories {
             sealed,
             counts(joined),
             counts(rows),
+            progress.map(Progress::strain).orElse(Strain.NONE),
             progress.filter(_ -> withProgress));
     return state
         .get(History.class, run.id())

@@ -52,7 +52,7 @@ public final class Queries {
     this.state = journal.state();
     this.datasets = datasets;
     histories = new Histories(office, journal);
-    stages = new Stages(office, journal, histories);
+    stages = new Stages(journal, histories);
     Endings endings = new Endings(journal, datasets, stages, histories);
     runs = new Runs(office, journal, census, seating, stages, histories, endings);
     losses = new Losses(journal, census, stages, histories);

@@ -8,13 +8,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.stream.LongStream;
 import org.accrete.base.columns.Type;
 import org.accrete.base.table.Statistics;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Office;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Kept;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.Showing;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Work;
@@ -29,13 +28,11 @@ import org.accrete.language.planner.Next;
 
 /** The edits with which a stage starts and ends. */
 final class Stages {
-  private final Office office;
   private final Journal journal;
   private final Catalogue state;
   private final Histories histories;
 
-  Stages(Office office, Journal journal, Histories histories) {
-    this.office = office;
+  Stages(Journal journal, Histories histories) {
     this.journal = journal;
     this.state = journal.state();
     this.histories = histories;
@@ -66,12 +63,9 @@ final class Stages {
 
   void start(Run run, Next.Run next) {
     journal.put(state.get(Work.class, run.id()).without((name, _) -> next.spent().contains(name)));
-    long quotaBytes =
-        LongStream.of(run.submission.request().quotaBytes(), office.quotaBytes())
-            .filter(limit -> limit > 0)
-            .min()
-            .orElse(Long.MAX_VALUE);
     StagePlan plan = next.stage();
+    long askedBytes = run.submission.request().quotaBytes();
+    long quotaBytes = askedBytes > 0 ? askedBytes : Quota.usualBytes(plan, state.all(Member.class));
     List<Table> inputs = plan.inputs().stream().map(Stages::withoutSample).toList();
     journal.put(
         new Stage(

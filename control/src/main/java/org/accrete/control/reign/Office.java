@@ -22,7 +22,6 @@ import org.accrete.language.planner.Thresholds;
  * What a coordinator has at hand whenever it leads.
  *
  * @param partitions how many there are to be; 0 to choose
- * @param quotaBytes the most that a stage may hold; 0 for no limit
  * @param controlThread runs a task in a later step of the control agent; safe for any thread
  * @param planningThread for compiling and planning, which must not hold up heartbeats
  * @param progress by stage, what this node's engine knows
@@ -31,7 +30,6 @@ public record Office(
     Identity self,
     List<NodeId> coordinators,
     int partitions,
-    long quotaBytes,
     Timings timings,
     Thresholds thresholds,
     Scheduler scheduler,

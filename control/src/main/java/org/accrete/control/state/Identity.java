@@ -11,6 +11,7 @@ public record Identity(
     NodeId id,
     String host,
     int workers,
+    long memoryBytes,
     long incarnation,
     boolean coordinator,
     long pid,

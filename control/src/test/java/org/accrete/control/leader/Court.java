@@ -82,7 +82,6 @@ final class Court implements Consensus {
             NODES.getFirst(),
             NODES.stream().limit(3).map(Identity::id).toList(),
             4,
-            0,
             Timings.DEFAULT,
             Thresholds.DEFAULT,
             clock,

@@ -46,7 +46,7 @@ class ReignTest {
     court.kill(3);
     assertEquals(epoch + 2, court.state().epoch().number());
     Identity old = Court.NODES.get(2);
-    court.start(new Identity(old.id(), old.host(), 1, 99, true, 99, "data"));
+    court.start(new Identity(old.id(), old.host(), 1, old.memoryBytes(), 99, true, 99, "data"));
     assertEquals(epoch + 3, court.state().epoch().number());
     assertTrue(court.state().roster().isLive(old.id(), 99));
     assertEquals(0, node(2).owned().size());

@@ -14,7 +14,8 @@ public final class Members {
 
   public static List<Member> of(int nodes, int nodesPerHost, int workers) {
     return IntStream.range(0, nodes)
-        .mapToObj(n -> new Identity(id(n), "host" + n / nodesPerHost, workers, n, n < 3, n, "data"))
+        .mapToObj(n ->
+            new Identity(id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n < 3, n, "data"))
         .map(identity -> new Member(identity, true, false))
         .toList();
   }

@@ -20,7 +20,8 @@ public record Progress(
     long memoryBytes,
     List<Long> joinedByPipeline,
     List<Long> rowsByStore,
-    List<NodeLoad> nodes) {
+    List<NodeLoad> nodes,
+    Strain strain) {
 
   /** Where the stage is in this epoch. */
   public enum Phase {

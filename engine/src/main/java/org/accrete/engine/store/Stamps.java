@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * fires. The two marks for unfired facts are later than any generation, so a rewind treats a firing
  * that was cut short like any other that must be done again.
  */
-final class Stamps implements Pending, AutoCloseable {
+public final class Stamps implements Pending, AutoCloseable {
   private static final int PENDING = Integer.MAX_VALUE;
   private static final int FIRING = PENDING - 1;
 
@@ -94,6 +94,29 @@ final class Stamps implements Pending, AutoCloseable {
       facts.gather(column, taken, takenCount, columns[column]);
     }
     return takenCount;
+  }
+
+  /** The number of a fact that was last taken. */
+  public int taken(int at) {
+    return taken[at];
+  }
+
+  /**
+   * Leaves a fact out of the firing, and moves the last one taken into its place. It stays unfired
+   * and uncounted until it improves, is {@link #putBack} or meets a rewind.
+   */
+  public void setAside(int at, long[][] columns) {
+    taken[at] = taken[--takenCount];
+    for (long[] column : columns) {
+      column[at] = column[takenCount];
+    }
+  }
+
+  /** Only between firings, when a fact that is marked as firing can only have been set aside. */
+  public void putBack(int fact) {
+    if (stamps.getInt(fact) == FIRING) {
+      improved(fact);
+    }
   }
 
   @Override

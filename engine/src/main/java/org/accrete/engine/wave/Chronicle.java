@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Progress;
+import org.accrete.engine.port.Strain;
 import org.accrete.engine.wave.Report.Usage;
 
 /** What the leader has heard of one stage over all its epochs, kept for those who watch it. */
@@ -13,6 +14,7 @@ final class Chronicle {
   private final Map<NodeId, Usage> usage = new TreeMap<>();
   private Usage total = Usage.NONE;
   private List<Progress.NodeLoad> nodes = List.of();
+  private long peakBytes;
 
   Chronicle(long startNanos) {
     this.startNanos = startNanos;
@@ -25,6 +27,7 @@ final class Chronicle {
       nodes = usage.entrySet().stream().map(each -> load(each.getKey(), each.getValue())).toList();
     }
     Report.Load load = report.load();
+    peakBytes = Math.max(peakBytes, load.memoryBytes());
     return new Progress(
         epoch,
         phase,
@@ -34,11 +37,12 @@ final class Chronicle {
         load.memoryBytes(),
         total.joinedByPipeline(),
         load.rowsByStore(),
-        nodes);
+        nodes,
+        new Strain(total.joined() + total.merged(), total.busiestWork(), peakBytes));
   }
 
   private static Progress.NodeLoad load(NodeId node, Usage used) {
-    long joined = used.joinedByPipeline().stream().mapToLong(Long::longValue).sum();
-    return new Progress.NodeLoad(node, joined, used.merged(), used.busyNanos(), used.pending());
+    return new Progress.NodeLoad(
+        node, used.joined(), used.merged(), used.busyNanos(), used.pending());
   }
 }

@@ -183,7 +183,7 @@ final class Conductor {
   private Optional<String> limitPassed(Report.Load load) {
     if (order.rewinds().size() >= Generation.MAX_ATTEMPTS) {
       return Optional.of("it has been interrupted " + Generation.MAX_ATTEMPTS + " times");
-    } else if (order.quotaBytes() <= 0 || load.memoryBytes() <= order.quotaBytes()) {
+    } else if (load.memoryBytes() <= order.quotaBytes()) {
       return Optional.empty();
     }
     List<Long> rows = load.rowsByStore();

@@ -75,15 +75,29 @@ public record Report(
     }
   }
 
-  /** What a node has done for the stage, over all epochs. */
+  /**
+   * What a node has done for the stage, over all epochs.
+   *
+   * @param busiestWork the most rows that one of its workers joined and merged
+   */
   public record Usage(
-      List<Long> joinedByPipeline, long merged, long busyNanos, long bytesSent, long pending) {
-    public static final Usage NONE = new Usage(List.of(), 0, 0, 0, 0);
+      List<Long> joinedByPipeline,
+      long merged,
+      long busiestWork,
+      long busyNanos,
+      long bytesSent,
+      long pending) {
+    public static final Usage NONE = new Usage(List.of(), 0, 0, 0, 0, 0);
+
+    long joined() {
+      return joinedByPipeline.stream().mapToLong(Long::longValue).sum();
+    }
 
     Usage plus(Usage other) {
       return new Usage(
           add(joinedByPipeline, other.joinedByPipeline),
           merged + other.merged,
+          Math.max(busiestWork, other.busiestWork),
           busyNanos + other.busyNanos,
           bytesSent + other.bytesSent,
           pending + other.pending);

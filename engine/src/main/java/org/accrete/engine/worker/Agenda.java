@@ -3,12 +3,16 @@ package org.accrete.engine.worker;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.accrete.base.columns.Type;
 import org.accrete.engine.exchange.Outbox;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Chain;
+import org.accrete.engine.pipeline.HubGauge;
 import org.accrete.engine.pipeline.Segment;
 import org.accrete.engine.store.Pending;
+import org.accrete.engine.store.Stamps;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Source;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +30,7 @@ final class Agenda {
     final List<Chain> chains;
     final long[][] facts;
     int limit = 1;
+    @Nullable Settling settling;
 
     Origin(int number, List<Chain> chains, long[][] facts) {
       this.number = number;
@@ -68,23 +73,27 @@ final class Agenda {
       Outbox outbox,
       Function<Segment, Chain> chains,
       int vectorRows,
-      int firingRows) {
+      int firingRows,
+      LongSupplier clock) {
     this.partitions = partitions;
     this.outbox = outbox;
     this.vectorRows = vectorRows;
     this.firingRows = firingRows;
     for (Blueprint.Origin origin : blueprint.origins()) {
       Source source = origin.source();
-      int width =
-          source instanceof Source.Fired fromStore
-              ? blueprint.plan().stores().get(fromStore.store()).types().size()
-              : source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
-      (source instanceof Source.Fired ? stores : inputs)
-          .add(
-              new Origin(
-                  inputs.size() + stores.size(),
-                  origin.segments().stream().map(chains).toList(),
-                  new long[width][vectorRows]));
+      int number = inputs.size() + stores.size();
+      List<Chain> started = origin.segments().stream().map(chains).toList();
+      if (source instanceof Source.Fired fromStore) {
+        List<Type> types = blueprint.plan().stores().get(fromStore.store()).readTypes();
+        stores.add(new Origin(number, started, new long[types.size()][vectorRows]));
+        stores.getLast().settling =
+            HubGauge.of(origin, types, vectorRows)
+                .map(gauge -> new Settling(gauge, partitions.size(), clock))
+                .orElse(null);
+      } else {
+        int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
+        inputs.add(new Origin(number, started, new long[width][vectorRows]));
+      }
     }
   }
 
@@ -95,6 +104,9 @@ final class Agenda {
       for (Pending origin : partition.origins()) {
         pending += origin.count();
       }
+    }
+    for (Origin store : stores) {
+      pending += store.settling == null ? 0 : store.settling.waiting();
     }
     return pending;
   }
@@ -133,6 +145,10 @@ final class Agenda {
   }
 
   private boolean begin(Origin origin) {
+    Settling settling = origin.settling;
+    if (settling != null) {
+      settling.release();
+    }
     Partition best = null;
     long bestUrgency = 0;
     for (Partition partition : partitions) {
@@ -143,7 +159,11 @@ final class Agenda {
       }
     }
     if (best != null) {
-      int facts = best.origins().get(origin.number).take(origin.limit, origin.facts);
+      Pending pending = best.origins().get(origin.number);
+      int facts = pending.take(origin.limit, origin.facts);
+      if (settling != null && pending instanceof Stamps stamps) {
+        facts = settling.sift(best, stamps, origin.facts, facts);
+      }
       firing = new Firing(origin, best, facts);
     }
     return best != null;
@@ -162,7 +182,7 @@ final class Agenda {
       outbox.narrow(false);
       current.work += work;
       return work;
-    } else if (current.started < chains.size()) {
+    } else if (current.started < chains.size() && current.facts > 0) {
       chains.get(current.started++).start(current.origin.facts, current.facts, current.partition);
       return 1;
     }
@@ -171,6 +191,6 @@ final class Agenda {
     long fitting = (long) current.facts * firingRows / (current.work + 1);
     current.origin.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.origin.limit));
     firing = null;
-    return current.facts;
+    return Math.max(1, current.facts);
   }
 }

@@ -89,7 +89,14 @@ final class Evaluation implements AutoCloseable {
             new Chain(
                 segment, sizing.vectorRows(), outbox, assignment.symbols, meter.joinedByPipeline);
     agenda =
-        new Agenda(assignment.blueprint, partitions, outbox, chains, sizing.vectorRows(), stepRows);
+        new Agenda(
+            assignment.blueprint,
+            partitions,
+            outbox,
+            chains,
+            sizing.vectorRows(),
+            stepRows,
+            around.scheduler()::nanos);
     assignment
         .blueprint
         .onward()

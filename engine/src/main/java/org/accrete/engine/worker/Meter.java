@@ -17,6 +17,11 @@ final class Meter {
 
   Report.Usage usage(long pending) {
     return new Report.Usage(
-        Arrays.stream(joinedByPipeline).boxed().toList(), merged, busyNanos, bytesSent, pending);
+        Arrays.stream(joinedByPipeline).boxed().toList(),
+        merged,
+        Arrays.stream(joinedByPipeline).sum() + merged,
+        busyNanos,
+        bytesSent,
+        pending);
   }
 }

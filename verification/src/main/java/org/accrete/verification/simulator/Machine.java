@@ -87,7 +87,7 @@ final class Machine implements SimulatedNetwork.Endpoint {
             ++lives,
             "data",
             cluster.layout.partitions(),
-            0,
+            1 << 30,
             cluster.tuning);
     long wallClockError = dice.between(-3600, 3600) * Timeline.SECOND;
     Node node =

@@ -1,0 +1,108 @@
+package org.accrete.benchmarks.sharing;
+
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.LongFunction;
+import org.accrete.workloads.direct.Answer;
+
+/** The hubs that a power-law graph does not have, each beside the same rows without one. */
+record Hubs(Laboratory laboratory) {
+  private static final int IMPROVEMENTS = 1000;
+  private static final int SMALL_GROUP = 1024;
+
+  /** Every program puts its rows in groups of a given size: all in one, or a thousand in each. */
+  private static final String GROUPS =
+      """
+      .decl item(position: number, id: number)
+      .input item
+      .decl member(group: number, id: number)
+      member(p / %d, i) :- item(p, i).
+      """;
+
+  private static final String SET =
+      """
+      .decl held(group: number, union id: number)
+      .output held
+      held(g, i) :- member(g, i).
+      held(-1 - g, i) :- held(g, i), g >= 0.
+      """;
+
+  private static final String COUNT =
+      """
+      .decl size(group: number, count id: number)
+      .output size
+      size(g, i) :- member(g, i).
+      """;
+
+  private static final String JOIN =
+      """
+      .decl open(group: number)
+      open(g) :- member(g, _).
+      .decl found(id: number)
+      .output found
+      found(i) :- open(g), member(g, i).
+      """;
+
+  /** Adds nothing, but makes the hub and what it is joined with grow in one recursion. */
+  private static final String FEEDBACK =
+      "member(0, i) :- found(i), i = 0, i = strlen(to_string(i)).\n";
+
+  void run() throws InterruptedException {
+    improving();
+    long rows = laboratory.rows() / SMALL_GROUP * SMALL_GROUP;
+    String items = laboratory.load(Formula.of("item position id", rows, p -> p, Formula::scatter));
+    Answer ids = Formula.of("found id", rows, Formula::scatter).answer();
+    contrast("one key's set", SET, items, rows, size -> held(rows, size));
+    contrast(
+        "one key's count",
+        COUNT,
+        items,
+        rows,
+        size -> Formula.of("size group id", rows / size, group -> group, _ -> size).answer());
+    contrast("derived before a join", JOIN, items, rows, _ -> ids);
+    contrast("derived in the recursion", JOIN + FEEDBACK, items, rows, _ -> ids);
+    laboratory.client().drop(items);
+  }
+
+  private void improving() throws InterruptedException {
+    Errand once = Paths.load(laboratory, approach(1));
+    Errand often = Paths.load(laboratory, approach(IMPROVEMENTS));
+    laboratory.compare(
+        new TreeMap<>(Map.of("hub improved once", once, "hub improved often", often)));
+    laboratory.client().drop(once.dataset());
+    laboratory.client().drop(often.dataset());
+  }
+
+  /** A path from the source, each vertex of which has a shorter way to the hub than the last. */
+  private Formula approach(long length) {
+    long hub = -1;
+    return Formula.of(
+        "edge from to weight",
+        2 * length + laboratory.rows(),
+        edge -> edge < 2 * length ? edge % length : hub,
+        edge -> edge < length ? edge + 1 : edge < 2 * length ? hub : Formula.scatter(edge),
+        edge -> edge >= length && edge < 2 * length ? 2 * (2 * length - edge) : 1);
+  }
+
+  private void contrast(
+      String name, String rules, String dataset, long rows, LongFunction<Answer> answers) {
+    LongFunction<Errand> inGroupsOf =
+        size -> new Errand(GROUPS.formatted(size) + rules, dataset, answers.apply(size));
+    laboratory.compare(
+        new TreeMap<>(
+            Map.of(
+                name + ", hub",
+                inGroupsOf.apply(rows),
+                name + ", even",
+                inGroupsOf.apply(SMALL_GROUP))));
+  }
+
+  private static Answer held(long rows, long size) {
+    return Formula.of(
+            "held group id",
+            2 * rows,
+            row -> row < rows ? row / size : -1 - (row - rows) / size,
+            row -> Formula.scatter(row % rows))
+        .answer();
+  }
+}

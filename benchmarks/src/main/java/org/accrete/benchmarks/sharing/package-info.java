@@ -1,0 +1,2 @@
+/** Scenarios in which a hub, a neighbour or a wide row might hold a query up. All are checked. */
+package org.accrete.benchmarks.sharing;

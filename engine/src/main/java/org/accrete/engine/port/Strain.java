@@ -1,0 +1,11 @@
+package org.accrete.engine.port;
+
+/**
+ * How hard a stage has pressed on the cluster. Work is in rows, joined or merged.
+ *
+ * @param busiestWork of the one worker that did most
+ * @param peakBytes the most that the stage's stores held at once, on all nodes together
+ */
+public record Strain(long work, long busiestWork, long peakBytes) {
+  public static final Strain NONE = new Strain(0, 0, 0);
+}
