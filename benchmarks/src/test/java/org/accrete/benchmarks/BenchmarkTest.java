@@ -45,6 +45,15 @@ class BenchmarkTest {
     assertEquals(4 * Workload.values().length, exact.size(), "two runs each of two systems");
   }
 
+  /** A scenario stops the command at its first wrong answer. */
+  @Test
+  void everyScenarioIsAnsweredExactly() {
+    benchmark(
+        0,
+        "--rows 20k --nodes 2 --threads 1 --memory 512M --loss none --repeats 1"
+            + " --scenarios hubs,lookups,crowd,wide-rows");
+  }
+
   @Test
   void anOptionThatNoWorkloadTakesIsRefused() {
     benchmark(2, "--workloads lineage --hub 5");

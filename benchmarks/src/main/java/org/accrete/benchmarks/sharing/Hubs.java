@@ -10,15 +10,6 @@ record Hubs(Laboratory laboratory) {
   private static final int IMPROVEMENTS = 1000;
   private static final int SMALL_GROUP = 1024;
 
-  /** Every program puts its rows in groups of a given size: all in one, or a thousand in each. */
-  private static final String GROUPS =
-      """
-      .decl item(position: number, id: number)
-      .input item
-      .decl member(group: number, id: number)
-      member(p / %d, i) :- item(p, i).
-      """;
-
   private static final String SET =
       """
       .decl held(group: number, union id: number)
@@ -87,7 +78,7 @@ record Hubs(Laboratory laboratory) {
   private void contrast(
       String name, String rules, String dataset, long rows, LongFunction<Answer> answers) {
     LongFunction<Errand> inGroupsOf =
-        size -> new Errand(GROUPS.formatted(size) + rules, dataset, answers.apply(size));
+        size -> new Errand(groups(size) + rules, dataset, answers.apply(size));
     laboratory.compare(
         new TreeMap<>(
             Map.of(
@@ -95,6 +86,17 @@ record Hubs(Laboratory laboratory) {
                 inGroupsOf.apply(rows),
                 name + ", even",
                 inGroupsOf.apply(SMALL_GROUP))));
+  }
+
+  /** Every program puts its rows in groups of a given size: all in one, or a thousand in each. */
+  private static String groups(long size) {
+    return """
+    .decl item(position: number, id: number)
+    .input item
+    .decl member(group: number, id: number)
+    member(p / %d, i) :- item(p, i).
+    """
+        .formatted(size);
   }
 
   private static Answer held(long rows, long size) {

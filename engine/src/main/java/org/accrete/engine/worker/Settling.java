@@ -106,7 +106,7 @@ final class Settling {
       return false;
     }
     long rows = (long) gauge.sliceRows(partition, facts, at) * partitions;
-    long waitNanos = Math.min(rows * WAIT_NANOS_PER_ROW << watch.doublings, LONGEST_WAIT_NANOS);
+    long waitNanos = Math.min((rows * WAIT_NANOS_PER_ROW) << watch.doublings, LONGEST_WAIT_NANOS);
     watch.value = value;
     watch.dueNanos = clock.getAsLong() + waitNanos;
     if (!watch.waits) {
