@@ -27,9 +27,7 @@ public record Publication(Parts parts, Executor compute) {
                 .thenApply(durable -> new Written(List.of(durable), image.statistics())));
   }
 
-  /**
-   * Makes a part durable again after an epoch has cast doubt on its holders, if it is still here.
-   */
+  /** Makes a part durable again, unless this node's copy cannot be read yet. */
   Optional<CompletableFuture<Written>> renew(Written written) {
     if (written.parts().isEmpty()) {
       return Optional.of(NOTHING);

@@ -5,6 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
@@ -20,11 +21,15 @@ import org.accrete.language.plan.Store;
 
 /** One partition's stores on their way to being tables: final ones, or a snapshot. */
 public final class Sealing {
+  private static final long COPY_WAIT_NANOS = 10_000_000_000L;
+
   private final List<Store> stores;
   private final int partition;
   private final Publication publication;
   private final Map<Integer, Supplier<CompletableFuture<Written>>> recipes = new TreeMap<>();
   private final Map<Integer, CompletableFuture<Written>> results = new TreeMap<>();
+  private final Set<Integer> doubted = new TreeSet<>();
+  private long doubtedNanos;
 
   private Sealing(List<Store> stores, int partition, Publication publication) {
     this.stores = stores;
@@ -93,16 +98,29 @@ public final class Sealing {
   }
 
   /** After a change of epoch, a holder of a final part may be gone. */
-  public void renew() {
+  public void doubt(long nowNanos) {
+    doubtedNanos = nowNanos;
+    results.forEach((store, result) -> {
+      if (result.isDone()) {
+        doubted.add(store);
+      }
+    });
+  }
+
+  /** Publishes doubted parts again: from this node's copy, or failing that from the facts. */
+  public void renew(long nowNanos) {
     recipes.forEach((store, recipe) -> {
       CompletableFuture<Written> result = results.get(store);
-      if (result != null && result.isDone()) {
-        Optional<CompletableFuture<Written>> renewed =
-            result.isCompletedExceptionally()
-                ? Optional.empty()
-                : publication.renew(result.resultNow());
-        results.put(store, renewed.orElseGet(recipe));
+      if (result == null || !doubted.contains(store)) {
+        return;
       }
+      boolean rebuild =
+          result.isCompletedExceptionally() || nowNanos - doubtedNanos > COPY_WAIT_NANOS;
+      (rebuild ? Optional.of(recipe.get()) : publication.renew(result.resultNow()))
+          .ifPresent(renewed -> {
+            results.put(store, renewed);
+            doubted.remove(store);
+          });
     });
   }
 
@@ -112,8 +130,9 @@ public final class Sealing {
   }
 
   public boolean isDurable() {
-    return results.values().stream()
-        .allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
+    return doubted.isEmpty()
+        && results.values().stream()
+            .allMatch(result -> result.isDone() && !result.isCompletedExceptionally());
   }
 
   public Optional<Throwable> failure() {

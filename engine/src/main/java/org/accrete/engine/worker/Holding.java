@@ -98,7 +98,7 @@ final class Holding implements AutoCloseable {
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
       if (sealing != null) {
-        sealing.renew();
+        sealing.doubt(around.scheduler().nanos());
       }
     }
     assignment = latest;
@@ -131,6 +131,7 @@ final class Holding implements AutoCloseable {
           Sealing.ofFinal(
               order.plan().stores(), partition, order.firstTable(), sealer, publication);
     }
+    sealing.renew(around.scheduler().nanos());
     return sealing;
   }
 
