@@ -2,6 +2,7 @@ package org.accrete.engine.store;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.accrete.base.world.Variant;
 
 /**
  * Fires a {@link Feed} in order. The rows before the cursor are fired and the rest are pending, so
@@ -17,6 +18,7 @@ public final class Cursor implements Pending {
   private final List<Mark> marks = new ArrayList<>();
   private long position;
   private int taken;
+  private long roundEnd;
 
   /** Before here, only the partitions that the last rewind found behind lack any consequences. */
   private long knownAhead;
@@ -27,7 +29,17 @@ public final class Cursor implements Pending {
 
   @Override
   public long count() {
-    return feed.size() - position;
+    return (Variant.BARRIER ? roundEnd : feed.size()) - position;
+  }
+
+  @Override
+  public long later() {
+    return feed.size() - position - count();
+  }
+
+  @Override
+  public void nextRound() {
+    roundEnd = feed.size();
   }
 
   @Override
@@ -38,7 +50,7 @@ public final class Cursor implements Pending {
   @Override
   public int take(int limit, long[][] columns) {
     long alike = position < knownAhead ? Math.min(limit, knownAhead - position) : limit;
-    taken = feed.read(position, (int) alike, columns);
+    taken = feed.read(position, (int) Math.min(alike, count()), columns);
     return taken;
   }
 

@@ -47,7 +47,9 @@ final class Reporter {
       return Report.NONE;
     }
     Activity activity =
-        recovering || evaluation == null ? Activity.NONE : evaluation.answer(wave.generation());
+        recovering || evaluation == null
+            ? Activity.NONE
+            : evaluation.answer(wave.generation(), wave.round());
     long nowNanos = around.scheduler().nanos();
     long pending = evaluation == null ? 0 : evaluation.pending();
     Report.Load load =

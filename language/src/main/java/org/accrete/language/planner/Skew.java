@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Type;
+import org.accrete.base.world.Variant;
 
 /** Finds a relation's hubs in a sample of its rows. */
 final class Skew {
@@ -78,7 +79,7 @@ final class Skew {
     int start = 0;
     for (int end = 1; end <= hashes.length; end++) {
       if (end == hashes.length || hashes[end] != hashes[start]) {
-        if (end - start >= hubHits) {
+        if (end - start >= hubHits && !Variant.WHOLE_HUBS) {
           found.put(hashes[start], end - start);
         }
         start = end;
