@@ -2,7 +2,6 @@ package org.accrete.engine.exchange;
 
 import java.util.Arrays;
 import org.accrete.base.memory.Memory;
-import org.accrete.base.world.Variant;
 import org.accrete.engine.port.Sizing;
 import org.accrete.language.plan.Route;
 import org.jspecify.annotations.Nullable;
@@ -41,7 +40,7 @@ final class Sender implements AutoCloseable {
     router = new Router(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
     cache =
-        Variant.UNMERGED || channel.route() instanceof Route.Anywhere
+        channel.route() instanceof Route.Anywhere
             ? null
             : new SentCache(channel, vectorRows, sizing.cacheAfterRows(), memory);
     width = channel.types().size();

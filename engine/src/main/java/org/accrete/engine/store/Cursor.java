@@ -2,7 +2,6 @@ package org.accrete.engine.store;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.accrete.base.world.Variant;
 
 /**
  * Fires a {@link Feed} in order. The rows before the cursor are fired and the rest are pending, so
@@ -18,7 +17,6 @@ public final class Cursor implements Pending {
   private final List<Mark> marks = new ArrayList<>();
   private long position;
   private int taken;
-  private long roundEnd;
 
   /** Before here, only the partitions that the last rewind found behind lack any consequences. */
   private long knownAhead;
@@ -29,17 +27,7 @@ public final class Cursor implements Pending {
 
   @Override
   public long count() {
-    return (Variant.BARRIER ? roundEnd : feed.size()) - position;
-  }
-
-  @Override
-  public long later() {
-    return feed.size() - position - count();
-  }
-
-  @Override
-  public void nextRound() {
-    roundEnd = feed.size();
+    return feed.size() - position;
   }
 
   @Override
@@ -50,7 +38,7 @@ public final class Cursor implements Pending {
   @Override
   public int take(int limit, long[][] columns) {
     long alike = position < knownAhead ? Math.min(limit, knownAhead - position) : limit;
-    taken = feed.read(position, (int) Math.min(alike, count()), columns);
+    taken = feed.read(position, (int) alike, columns);
     return taken;
   }
 

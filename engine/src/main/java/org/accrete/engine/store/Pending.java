@@ -10,11 +10,6 @@ package org.accrete.engine.store;
 public interface Pending {
   long count();
 
-  /** Those that wait for the next round. */
-  long later();
-
-  void nextRound();
-
   /** Among partitions, the one with the lowest urgency fires first. Only asked if facts pend. */
   long urgency();
 

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.accrete.base.world.Variant;
 import org.accrete.engine.partition.Generation;
 import org.accrete.engine.port.Decisions;
 import org.accrete.engine.port.Orders;
@@ -42,7 +41,6 @@ final class Conductor {
   private Generations generations;
   private Gather gather = Gather.NOTHING;
   private long waves;
-  private int round = Variant.BARRIER ? 1 : 0;
   private long effort = -1;
   private long effortNanos;
   private long usageNanos;
@@ -102,8 +100,7 @@ final class Conductor {
             .filter(table -> table != snapshotSettled || !justSettled)
             .orElse(Wave.NO_SNAPSHOT);
     WaveMessage.Id id = new WaveMessage.Id(order.id(), epoch, ++waves);
-    return new Wave(
-        id, phase, generations.current(), generations.drained(), snapshot, gather, round);
+    return new Wave(id, phase, generations.current(), generations.drained(), snapshot, gather);
   }
 
   void returned(Wave wave, Report report, long nowNanos) {
@@ -138,12 +135,6 @@ final class Conductor {
 
   private void watch(Report report, long nowNanos) {
     if (termination.observe(report.activity().idle(), report.activity().all())) {
-      if (Variant.BARRIER && report.load().pending() > 0) {
-        round++;
-        termination.observe(false, report.activity().all());
-        pacer.hurry(nowNanos);
-        return;
-      }
       phase = Phase.SEALING;
       pacer.hurry(nowNanos);
       return;
@@ -151,10 +142,6 @@ final class Conductor {
     generations.observe(report.activity().older(), nowNanos - chronicle.startNanos, nowNanos);
     if (termination.promising() || generations.promising()) {
       pacer.hurry(nowNanos);
-    }
-    if (Variant.BARRIER && !termination.promising() && !generations.promising()) {
-      // The end of a round should be noticed promptly, however old the stage is.
-      pacer.rest(nowNanos, report.activity().idle() ? 0 : generationNanos / 200);
     }
     if (report.load().effort() != effort || report.load().paused()) {
       effort = report.load().effort();

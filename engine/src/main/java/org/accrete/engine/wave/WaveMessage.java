@@ -26,13 +26,7 @@ public sealed interface WaveMessage {
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
    */
   record Wave(
-      Id id,
-      Progress.Phase phase,
-      int generation,
-      int drained,
-      long snapshot,
-      Gather gather,
-      int round)
+      Id id, Progress.Phase phase, int generation, int drained, long snapshot, Gather gather)
       implements WaveMessage {
     public static final long NO_SNAPSHOT = -1;
   }

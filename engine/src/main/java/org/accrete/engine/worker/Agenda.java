@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.accrete.base.columns.Type;
-import org.accrete.base.world.Variant;
 import org.accrete.engine.exchange.Outbox;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.pipeline.Blueprint;
@@ -65,7 +64,6 @@ final class Agenda {
   private final List<Origin> inputs = new ArrayList<>();
   private final List<Origin> stores = new ArrayList<>();
   private int turn;
-  private int round;
   private @Nullable Firing firing;
   private long fired;
 
@@ -90,7 +88,6 @@ final class Agenda {
         stores.add(new Origin(number, started, new long[types.size()][vectorRows]));
         stores.getLast().settling =
             HubGauge.of(origin, types, vectorRows)
-                .filter(_ -> !Variant.EAGER_HUBS)
                 .map(gauge -> new Settling(gauge, partitions.size(), clock))
                 .orElse(null);
       } else {
@@ -112,20 +109,6 @@ final class Agenda {
       pending += store.settling == null ? 0 : store.settling.waiting();
     }
     return pending;
-  }
-
-  long later() {
-    return partitions.stream()
-        .flatMap(each -> each.origins().stream())
-        .mapToLong(Pending::later)
-        .sum();
-  }
-
-  void enterRound(int announced) {
-    if (announced > round) {
-      round = announced;
-      partitions.forEach(each -> each.origins().forEach(Pending::nextRound));
-    }
   }
 
   /** Facts fired in this epoch. */

@@ -189,15 +189,14 @@ final class Evaluation implements AutoCloseable {
   }
 
   /** Moves on to a wave's generation, and answers the wave. */
-  Activity answer(int generation, int round) {
-    agenda.enterRound(round);
+  Activity answer(int generation) {
     outbox.enter(generation);
     Ledger ledger = outbox.settledLedger();
     return new Activity(agenda.pending() == 0, ledger.all(), ledger.before(generation));
   }
 
   long pending() {
-    return agenda.pending() + agenda.later();
+    return agenda.pending();
   }
 
   /** Whether the worker has yet to fire as many facts as the rewind gave back to it. */

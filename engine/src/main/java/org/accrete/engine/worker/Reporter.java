@@ -47,9 +47,7 @@ final class Reporter {
       return Report.NONE;
     }
     Activity activity =
-        recovering || evaluation == null
-            ? Activity.NONE
-            : evaluation.answer(wave.generation(), wave.round());
+        recovering || evaluation == null ? Activity.NONE : evaluation.answer(wave.generation());
     long nowNanos = around.scheduler().nanos();
     long pending = evaluation == null ? 0 : evaluation.pending();
     Report.Load load =

@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Type;
-import org.accrete.base.world.Variant;
 
 /** Finds a relation's hubs in a sample of its rows. */
 final class Skew {
@@ -79,7 +78,7 @@ final class Skew {
     int start = 0;
     for (int end = 1; end <= hashes.length; end++) {
       if (end == hashes.length || hashes[end] != hashes[start]) {
-        if (end - start >= hubHits && !Variant.WHOLE_HUBS) {
+        if (end - start >= hubHits) {
           found.put(hashes[start], end - start);
         }
         start = end;
