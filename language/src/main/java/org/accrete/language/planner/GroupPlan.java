@@ -122,10 +122,9 @@ final class GroupPlan {
         possible += draft.flow().domain(head.at(relation.keyColumns()));
       }
     }
-    boolean collects =
-        relation.merge() == Merge.SET
-            && !fires
-            && (seal.reduction().isPresent() || derived < possible * Moves.MANY_REPEATS);
+    // Collecting is quicker, but holds every repeat until the end.
+    boolean fewRepeats = derived < Math.min(possible * Moves.MANY_REPEATS, moves.growingRows() * 2);
+    boolean collects = relation.merge() == Merge.SET && !fires && (fewRepeats || seal.reduction().isPresent());
     return stage.add(
         new Store(
             Stage.shown(name),
