@@ -8,7 +8,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.accrete.base.columns.Type;
 import org.accrete.base.table.Statistics;
 import org.accrete.control.reign.Journal;
 import org.accrete.control.state.Catalogue;
@@ -45,10 +44,14 @@ final class Stages {
         .findAny();
   }
 
-  /** A running stage that will keep a table that this plan would keep too. */
+  /**
+   * A running stage that will keep a table that this plan would keep too. A recursion may never
+   * end, so it is not one to wait for.
+   */
   Optional<Stage> building(StagePlan plan) {
     List<String> wanted = keptNames(plan);
     return state.all(Stage.class).stream()
+        .filter(stage -> !stage.plan().recursive())
         .filter(stage -> !Collections.disjoint(keptNames(stage.plan()), wanted))
         .findFirst();
   }
@@ -114,12 +117,9 @@ final class Stages {
   void commit(Stage stage, int index, long table, Decisions.Written written) {
     Store store = stage.plan().stores().get(index);
     Seal seal = store.seal().orElseThrow();
-    List<Type> types = store.readTypes();
-    if (seal.reduction().isPresent()) {
-      types = seal.reduction().get().reducedTypes(types.subList(0, seal.key().size()));
-    }
+
     journal.putTable(
-        new Table(table, types, store.route(), seal.key(), written.statistics()),
+        new Table(table, store.sealedTypes(), store.route(), seal.key(), written.statistics()),
         written.parts().stream().map(Decisions.Durable::part).toList());
     if (seal.role() instanceof Seal.Output(String relation)) {
       Showing showing = state.get(Showing.class, stage.query());

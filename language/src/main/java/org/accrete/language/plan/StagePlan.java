@@ -11,4 +11,9 @@ import java.util.List;
  * @param inputs every table that a pipeline reads
  */
 public record StagePlan(
-    String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {}
+    String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
+
+  public boolean recursive() {
+    return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
+  }
+}

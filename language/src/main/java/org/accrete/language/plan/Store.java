@@ -43,6 +43,14 @@ public record Store(
     COLLECT
   }
 
+  /** The types of the table that it becomes. */
+  public List<Type> sealedTypes() {
+    return seal.flatMap(each ->
+            each.reduction()
+                .map(reduction -> reduction.reducedTypes(types.subList(0, each.key().size()))))
+        .orElse(readTypes());
+  }
+
   /** The types of the rows that firing, probing and sealing read. */
   public List<Type> readTypes() {
     if (merge != Merge.COUNT) {

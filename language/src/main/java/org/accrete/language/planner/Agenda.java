@@ -1,7 +1,9 @@
 package org.accrete.language.planner;
 
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Deque;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
@@ -22,12 +25,27 @@ import org.accrete.language.plan.Table;
  * Nothing is remembered between stages, so a table that was lost is simply derived again.
  */
 final class Agenda {
+  private static final int MOST_DEPTH = 48;
+
   private final Situation situation;
   private final Indexes indexes;
   private final Map<String, Runnable> definers = new HashMap<>();
   private final Map<String, List<Definition>> groups = new HashMap<>();
   private final Map<String, Optional<Extent>> needed = new HashMap<>();
   private final Map<String, Job> jobs = new LinkedHashMap<>();
+
+  private int depth;
+
+  /** Unwinds a long chain of relations, which is then taken up from its far end. */
+  @SuppressWarnings("serial")
+  private static final class NeededFirst extends RuntimeException {
+    final String relation;
+
+    NeededFirst(String relation) {
+      super(null, null, false, false);
+      this.relation = relation;
+    }
+  }
 
   /** A group whose inputs are all there, and those of its relations that are needed. */
   private record Job(List<Definition> group, Map<String, Extent> inputs, Set<String> wanted) {}
@@ -65,8 +83,23 @@ final class Agenda {
    * The relation's rows if it is finished; otherwise sees to it that the stage brings it nearer.
    */
   Optional<Extent> need(String name) {
-    if (!needed.containsKey(name)) {
-      needed.put(name, find(name));
+    if (depth == MOST_DEPTH && !needed.containsKey(name)) {
+      throw new NeededFirst(name);
+    }
+    Deque<String> waiting = new ArrayDeque<>(List.of(name));
+    while (!needed.containsKey(name)) {
+      depth++;
+      try {
+        needed.put(waiting.element(), find(waiting.element()));
+        waiting.pop();
+      } catch (NeededFirst deep) {
+        if (depth > 1) {
+          throw deep;
+        }
+        waiting.push(deep.relation);
+      } finally {
+        depth--;
+      }
     }
     return known(name);
   }
@@ -95,6 +128,15 @@ final class Agenda {
     return needed.getOrDefault(name, Optional.empty());
   }
 
+  /** The most rows that any of the relations is known to have. */
+  long largest(List<String> names) {
+    return names.stream()
+        .flatMap(name -> known(name).stream())
+        .mapToLong(Extent::rows)
+        .max()
+        .orElse(0);
+  }
+
   /** The tables of the query that nothing which was needed depends on. */
   List<String> spent() {
     return situation.sealed().keySet().stream()
@@ -105,7 +147,6 @@ final class Agenda {
 
   Stage stage() {
     Stage stage = new Stage();
-
     for (Job job : jobs.values()) {
       Moves moves = new Moves(job.inputs(), indexes, situation.partitions());
       GroupPlan.plan(job.group(), job.wanted(), moves, indexes, stage);
@@ -138,7 +179,14 @@ final class Agenda {
       return Optional.empty();
     }
     Job job = jobs.get(members.getFirst());
-    job = job != null ? job : job(group, read);
+    if (job == null) {
+      job = job(group, read);
+      List<Definition> cut = cutPrefixes(job, members);
+      if (!cut.equals(job.group())) {
+        define(cut);
+        return find(name);
+      }
+    }
     Optional<Extent> view =
         Views.of(job.group().get(members.indexOf(name)), job.inputs(), situation);
     if (view.isEmpty()) {
@@ -162,11 +210,21 @@ final class Agenda {
     return new Job(simplified, inputs, new HashSet<>());
   }
 
+  private List<Definition> cutPrefixes(Job job, List<String> growing) {
+    Moves moves = new Moves(job.inputs(), new Indexes(situation), situation.partitions());
+    UnaryOperator<Clause> cut =
+        clause -> clause.matches(growing).isEmpty() ? Prefixes.cut(clause, moves, this) : clause;
+    return job.group().stream()
+        .map(each -> each.with(each.clauses().stream().map(cut).toList()))
+        .toList();
+  }
+
   private Extent extentOf(String name, Table table) {
     Optional<Feed.Shared> shared = Optional.empty();
     Table placed = table;
     for (Definition definition : groups.getOrDefault(name, List.of())) {
-      if (definition.role() instanceof Seal.Kept(List<Long> sources)) {
+      if (definition.name().equals(name)
+          && definition.role() instanceof Seal.Kept(List<Long> sources)) {
         shared = Optional.of(new Feed.Shared(name, sources));
       }
       // Parts of a reduction have the route of the rows that went in, not of those that came out.

@@ -5,12 +5,14 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Store.Merge;
 import org.jspecify.annotations.Nullable;
 
@@ -135,10 +137,32 @@ final class Aggregation {
     List<Clause> faults = lowering.faults(scope.name("faults"), aggregate.group(), branches);
     List<Branch> sound = branches.stream().filter(branch -> !branch.spoiled()).toList();
     return new Results(
-        new Reducing(aggregate, lowering, scope).define(sound),
+        defineValues(aggregate, sound),
         faults.isEmpty()
             ? Optional.empty()
             : Optional.of(scope.define(Definition.of(Merge.MAX, faults))));
+  }
+
+  /** The least and the greatest are merged. The others must see each assignment exactly once. */
+  private String defineValues(Body.Aggregate aggregate, List<Branch> branches) {
+    String function = aggregate.function().name();
+    boolean merged =
+        aggregate.function() == Literal.Aggregate.Function.MIN
+            || aggregate.function() == Literal.Aggregate.Function.MAX;
+    List<Register> value = aggregate.value().stream().toList();
+    List<Register> row = new ArrayList<>(aggregate.group());
+    row.addAll(merged ? List.of() : Lists.without(aggregate.locals(), value));
+    row.addAll(value);
+    Atom head = Atom.of(scope.name(function.toLowerCase(Locale.ROOT)), row);
+    List<Clause> clauses =
+        branches.stream().map(each -> lowering.clause(head, each.goals())).toList();
+    if (merged) {
+      return scope.define(Definition.of(Merge.valueOf(function), clauses));
+    }
+    return new Reducing(Definition.of(Merge.SET, clauses), aggregate.group().size(), scope.agenda())
+        .define(
+            Reduction.Function.valueOf(function),
+            aggregate.value().map(Register::type).orElse(Type.NUMBER));
   }
 
   private static boolean bindsItsGroup(Body.Aggregate aggregate) {
@@ -162,12 +186,15 @@ final class Aggregation {
         }
         tied.addAll(goal.variables());
         if (goal instanceof Goal.Match(Atom atom)) {
-          fewest = Math.min(fewest, scope.known(atom).map(Extent::rows).orElse(Long.MAX_VALUE));
+          fewest =
+              Math.min(
+                  fewest,
+                  scope.agenda().known(atom.relation()).map(Extent::rows).orElse(Long.MAX_VALUE));
         } else if (goal.reads().isEmpty()) {
           fewest = 1;
         }
       }
     }
-    return fewest * SELECTIVE < new Reducing(aggregate, lowering, scope).largestInput();
+    return fewest * SELECTIVE < scope.agenda().largest(aggregate.body().relations().toList());
   }
 }

@@ -1,8 +1,10 @@
 package org.accrete.language.planner;
 
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression.Register;
 
@@ -33,6 +35,22 @@ record Clause(int rule, Variables variables, Atom head, List<Goal> body) {
 
   List<String> relationsRead() {
     return body.stream().flatMap(goal -> goal.relation().stream()).distinct().toList();
+  }
+
+  List<Atom> atoms() {
+    return Lists.ofKind(Goal.Match.class, body).stream().map(Goal.Match::atom).toList();
+  }
+
+  /** How many of its goals can make many rows of one. */
+  long joins() {
+    return body.stream().filter(Goal::multiplies).count();
+  }
+
+  /** The variables that some goals bind, and that the later ones or the head need. */
+  List<Register> passed(List<Goal> done, List<Goal> later) {
+    Set<Register> needed = new HashSet<>(head.variables());
+    later.forEach(goal -> needed.addAll(goal.variables()));
+    return Goal.boundBy(done).stream().filter(needed::contains).toList();
   }
 
   /** The atoms that are matched against any of these relations. */

@@ -8,8 +8,8 @@ import org.accrete.language.plan.Store.Merge;
  * Plans the propagation of labels over symmetric links as the search for connected components that
  * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
  * wide, and on a path with rising labels is quadratic. So a large graph is first made small: by
- * setting its {@link Giant} component aside, if it is dense enough to have one, and by contracting
- * {@link Cells} for as long as that takes.
+ * setting its {@link Giant} component aside, if it looks like having one, and by contracting {@link
+ * Cells} for as long as that takes.
  */
 final class Components {
   /** With this many links for each seed, the query is a lookup that should not touch the rest. */
@@ -18,8 +18,8 @@ final class Components {
   /** A graph that needed contracting may be a path, so it is taken this much further down. */
   private static final int MARGIN = 16;
 
-  /** Each level keeps about a 32nd of the vertices, so more than these are never needed. */
-  private static final int MOST_LEVELS = 12;
+  /** A level keeps at most half of the vertices, and usually a 32nd or far fewer. */
+  private static final int MOST_LEVELS = 16;
 
   private final Agenda agenda;
 
@@ -35,13 +35,10 @@ final class Components {
     if (seeds == null) {
       return;
     }
+    long limit = agenda.situation().thresholds().propagatedEdges();
     long largest =
-        links.clauses().stream()
-            .flatMap(clause -> clause.relationsRead().stream())
-            .flatMap(name -> agenda.known(name).stream())
-            .mapToLong(Extent::rows)
-            .max()
-            .orElse(0);
+        agenda.largest(
+            links.clauses().stream().flatMap(each -> each.relationsRead().stream()).toList());
     if (seeds.rows() * LINKS_PER_SEED < largest) {
       agenda.define(labels);
       return;
@@ -49,7 +46,7 @@ final class Components {
     agenda
         .need(agenda.define(links))
         .ifPresent(graph ->
-            defineFirst(new Labelling(labels, links.name(), merged(seeds, graph, labels)), graph));
+            solve(new Labelling(labels, links.name(), merged(seeds, graph, labels)), limit, 0));
   }
 
   /** The relation with each vertex's seed, unless that is simply the vertex. */
@@ -68,41 +65,32 @@ final class Components {
             : seeds.name());
   }
 
-  private void defineFirst(Labelling problem, Extent links) {
-    long limit = agenda.situation().thresholds().propagatedEdges();
-    Optional<Giant> giant =
-        links.rows() > limit ? Giant.suspected(agenda, problem, links) : Optional.empty();
-    if (giant.isEmpty()) {
-      contract(problem, limit, 0);
-      return;
-    }
-    giant
-        .get()
-        .isLarge()
-        .ifPresent(large -> contract(large ? giant.get().setAside() : problem, limit, 0));
-  }
-
   /** Defines the problem's labels now if its links are known, and those of each smaller one. */
-  private void contract(Labelling problem, long limit, int level) {
-    String name = problem.labels().name();
+  private void solve(Labelling problem, long limit, int level) {
     Runnable definer =
         () -> {
           problem.seeds().ifPresent(agenda::need);
-          Extent links = agenda.need(problem.links()).orElse(null);
-          if (links != null && links.rows() > limit && level < MOST_LEVELS) {
-            long further = agenda.situation().thresholds().propagatedEdges() / MARGIN;
-            Cells.grow(agenda, problem, level)
-                .ifPresent(cells -> contract(cells.contract(), further, level + 1));
-          } else if (links != null) {
-            Atom head = Atom.of(name, problem.vertex("vertex"), problem.label());
-            Clause seeding = problem.seedsWhere(problem.links(), head);
-            agenda.define(
-                problem.labels().with(List.of(seeding, problem.passing(name, head.at(1)))));
-          }
+          agenda.need(problem.links()).ifPresent(links -> reduce(problem, links, limit, level));
         };
-    agenda.defineLater(name, definer);
+    agenda.defineLater(problem.labels().name(), definer);
     if (agenda.known(problem.links()).isPresent()) {
       definer.run();
+    }
+  }
+
+  private void reduce(Labelling problem, Extent links, long limit, int level) {
+    if (links.rows() <= limit || level == MOST_LEVELS) {
+      problem.propagate(agenda);
+      return;
+    }
+    Optional<Giant> giant = Giant.suspected(agenda, problem, links);
+    Optional<Boolean> isLarge = giant.isPresent() ? giant.get().isLarge() : Optional.of(false);
+    if (isLarge.isPresent() && isLarge.get()) {
+      solve(giant.orElseThrow().setAside(), limit, level + 1);
+    } else if (isLarge.isPresent()) {
+      long further = agenda.situation().thresholds().propagatedEdges() / MARGIN;
+      Cells.grow(agenda, problem, level)
+          .ifPresent(cells -> solve(cells.contract(), further, level + 1));
     }
   }
 }

@@ -26,11 +26,7 @@ record Definition(String name, List<Type> types, Merge merge, Form form, List<Cl
 
   /** The table is keyed by its leading columns, and may hold a reduction of each key's rows. */
   record Keyed(Seal.Role role, int keyColumns, Route route, Optional<Reduction> reduction)
-      implements Form {
-    static Keyed reduced(Reduction reduction, int groupColumns, Route route) {
-      return new Keyed(new Seal.Working(), groupColumns, route, Optional.of(reduction));
-    }
-  }
+      implements Form {}
 
   /** A free relation of at least one clause. */
   static Definition of(Merge merge, List<Clause> clauses) {

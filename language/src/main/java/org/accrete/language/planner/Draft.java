@@ -35,7 +35,7 @@ final class Draft {
   private final List<Register> contents;
   private final List<Step> steps;
   private final List<Index> indexes;
-  private final List<List<Goal>> meetings;
+  private final List<List<Goal>> cuts;
   private Function<Stage, List<Source>> sources = _ -> List.of();
   private @Nullable List<Register> location;
   private Flow flow;
@@ -48,7 +48,7 @@ final class Draft {
     contents = new ArrayList<>();
     steps = new ArrayList<>();
     indexes = new ArrayList<>();
-    meetings = new ArrayList<>();
+    cuts = new ArrayList<>();
   }
 
   Draft copy() {
@@ -58,7 +58,7 @@ final class Draft {
     copy.contents.addAll(contents);
     copy.steps.addAll(steps);
     copy.indexes.addAll(indexes);
-    copy.meetings.addAll(meetings);
+    copy.cuts.addAll(cuts);
     copy.sources = sources;
     copy.location = location;
     return copy;
@@ -76,9 +76,9 @@ final class Draft {
     return indexes;
   }
 
-  /** The goals that were still pending at each probe of a growing relation, that atom first. */
-  List<List<Goal>> meetings() {
-    return meetings;
+  /** The goals that were still pending wherever the clause must be cut, the next atom first. */
+  List<List<Goal>> cuts() {
+    return cuts;
   }
 
   Flow flow() {
@@ -94,9 +94,8 @@ final class Draft {
     return Optional.ofNullable(location);
   }
 
-  /** Whether it has only computed constants, so that scanning would be better than joining. */
-  boolean hasOneRow() {
-    return clause.body().stream().filter(Goal::multiplies).allMatch(pending::contains);
+  long joinsDone() {
+    return clause.joins() - pending.stream().filter(Goal::multiplies).count();
   }
 
   boolean isBound(Register variable) {
@@ -153,9 +152,13 @@ final class Draft {
     settle();
   }
 
+  void cutBefore(Goal goal) {
+    cuts.add(Lists.concat(List.of(goal), Lists.minus(pending, goal)));
+  }
+
   /** Joins with what a store in this partition holds under the key, which is its only lookup. */
   void meet(Goal.Match match, int store, List<Integer> key) {
-    meetings.add(Lists.concat(List.of(match), Lists.minus(pending, match)));
+    cutBefore(match);
     List<Integer> keyRegisters = registersOf(match.atom().at(key));
     location = match.atom().at(key);
     read(match, key, bindings -> steps.add(new Step.ProbeStore(store, 0, keyRegisters, bindings)));

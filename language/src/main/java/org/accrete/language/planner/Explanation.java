@@ -81,12 +81,10 @@ final class Explanation {
       Store store = stores.get(index);
       if (store.seal().isPresent()) {
         Seal seal = store.seal().get();
-        List<Type> types =
-            seal.reduction()
-                .map(reduction -> reduction.reducedTypes(Lists.pick(store.types(), seal.key())))
-                .orElse(store.readTypes());
+
         sealed.put(
-            seal.name(), imagine(types, store.route(), seal.key(), stage.expectedRows(index)));
+            seal.name(),
+            imagine(store.sealedTypes(), store.route(), seal.key(), stage.expectedRows(index)));
       }
     }
   }

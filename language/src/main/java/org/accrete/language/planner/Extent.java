@@ -83,6 +83,11 @@ final class Extent {
     return skew().crowd(List.of(column));
   }
 
+  /** The size of a typical row's group, which with skewed keys is far above the mean size. */
+  double rowsBesideARow(List<Integer> key) {
+    return skew().rowsBesideARow(key);
+  }
+
   /** The value that the sample shows most often in a column, unless it is a symbol. */
   Optional<Expression.Constant> commonest(int column) {
     Type type = types.get(column);

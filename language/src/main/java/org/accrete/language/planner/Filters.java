@@ -39,7 +39,7 @@ record Filters(Agenda agenda, Map<String, List<Clause>> clauses) {
 
   private static boolean filters(Clause clause) {
     return clause.body().stream().noneMatch(goal -> goal.canFault() || goal instanceof Goal.Absent)
-        && clause.body().stream().filter(Goal::multiplies).count() == 1
+        && clause.joins() == 1
         && clause.relationsRead().size() == 1;
   }
 

@@ -10,13 +10,19 @@ import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.program.Operator;
 
 /**
- * Finds most of a dense graph's largest component by following only two links from each vertex, to
+ * Finds most of a small world's largest component by following only two links from each vertex, to
  * its least and its greatest neighbour, out from a vertex of high degree. The other links among the
  * vertices so reached cannot change a label, and are never read.
  */
 final class Giant {
-  /** With fewer links to a vertex than this, following two of them saves too little. */
+  /** A graph is likely a small world if it has this many links to a vertex... */
   private static final int DENSE = 6;
+
+  /** ...or if a typical link ends at a vertex that has this many. */
+  private static final double HUB_DEGREE = 256;
+
+  /** A sample cannot tell a degree below one in this many links from chance. */
+  private static final double CHANCE_MEETINGS = 1e6;
 
   /** Ample for a small world, and stops the search from walking down a long tail. */
   private static final int MOST_HOPS = 48;
@@ -42,7 +48,10 @@ final class Giant {
   }
 
   static Optional<Giant> suspected(Agenda agenda, Labelling problem, Extent links) {
-    return links.rows() >= DENSE * links.distinct(List.of(0))
+    List<Integer> from = List.of(0);
+    double byChance = links.rows() / CHANCE_MEETINGS;
+    boolean skewed = links.rowsBesideARow(from) > Math.max(HUB_DEGREE, byChance);
+    return skewed || links.rows() >= DENSE * links.distinct(from)
         ? links.commonest(0).map(pivot -> new Giant(agenda, problem, links, pivot))
         : Optional.empty();
   }

@@ -124,7 +124,8 @@ final class GroupPlan {
     }
     // Collecting is quicker, but holds every repeat until the end.
     boolean fewRepeats = derived < Math.min(possible * Moves.MANY_REPEATS, moves.growingRows() * 2);
-    boolean collects = relation.merge() == Merge.SET && !fires && (fewRepeats || seal.reduction().isPresent());
+    boolean collects =
+        relation.merge() == Merge.SET && !fires && (fewRepeats || seal.reduction().isPresent());
     return stage.add(
         new Store(
             Stage.shown(name),

@@ -32,6 +32,11 @@ final class Indexes {
     }
   }
 
+  /** From this size, building an index takes long enough to be worth avoiding. */
+  long largeRows() {
+    return situation.thresholds().hoistedRows();
+  }
+
   Collection<Index> requested() {
     return requested.values();
   }

@@ -17,7 +17,8 @@ import org.accrete.language.plan.Store.Merge;
 /**
  * Keeps the join of a recursive clause's large stored relations as one index, where that pays: each
  * fact fired finds many rows in the first, which would all be exchanged to find about one partner
- * each. With the index, the fact finds the joined rows where it is.
+ * each. With the index, the fact finds the joined rows where it is. Building it takes longer than
+ * one query gains, so it waits for {@link Demand}.
  *
  * <p>Estimates are not trusted with so large a table. The join is first tried on a sample, and is
  * kept only if it is about as small as its inputs and no stored row can make it fault, since later
@@ -31,10 +32,17 @@ final class JoinIndex {
   private final Agenda agenda;
   private final Clause clause;
   private final Map<String, Extent> extents = new LinkedHashMap<>();
+  private final Goal.Match fired;
+  private final long seeds;
+  private final List<Definition> samples;
   private final List<Goal> joined;
   private final List<Register> key;
 
-  private JoinIndex(Agenda agenda, Clause clause, Atom fired) {
+  private JoinIndex(
+      Agenda agenda, Clause clause, Goal.Match fired, long seeds, List<Definition> samples) {
+    this.seeds = seeds;
+    this.fired = fired;
+    this.samples = samples;
     this.agenda = agenda;
     this.clause = clause;
     long large = agenda.situation().thresholds().hoistedRows();
@@ -56,13 +64,22 @@ final class JoinIndex {
                 goal -> atoms.stream().anyMatch(atom -> atom.variables().containsAll(goal.binds())))
             .toList();
     joined = Goal.evaluable(Lists.concat(atoms, keys));
-    key = Goal.boundBy(joined).stream().filter(fired.variables()::contains).toList();
+    key = Goal.boundBy(joined).stream().filter(fired.binds()::contains).toList();
   }
 
-  /** The group with join indexes wherever they pay; empty while that is being found out. */
-  static Optional<List<Definition>> apply(List<Definition> group, Agenda agenda) {
+  /** Defines the group with join indexes wherever they pay, or needs what will tell if they do. */
+  static void define(List<Definition> group, Agenda agenda) {
     List<String> growing = group.stream().map(Definition::name).toList();
     List<Definition> rewritten = new ArrayList<>();
+    long seeds =
+        group.stream()
+            .flatMap(definition -> definition.clauses().stream())
+            .filter(clause -> clause.matches(growing).isEmpty())
+            .flatMap(clause -> clause.relationsRead().stream())
+            .flatMap(name -> agenda.known(name).stream())
+            .mapToLong(Extent::rows)
+            .sum();
+    List<Definition> samples = new ArrayList<>();
     boolean decided = true;
     for (Definition definition : group) {
       List<Clause> clauses = new ArrayList<>();
@@ -71,14 +88,17 @@ final class JoinIndex {
         List<Goal.Match> fired = clause.matches(growing);
         Optional<Clause> best =
             fired.size() == 1
-                ? new JoinIndex(agenda, clause, fired.getFirst().atom()).rewrite(written)
+                ? new JoinIndex(agenda, clause, fired.getFirst(), seeds, samples).rewrite(written)
                 : Optional.of(written);
         best.ifPresent(clauses::add);
         decided &= best.isPresent();
       }
       rewritten.add(definition.with(clauses));
     }
-    return decided ? Optional.of(rewritten) : Optional.empty();
+    if (decided) {
+      agenda.define(Lists.concat(rewritten, samples));
+      agenda.needAll(samples.stream().map(Definition::name).toList());
+    }
   }
 
   private Optional<Clause> rewrite(Clause otherwise) {
@@ -86,12 +106,15 @@ final class JoinIndex {
     if (entry == null || joined.stream().filter(goal -> goal.relation().isPresent()).count() < 2) {
       return Optional.of(otherwise);
     }
-    List<Goal> rest = clause.body().stream().filter(goal -> !joined.contains(goal)).toList();
+    List<Goal> rest = Lists.without(clause.body(), joined);
     Atom row = row(rest);
     Extent first = extentOf(entry);
     double most = first.rows() * MOST_GROWTH;
     Optional<List<Clause>> risks = risks(row.relation() + ".faults");
     if (risks.isEmpty() || estimate(row) > most) {
+      return Optional.of(otherwise);
+    }
+    if (!isInDemand(row, first.distinct(entry.columnsOf(key)))) {
       return Optional.of(otherwise);
     }
     Optional<Extent> faults = agenda.need(keep(row.relation() + ".faults", List.of(), risks.get()));
@@ -115,6 +138,20 @@ final class JoinIndex {
                 new Definition.Keyed(
                     new Seal.Kept(sources()), key.size(), route, Optional.empty())));
     return Optional.of(clause.with(clause.head(), Lists.plus(rest, new Goal.Match(row))));
+  }
+
+  /** If it is not, has this query's demand sampled. */
+  private boolean isInDemand(Atom row, double keys) {
+    Demand demand = new Demand(agenda.situation(), row.relation(), keys);
+    if (agenda.situation().sealed().containsKey(row.relation()) || demand.isHeavy()) {
+      return true;
+    }
+    demand
+        .sampling(clause, fired, key, seeds)
+        .filter(each ->
+            samples.stream().noneMatch(sample -> sample.name().equals(each.head().relation())))
+        .ifPresent(each -> samples.add(Definition.of(Merge.SET, List.of(each)).kept(sources())));
+    return false;
   }
 
   private boolean opensWide(Atom atom) {

@@ -76,6 +76,13 @@ record Labelling(
     agenda.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
   }
 
+  /** Defines the labels by passing them along the links, as the program does. */
+  void propagate(Agenda agenda) {
+    Atom head = Atom.of(labels.name(), vertex("vertex"), label());
+    agenda.define(
+        labels.with(List.of(seedsWhere(links, head), passing(labels.name(), head.at(1)))));
+  }
+
   /** Passes the relation's labels along the links. */
   Clause passing(String relation, Register label) {
     Register from = vertex("from");

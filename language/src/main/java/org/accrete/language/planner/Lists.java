@@ -32,6 +32,10 @@ final class Lists {
     return List.copyOf(rest);
   }
 
+  static <T> List<T> without(List<T> list, Collection<T> elements) {
+    return list.stream().filter(element -> !elements.contains(element)).toList();
+  }
+
   static <T> List<T> pick(List<T> list, List<Integer> positions) {
     return positions.stream().map(list::get).toList();
   }

@@ -1,5 +1,8 @@
 package org.accrete.language.planner;
 
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.base.columns.Type;
@@ -16,9 +19,29 @@ import org.accrete.language.program.Operator;
  * them as passed. An audit's goals never fault themselves, so their order cannot matter.
  */
 final class Lowering {
+  private static final int MOST_BRANCHES = 1024;
+
   private final Translation.Translated rule;
   private final boolean audit;
   private final Aggregation aggregation;
+  private int branchesMade;
+
+  private record Partial(Branch branch, Body rest) {}
+
+  /** A rule has more cases than any planner should be kept busy with. */
+  @SuppressWarnings("serial")
+  static final class TooIntricate extends RuntimeException {
+    private final int rule;
+
+    TooIntricate(int rule) {
+      super("too many aggregates and computed values depend on each other");
+      this.rule = rule;
+    }
+
+    int rule() {
+      return rule;
+    }
+  }
 
   Lowering(Translation.Translated rule, Scope scope, boolean audit) {
     this.rule = rule;
@@ -50,28 +73,45 @@ final class Lowering {
 
   List<Branch> branches(Body body) {
     long defaults = body.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
-    return branches(Branch.EMPTY, body, defaults).toList();
+    List<Branch> branches = new ArrayList<>();
+    Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
+    while (!waiting.isEmpty()) {
+      Partial partial = waiting.pop();
+      List<Partial> next = advance(partial.branch(), partial.rest(), defaults);
+      next.reversed().forEach(waiting::push);
+      if (next.isEmpty()) {
+        branches.add(partial.branch());
+        if (++branchesMade > MOST_BRANCHES) {
+          throw new TooIntricate(rule.rule());
+        }
+      }
+    }
+    return branches;
   }
 
-  private Stream<Branch> branches(Branch branch, Body body, long defaults) {
-    if (!audit && body.aggregates().isEmpty()) {
-      return Stream.of(branch.and(body.goals().toArray(Goal[]::new)));
+  /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */
+  private List<Partial> advance(Branch branch, Body body, long defaults) {
+    if (!audit && body.aggregates().isEmpty() && !body.goals().isEmpty()) {
+      return List.of(
+          new Partial(
+              branch.and(body.goals().toArray(Goal[]::new)), new Body(List.of(), List.of())));
     }
     List<Register> bound = Goal.boundBy(branch.goals());
     for (Goal goal : body.goals()) {
       if (bound.containsAll(goal.reads())) {
         Body rest = body.without(goal);
-        return cases(branch, goal, rest).flatMap(each -> branches(each, rest, defaults));
+        return cases(branch, goal, rest).map(each -> new Partial(each, rest)).toList();
       }
     }
     for (Body.Aggregate aggregate : body.aggregates()) {
       if (bound.containsAll(aggregate.group())) {
         Body rest = body.without(aggregate);
         return aggregation.cases(aggregate, branch, defaults).stream()
-            .flatMap(each -> branches(each.branch(), rest.after(each.goals()), defaults));
+            .map(each -> new Partial(each.branch(), rest.after(each.goals())))
+            .toList();
       }
     }
-    return Stream.of(branch);
+    return List.of();
   }
 
   private Stream<Branch> cases(Branch branch, Goal goal, Body rest) {
@@ -85,6 +125,10 @@ final class Lowering {
       if (branch.spoiled() && decidesNothing) {
         return Stream.of(branch);
       }
+      if (branch.spoiled() && isMatched(variable, Lists.concat(branch.goals(), rest.goals()))) {
+        Expression equal = Expressions.numeric(Operator.EQUAL, variable, value);
+        return cases(branch, new Goal.Test(equal), rest);
+      }
       Expression fault = new Expression.Faults(value);
       Expression guarded = new Expression.OrElse(value, Expressions.zero(value.type()));
       return Stream.of(
@@ -94,5 +138,10 @@ final class Lowering {
           branch.and(new Goal.Test(fault)).spoiledBy(fault));
     }
     return Stream.of(branch.and(goal));
+  }
+
+  private static boolean isMatched(Register variable, List<Goal> goals) {
+    return Lists.ofKind(Goal.Match.class, goals).stream()
+        .anyMatch(match -> match.binds().contains(variable));
   }
 }

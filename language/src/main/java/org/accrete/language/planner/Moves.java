@@ -25,6 +25,12 @@ final class Moves {
   /** A projection is worth an index of its own when each row stands for this many. */
   static final double MANY_REPEATS = 4;
 
+  /** A probe reads an index widely if it asks for one key in this many. */
+  private static final double WIDE = 32;
+
+  /** Allows for large groups that a sample is too small to show. */
+  private static final double SEARCH = 4;
+
   private static final double RANGE_LENGTH = 100;
 
   private final Map<String, Extent> extents;
@@ -129,7 +135,7 @@ final class Moves {
   private List<Draft> probes(Draft draft, Goal goal, Atom atom) {
     Extent extent = extentOf(atom);
     List<Integer> bound = atom.only(draft::isBound).columns();
-    if (bound.isEmpty() && draft.hasOneRow()) {
+    if (bound.isEmpty() && draft.joinsDone() == 0) {
       return List.of();
     }
     List<Draft> drafts = new ArrayList<>();
@@ -145,9 +151,29 @@ final class Moves {
             .map(atom::columnsOf)
             .orElse(List.of());
     for (Index index : indexes.conceivable(extent, atom.columns(), bound, located)) {
-      drafts.add(probe(draft, goal, atom, index, buildCost(index)));
+      drafts.add(probeUnbuilt(draft, goal, atom, index));
     }
     return drafts;
+  }
+
+  /** An index that would be read this widely is not selective, so it counts at its full price. */
+  private Draft probeUnbuilt(Draft before, Goal goal, Atom atom, Index index) {
+    double rows = (double) index.extent().rows();
+    boolean wide =
+        goal instanceof Goal.Match
+            && index.extent().isShared()
+            && rows > indexes.largeRows()
+            && extents.keySet().containsAll(before.clause().relationsRead())
+            && before.flow().rows() * WIDE >= index.keys();
+    if (!wide) {
+      return probe(before, goal, atom, index, buildCost(index));
+    }
+    if (before.joinsDone() < 2 || before.flow().rows() * BUILD > rows) {
+      return probe(before, goal, atom, index, rows * BUILD + STAGE);
+    }
+    Draft cut = before.copy();
+    cut.cutBefore(goal);
+    return probe(cut, goal, atom, index, rows * (1 + Flow.PROBE) + before.flow().rows() * BUILD);
   }
 
   private static boolean serves(Index index, Goal goal, Atom atom, List<Integer> bound) {
@@ -180,7 +206,16 @@ final class Moves {
       }
     }
     if (goal instanceof Goal.Match match && !index.key().containsAll(atom.columns())) {
-      double fanOut = found * index.rows() / index.keys();
+      double group = index.rows() / index.keys();
+      // Reading a whole group to keep one row of it is quadratic in the large groups, so they
+      // count.
+      boolean searches =
+          before.joinsDone() > 0 && !index.key().containsAll(atom.only(before::isBound).columns());
+      double fanOut =
+          found
+              * (searches
+                  ? SEARCH * Math.max(group, index.extent().rowsBesideARow(index.key()))
+                  : group);
       draft.estimate(flow -> flow.times(fanOut).spendOnEach(Flow.PROBE));
       draft.probe(match, index);
     } else {

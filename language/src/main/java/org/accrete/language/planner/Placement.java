@@ -118,9 +118,7 @@ final class Placement {
         && Objects.requireNonNull(relations.get(atom.relation())).merge() == Merge.SET
         && firings.stream()
             .map(Firing::clause)
-            .anyMatch(each ->
-                each.head().relation().equals(atom.relation())
-                    && each.body().stream().filter(Goal::multiplies).count() > 1);
+            .anyMatch(each -> each.head().relation().equals(atom.relation()) && each.joins() > 1);
   }
 
   private static Optional<List<Integer>> headRoute(Draft draft) {

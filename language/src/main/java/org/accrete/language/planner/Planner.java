@@ -22,6 +22,14 @@ public final class Planner {
   private Planner() {}
 
   public static Next next(Program program, Situation situation) {
+    try {
+      return decide(program, situation);
+    } catch (Lowering.TooIntricate cause) {
+      return new Next.Fail(reason(program, cause));
+    }
+  }
+
+  private static Next decide(Program program, Situation situation) {
     Agenda agenda = agenda(program, situation);
     Optional<Next> auditing = audit(suspects(program, situation), agenda);
     if (auditing.isPresent()) {
@@ -38,7 +46,16 @@ public final class Planner {
 
   /** The stages that are left, as they would be if the estimates came true. */
   public static String explain(Program program, Situation situation) {
-    return Explanation.of(program, situation);
+    try {
+      return Explanation.of(program, situation);
+    } catch (Lowering.TooIntricate cause) {
+      return reason(program, cause);
+    }
+  }
+
+  private static String reason(Program program, Lowering.TooIntricate cause) {
+    return "%s: %s in this rule. Derive some of them in rules of their own."
+        .formatted(program.rules().get(cause.rule()).position(), cause.getMessage());
   }
 
   /** The next stage of a query that has met no fault, unless it is complete. */

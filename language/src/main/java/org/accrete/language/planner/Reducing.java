@@ -1,77 +1,78 @@
 package org.accrete.language.planner;
 
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
 
 /**
- * Defines the relation from an aggregate's groups to their results. The least and the greatest are
- * merged. Counts and sums are reduced where the group lives if that spreads the rows evenly, and
- * otherwise first in parts.
+ * Defines counts and sums over the distinct rows of a relation that share its leading columns. They
+ * are reduced where the group lives if that spreads the rows evenly, and otherwise first in parts.
+ *
+ * @param rows a set, whose name the results take
  */
-record Reducing(Body.Aggregate aggregate, Lowering lowering, Scope scope) {
-  /** Returns the relation's name. */
-  String define(List<Branch> branches) {
-    String name = scope.name(aggregate.function().name().toLowerCase(Locale.ROOT));
-    return switch (aggregate.function()) {
-      case MIN -> scope.define(rows(name, Merge.MIN, List.of(), branches));
-      case MAX -> scope.define(rows(name, Merge.MAX, List.of(), branches));
-      case COUNT -> reduce(name, Reduction.Function.COUNT, branches);
-      case SUM -> reduce(name, Reduction.Function.SUM, branches);
-      case MEAN -> reduce(name, Reduction.Function.MEAN, branches);
-    };
-  }
-
-  long largestInput() {
-    return atoms().stream()
-        .flatMap(atom -> scope.known(atom).stream())
-        .mapToLong(Extent::rows)
-        .max()
-        .orElse(0);
-  }
-
-  private Definition rows(String name, Merge merge, List<Register> between, List<Branch> branches) {
-    List<Register> last = aggregate.value().stream().toList();
-    Atom head = Atom.of(name, Lists.concat(Lists.concat(aggregate.group(), between), last));
-    List<Clause> clauses =
-        branches.stream().map(branch -> lowering.clause(head, branch.goals())).toList();
-    return new Definition(name, head.types(), merge, new Definition.Free(), clauses);
-  }
-
-  private String reduce(String name, Reduction.Function function, List<Branch> branches) {
-    Type type = aggregate.value().map(Register::type).orElse(Type.NUMBER);
-    int width = aggregate.group().size();
-    Route byGroup = new Route.Hashed(Lists.upTo(width));
-    List<Register> others =
-        aggregate.locals().stream()
-            .filter(local -> !aggregate.value().equals(Optional.of(local)))
+record Reducing(Definition rows, int groupColumns, Agenda agenda) {
+  /** A {@code count} column keeps a key's witnesses in one partition, which a large key fills. */
+  static Definition spreadCount(Definition counted, Agenda agenda) {
+    String name = counted.name() + ".count";
+    List<Clause> witnesses =
+        counted.clauses().stream()
+            .map(each -> each.deriving(name, each.head().variables()))
             .toList();
-    if (largestInput() <= scope.situation().thresholds().wholeRows() || groupsAreEven()) {
-      Reduction whole = new Reduction(function, type, Reduction.Phase.WHOLE);
-      return scope.define(
-          rows(name, Merge.SET, others, branches)
-              .as(Definition.Keyed.reduced(whole, width, byGroup)));
+    Reducing reducing =
+        new Reducing(Definition.of(Merge.SET, witnesses), counted.keyColumns().size(), agenda);
+    if (reducing.fitsWhole()) {
+      return counted;
     }
-    Definition rows = rows(name + ".parts", Merge.SET, others, branches);
-    Reduction partial = new Reduction(function, type, Reduction.Phase.PARTIAL);
-    Definition parts = rows.as(Definition.Keyed.reduced(partial, width, routeOfParts(rows)));
-    Clause gather = Clause.copying(name, scope.define(parts), parts.sealedTypes());
-    Reduction total = new Reduction(function, type, Reduction.Phase.TOTAL);
-    return scope.define(
-        Definition.of(Merge.SET, List.of(gather))
-            .as(Definition.Keyed.reduced(total, width, byGroup)));
+    String counts = reducing.define(Reduction.Function.COUNT, Type.NUMBER);
+    Clause copy = Clause.copying(counted.name(), counts, counted.sealedTypes());
+    return Definition.of(Merge.SET, List.of(copy)).as(counted.form());
   }
 
-  /** Whether some relation of the body shows many groups, and none that is large. */
-  private boolean groupsAreEven() {
-    for (Atom atom : atoms()) {
-      List<Integer> columns = atom.only(aggregate.group()::contains).columns();
-      if (scope.known(atom).filter(extent -> extent.spreadsEvenly(columns)).isPresent()) {
+  /** Defines the relation of group, result and fault code, and returns its name. */
+  String define(Reduction.Function function, Type type) {
+    Route byGroup = new Route.Hashed(Lists.upTo(groupColumns));
+    if (fitsWhole()) {
+      return define(rows, new Reduction(function, type, Reduction.Phase.WHOLE), byGroup);
+    }
+    Reduction partial = new Reduction(function, type, Reduction.Phase.PARTIAL);
+    String parts = rows.name() + ".parts";
+    List<Clause> clauses =
+        rows.clauses().stream().map(each -> each.deriving(parts, each.head().variables())).toList();
+    define(Definition.of(Merge.SET, clauses), partial, routeOfParts());
+    List<Type> types = partial.reducedTypes(rows.types().subList(0, groupColumns));
+    Definition gathered =
+        Definition.of(Merge.SET, List.of(Clause.copying(rows.name(), parts, types)));
+    return define(gathered, new Reduction(function, type, Reduction.Phase.TOTAL), byGroup);
+  }
+
+  private String define(Definition input, Reduction reduction, Route route) {
+    return agenda.define(
+        input.as(
+            new Definition.Keyed(new Seal.Working(), groupColumns, route, Optional.of(reduction))));
+  }
+
+  private boolean fitsWhole() {
+    long few = agenda.situation().thresholds().wholeRows();
+    return rows.clauses().stream()
+        .allMatch(clause -> agenda.largest(clause.relationsRead()) <= few || isEven(clause));
+  }
+
+  /** Whether its largest relation, or one that is not far smaller, shows many groups and no hub. */
+  private boolean isEven(Clause clause) {
+    long largest = agenda.largest(clause.relationsRead());
+    for (Atom atom : clause.atoms()) {
+      List<Integer> columns = atom.only(groupOf(clause)::contains).columns();
+      if (agenda
+          .known(atom.relation())
+          .filter(extent -> extent.rows() * 2 > largest && extent.spreadsEvenly(columns))
+          .isPresent()) {
         return true;
       }
     }
@@ -79,23 +80,24 @@ record Reducing(Body.Aggregate aggregate, Lowering lowering, Scope scope) {
   }
 
   /** Splits only the large groups, if they are known: every part costs a row. */
-  private Route routeOfParts(Definition rows) {
-    List<Register> group = aggregate.group();
-    for (Atom atom : atoms()) {
-      Optional<Extent> extent = scope.known(atom);
-      if (extent.isPresent() && !group.isEmpty() && atom.variables().containsAll(group)) {
-        List<Long> hubs = extent.get().hubs(atom.columnsOf(group));
-        if (!hubs.isEmpty() && extent.get().rows() == largestInput()) {
-          return new Route.Sliced(Lists.upTo(group.size()), hubs, rows.keyColumns());
+  private Route routeOfParts() {
+    Set<Long> hubs = new TreeSet<>();
+    for (Clause clause : rows.clauses()) {
+      List<Register> group = groupOf(clause);
+      for (Atom atom : clause.atoms()) {
+        if (!group.isEmpty() && atom.variables().containsAll(group)) {
+          agenda
+              .known(atom.relation())
+              .ifPresent(extent -> hubs.addAll(extent.hubs(atom.columnsOf(group))));
         }
       }
     }
-    return new Route.Hashed(rows.keyColumns());
+    return hubs.isEmpty()
+        ? new Route.Hashed(rows.keyColumns())
+        : new Route.Sliced(Lists.upTo(groupColumns), List.copyOf(hubs), rows.keyColumns());
   }
 
-  private List<Atom> atoms() {
-    return Lists.ofKind(Goal.Match.class, aggregate.body().goals()).stream()
-        .map(Goal.Match::atom)
-        .toList();
+  private List<Register> groupOf(Clause clause) {
+    return clause.head().variables().subList(0, groupColumns);
   }
 }

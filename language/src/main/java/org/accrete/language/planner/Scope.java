@@ -2,7 +2,6 @@ package org.accrete.language.planner;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.Function;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Store.Merge;
@@ -29,8 +28,8 @@ final class Scope {
     this.round = round;
   }
 
-  Situation situation() {
-    return agenda.situation();
+  Agenda agenda() {
+    return agenda;
   }
 
   String name(String purpose) {
@@ -43,10 +42,6 @@ final class Scope {
 
   boolean isRecursive(Goal goal) {
     return goal.relation().filter(recursive::contains).isPresent();
-  }
-
-  Optional<Extent> known(Atom atom) {
-    return agenda.known(atom.relation());
   }
 
   /** Defines the groups that this round asks for, and names those that the last one did. */

@@ -25,11 +25,12 @@ final class Skew {
   private final List<Type> types;
   private final List<long[]> sample = new ArrayList<>();
   private final double hubHits;
-  private final Map<List<Integer>, Map<Long, Integer>> hubs = new HashMap<>();
+  private final double rows;
+  private final Map<List<Integer>, Map<Long, Integer>> repeated = new HashMap<>();
 
   Skew(Extent extent, Situation situation) {
     types = extent.types();
-    double rows = (double) extent.rows();
+    rows = (double) extent.rows();
     for (Feed feed : extent.feeds()) {
       sample.addAll(feed.sample((int) Math.round(SAMPLE_ROWS * (feed.rows() / rows))));
     }
@@ -39,23 +40,26 @@ final class Skew {
   }
 
   List<Long> hubs(List<Integer> key) {
-    return List.copyOf(hubs.computeIfAbsent(key, this::find).keySet());
+    return hits(key).entrySet().stream()
+        .filter(each -> each.getValue() >= hubHits)
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   double crowd(List<Integer> key) {
-    int most = hubs.computeIfAbsent(key, this::find).values().stream().reduce(0, Math::max);
-    return most == 0 ? 0 : (double) most / sample.size();
+    int most = hits(key).values().stream().reduce(0, Math::max);
+    return most == 0 || most < hubHits ? 0 : (double) most / sample.size();
   }
 
   /** One column if it tells most of the hubs' rows apart: likely the target, where they go next. */
   List<Integer> spread(List<Integer> key, List<Integer> others) {
     Set<Long> hubHashes = new HashSet<>(hubs(key));
-    List<long[]> rows =
+    List<long[]> ofHubs =
         sample.stream().filter(row -> hubHashes.contains(Hashing.key(row, types, key))).toList();
     List<Integer> best = others;
-    long most = rows.size() / 2;
+    long most = ofHubs.size() / 2;
     for (int column : others) {
-      long values = rows.stream().mapToLong(row -> row[column]).distinct().count();
+      long values = ofHubs.stream().mapToLong(row -> row[column]).distinct().count();
       if (values > most) {
         most = values;
         best = List.of(column);
@@ -70,7 +74,17 @@ final class Skew {
     return hits.entrySet().stream().max(Map.Entry.comparingByValue()).map(Map.Entry::getKey);
   }
 
-  /** How often the sample shows each hub. */
+  /** How many rows share their key with a row picked at random, as far as the sample can tell. */
+  double rowsBesideARow(List<Integer> key) {
+    double pairs = hits(key).values().stream().mapToDouble(hits -> hits * (hits - 1.0)).sum();
+    return pairs == 0 ? 1 : rows * pairs / sample.size() / (sample.size() - 1);
+  }
+
+  /** How often the sample shows each key that it shows more than once. */
+  private Map<Long, Integer> hits(List<Integer> key) {
+    return repeated.computeIfAbsent(key, this::find);
+  }
+
   private Map<Long, Integer> find(List<Integer> key) {
     long[] hashes = sample.stream().mapToLong(row -> Hashing.key(row, types, key)).toArray();
     Arrays.sort(hashes);
@@ -78,7 +92,7 @@ final class Skew {
     int start = 0;
     for (int end = 1; end <= hashes.length; end++) {
       if (end == hashes.length || hashes[end] != hashes[start]) {
-        if (end - start >= hubHits) {
+        if (end - start > 1) {
           found.put(hashes[start], end - start);
         }
         start = end;

@@ -2,12 +2,9 @@ package org.accrete.language.planner;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
-import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
 
 /**
@@ -46,8 +43,8 @@ final class Splitting {
     }
     List<Draft> starts =
         growing.stream().map(match -> moves.fired(clause, match, -1, List.of())).toList();
-    List<List<Goal>> cuts = JoinOrder.cheapest(starts, moves).meetings();
-    List<Goal> done = before(clause.body(), cuts.getFirst());
+    List<List<Goal>> cuts = JoinOrder.cheapest(starts, moves).cuts();
+    List<Goal> done = Lists.without(clause.body(), cuts.getFirst());
     Goal.Match left = growing.stream().filter(done::contains).findFirst().orElseThrow();
     if (!joinsDirectly(left, done, (Goal.Match) cuts.getFirst().getFirst())) {
       Clause first = clause.with(supplement(clause, done, cuts.getFirst()), done);
@@ -58,7 +55,7 @@ final class Splitting {
     for (int cut = 0; cut < cuts.size(); cut++) {
       boolean last = cut == cuts.size() - 1;
       List<Goal> later = last ? List.of() : cuts.get(cut + 1);
-      List<Goal> body = Lists.concat(done, before(cuts.get(cut), later));
+      List<Goal> body = Lists.concat(done, Lists.without(cuts.get(cut), later));
       Atom head = last ? clause.head() : supplement(clause, body, later);
       Goal.Match right = (Goal.Match) cuts.get(cut).getFirst();
       firings.add(new Firing.Symmetric(clause.with(head, body), left, right));
@@ -76,16 +73,11 @@ final class Splitting {
             .allMatch(goal -> Collections.disjoint(goal.binds(), right.binds()));
   }
 
-  private static List<Goal> before(List<Goal> goals, List<Goal> cut) {
-    return goals.stream().filter(goal -> !cut.contains(goal)).toList();
-  }
-
   /** Defines a relation of the variables that are bound before a cut and needed after it. */
   private Atom supplement(Clause clause, List<Goal> done, List<Goal> later) {
-    Set<Register> needed = new HashSet<>(clause.head().variables());
-    later.forEach(goal -> needed.addAll(goal.variables()));
+
     String name = clause.head().relation() + ".joined" + relations.size();
-    Atom atom = Atom.of(name, Goal.boundBy(done).stream().filter(needed::contains).toList());
+    Atom atom = Atom.of(name, clause.passed(done, later));
     relations.put(
         name, new Definition(name, atom.types(), Merge.SET, new Definition.Free(), List.of()));
     return atom;

@@ -38,7 +38,7 @@ final class Stage {
 
   /** What people are shown of a relation's name. */
   static String shown(String name) {
-    return name.replaceAll(VERSION + "\\w+|^" + Extent.KEPT + "(.*\\)|[^.]*)\\.", "");
+    return name.replaceAll(VERSION + "[\\w-]+|^" + Extent.KEPT + "(.*\\)|[^.]*)\\.", "");
   }
 
   int nextStore() {

@@ -61,10 +61,9 @@ final class StageText {
   }
 
   String render() {
-    boolean recursive =
-        plan.pipelines().stream().anyMatch(each -> each.source() instanceof Source.Fired);
+
     StringBuilder text = new StringBuilder(plan.title());
-    text.append(recursive ? " (a recursive stratum)\n" : "\n");
+    text.append(plan.recursive() ? " (a recursive stratum)\n" : "\n");
     plan.stores().forEach(store -> text.append("  ").append(describe(store)).append('\n'));
     for (int index = 0; index < plan.pipelines().size(); index++) {
       Pipeline pipeline = plan.pipelines().get(index);

@@ -84,7 +84,11 @@ final class Strata {
       defineByRounds(stratum, scope.demands(), group);
       return;
     }
-    defineBest(group.stream().map(unfolded::readThrough).toList());
+    if (!stratum.recursive() && group.getFirst().merge() == Merge.COUNT) {
+      agenda.define(Reducing.spreadCount(unfolded.readThrough(group.getFirst()), agenda));
+    } else {
+      defineBest(group.stream().map(unfolded::readThrough).toList());
+    }
   }
 
   /** Defines the group in the best way that its shape allows. */
@@ -95,7 +99,7 @@ final class Strata {
     if (propagation.isPresent()) {
       new Components(agenda).define(group.getFirst(), propagation.get());
     } else {
-      JoinIndex.apply(Closure.linearise(group, agenda), agenda).ifPresent(agenda::define);
+      JoinIndex.define(Closure.linearise(group, agenda), agenda);
     }
   }
 

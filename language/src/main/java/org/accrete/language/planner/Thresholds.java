@@ -8,7 +8,8 @@ package org.accrete.language.planner;
  * @param hubRows the fewest rows for which a key is sliced
  * @param wholeRows an aggregate over no more rows than this is reduced whole, however skewed
  * @param propagatedEdges labels are propagated over this many edges without contracting them
- * @param hoistedRows a join of smaller stored relations is not worth keeping
+ * @param hoistedRows a stored relation larger than this is worth extra planning, such as a join
+ *     index
  */
 public record Thresholds(
     long copiedRows, long hubRows, long wholeRows, long propagatedEdges, long hoistedRows) {

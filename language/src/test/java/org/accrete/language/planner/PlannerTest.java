@@ -109,6 +109,17 @@ final class PlannerTest {
   }
 
   @Test
+  void onlyACountWithAGiantKeyIsTakenInParts() {
+    String rules = ".decl size(x: number, count y: number) .output size\nsize(x, y) :- a(x, y).";
+    load("a", 2 * LARGE, row -> row / 10);
+    assertEquals(1, stages(rules).size());
+    load("a", 2 * LARGE, row -> row % 2 == 0 ? -5 : row);
+    assertTrue(
+        stages(rules).getFirst().stores().stream()
+            .anyMatch(store -> store.route() instanceof Route.Sliced));
+  }
+
+  @Test
   void aRuleOfFortyAtomsIsPlanned() {
     load("a", LARGE, row -> row);
     String body =
@@ -118,6 +129,28 @@ final class PlannerTest {
     StagePlan last = stages("out(v0, v40) :- " + body + ".").getLast();
     assertEquals(39, steps(last, Step.Probe.class).size());
     assertTrue(steps(last, Step.Probe.class).stream().noneMatch(probe -> probe.key().isEmpty()));
+  }
+
+  @Test
+  void aChainOfThousandsOfRelationsIsStartedAtItsFarEnd() {
+    load("a", LARGE, row -> row);
+    String link = ".decl r%2$d(x: number)\nr%2$d(x + 1) :- r%1$d(x).\n";
+    String chain =
+        IntStream.range(0, 2_000).mapToObj(i -> link.formatted(i, i + 1)).collect(joining());
+    Program program =
+        compile(".decl r0(x: number)\nr0(x) :- a(x, _). out(x, x) :- r2000(x).\n" + chain);
+    assertEquals("r1", run(program).stage().title());
+  }
+
+  @Test
+  void aRuleWithMillionsOfCasesFailsItsQueryAndNotThePlanner() {
+    load("a", LARGE, row -> row);
+    String tests =
+        IntStream.range(0, 24).mapToObj(i -> "!a(x + " + i + ", _)").collect(joining(", "));
+    Program program = compile("out(x, y) :- a(x, y), " + tests + ".");
+    faults.add(new Fault(0, Fault.Kind.OVERFLOW));
+    String reason = assertInstanceOf(Next.Fail.class, Planner.next(program, situation())).reason();
+    assertTrue(reason.startsWith("p.dl:4:1: too many aggregates"), reason);
   }
 
   @Test
@@ -189,7 +222,7 @@ final class PlannerTest {
           .ifPresent(seal ->
               sealed.put(
                   seal.name(),
-                  new Table(nextTable++, store.types(), store.route(), seal.key(), size)));
+                  new Table(nextTable++, store.sealedTypes(), store.route(), seal.key(), size)));
     }
   }
 

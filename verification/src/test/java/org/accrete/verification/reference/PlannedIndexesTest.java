@@ -38,11 +38,37 @@ class PlannedIndexesTest {
   private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
 
   @Test
-  void aJoinOfStoredRelationsIsKept() {
+  void aJoinThatWasUsedHeavilyIsKeptByTheNextQuery() {
     Program program = given(LINEAGE, "member", members(), 905);
-    runTwice(program);
+    run(program, 1);
+    assertEquals(0, rowsInKeptJoins());
+    run(program, 2);
     assertTrue(rowsInKeptJoins() > 0);
     assertEquals(1, query.stages);
+  }
+
+  @Test
+  void aJoinThatIsOnlyLookedIntoIsNotKept() {
+    run(given(LINEAGE, "member", members(), 5), 3);
+    assertEquals(0, rowsInKeptJoins());
+  }
+
+  @Test
+  void aRelationThatWouldBeReadWidelyIsScannedAndNotIndexed() {
+    String text =
+        """
+        .decl member(p: number, s: number, h: number) .input member
+        .decl start(h: number) .input start
+        .decl seen(g: number, h: number) .output seen
+        start(906).
+        seen(g, h) :- start(g), member(p, _, g), member(p, _, h).
+        """;
+    run(given(text, "member", members(), 905), 1);
+    assertEquals(
+        1,
+        query.situation().sealed().keySet().stream()
+            .filter(name -> name.startsWith("kept:"))
+            .count());
   }
 
   @Test
@@ -53,7 +79,7 @@ class PlannedIndexesTest {
         copies.add(row(p, p * 10 + h % 3, 900 + h));
       }
     }
-    runTwice(given(LINEAGE, "member", copies, 905));
+    run(given(LINEAGE, "member", copies, 905), 2);
     assertEquals(0, rowsInKeptJoins());
   }
 
@@ -62,7 +88,7 @@ class PlannedIndexesTest {
     List<List<Value>> members = members();
     members.add(row(1, Long.MIN_VALUE, 905));
     Program program = given(LINEAGE, "member", members, 905);
-    for (int run = 0; run < 2; run++) {
+    for (int run = 0; run < 3; run++) {
       query.forget();
       assertInstanceOf(Next.Fail.class, query.run(program, 0));
     }
@@ -81,7 +107,7 @@ class PlannedIndexesTest {
         before(h) :- before(n), link(h, n).
         """;
     LongFunction<List<Value>> chainsOfTen = id -> row(id, id % 10 == 9 ? -1 : id + 1);
-    runTwice(given(text, "halo", LongStream.range(0, 2_000).mapToObj(chainsOfTen).toList(), 59));
+    run(given(text, "halo", LongStream.range(0, 2_000).mapToObj(chainsOfTen).toList(), 59), 2);
     assertEquals(1, query.stages);
     assertEquals(9, query.joined);
   }
@@ -112,9 +138,9 @@ class PlannedIndexesTest {
     return program;
   }
 
-  private void runTwice(Program program) {
+  private void run(Program program, int times) {
     Outcome expected = Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE));
-    for (int run = 0; run < 2; run++) {
+    for (int run = 0; run < times; run++) {
       query.forget();
       Next.Done done = assertInstanceOf(Next.Done.class, query.run(program, 0));
       assertEquals(expected, new Outcome.Fixpoint(query.rows(done)));

@@ -46,7 +46,7 @@ class PlansAgreeTest {
     IntStream.range(0, 20).forEach(seed -> check(example, seed));
   }
 
-  /** Runs it twice, so that the second run finds what the first one kept. */
+  /** Runs it three times, so that later runs find what earlier ones kept. */
   static void check(Example example, long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     Thresholds thresholds =
@@ -55,7 +55,7 @@ class PlansAgreeTest {
     example.inputs().forEach((name, rows) -> give(query, example, name, rows, random));
     try {
       Planner.explain(example.program(), query.situation());
-      for (int run = 0; run < 2; run++) {
+      for (int run = 0; run < 3; run++) {
         compare(example.expected(), query.run(example.program(), random.nextInt(3)), query);
         query.forget();
       }

@@ -1,0 +1,32 @@
+package org.accrete.language.planner;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.UUID;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+
+/**
+ * Cuts a clause where it would otherwise build an index only to read a large part of it. What has
+ * been joined so far becomes a small relation, and the large one is scanned against that.
+ */
+final class Prefixes {
+  private Prefixes() {}
+
+  /** Defines the part that it cuts off, if it does. The clause reads only finished relations. */
+  static Clause cut(Clause clause, Moves moves, Agenda agenda) {
+    List<List<Goal>> cuts = clause.joins() > 2 ? moves.best(clause).cuts() : List.of();
+    if (cuts.isEmpty()) {
+      return clause;
+    }
+    List<Goal> later = cuts.getFirst();
+    List<Goal> done = Lists.without(clause.body(), later);
+    List<Register> passed = clause.passed(done, later);
+    // Another query's index can move the cut, so the name depends on what the table holds.
+    UUID version = UUID.nameUUIDFromBytes(("" + done + passed).getBytes(UTF_8));
+    Atom prefix = Atom.of(clause.head().relation() + Stage.VERSION + version + ".prefix", passed);
+    agenda.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
+    return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));
+  }
+}
