@@ -14,6 +14,7 @@ import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.program.Literal;
 import org.jspecify.annotations.Nullable;
 
 /**
