@@ -184,6 +184,11 @@ final class Evaluation implements AutoCloseable {
   }
 
   private long[][] unpack(Batch batch) {
+    Partition partition = byNumber[batch.partition()];
+    if (batch.generation() <= partition.covers() && !partition.isFinished()) {
+      // Only a crash at the wrong moment would show this otherwise, as a wrong answer.
+      throw new IllegalStateException("a batch arrived after its generation had drained");
+    }
     List<Type> types = channels.get(batch.channel()).types();
     return scratch.unpack(batch.columns(), types, batch.rows());
   }

@@ -14,7 +14,9 @@ record Layout(int nodes, int nodesPerHost, int coordinators, int workers, int pa
     int nodes =
         setup.nodes() > 0
             ? setup.nodes()
-            : setup.isStorm() ? dice.between(4, 5) : dice.oneOf(1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 6);
+            : setup.isStorm() || setup.isRace()
+                ? dice.between(4, 5)
+                : dice.oneOf(1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 6);
     int nodesPerHost = nodes >= 5 && dice.chance(0.6) ? Math.max(2, nodes / LARGE) : 1;
     int hosts = Math.ceilDiv(nodes, nodesPerHost);
     int coordinators = hosts >= 5 && dice.chance(0.3) ? 5 : hosts >= 3 ? 3 : 1;

@@ -23,6 +23,11 @@ public record Setup(long seed, boolean calm, int nodes) {
     return !calm && seed % 4 == 0;
   }
 
+  /** In every eighth, facts make several hops during one wave, which tests how waves count. */
+  public boolean isRace() {
+    return !calm && seed % 8 == 2;
+  }
+
   /** Every fiftieth calm seed has thousands of rows instead of dozens, and sizes to suit. */
   public boolean isBulky() {
     return calm && seed % 50 == 0;

@@ -41,10 +41,7 @@ public final class Simulation {
     this.setup = setup;
     dice = new Dice(setup.calm() ? ~setup.seed() : setup.seed()).fork();
     Layout layout = Layout.draw(dice, setup);
-    Pace pace =
-        setup.isBulky() || (setup.calm() && dice.chance(0.7))
-            ? Pace.BRISK
-            : Pace.draw(dice, setup.isStorm());
+    Pace pace = drawPace();
     cluster = new Cluster(timeline, layout, pace, Tunings.draw(dice, layout, setup), dice.fork());
     client = new Client(cluster, dice.fork());
     operator = new Operator(cluster, client, witness);
@@ -107,11 +104,18 @@ public final class Simulation {
     witness.count("programs", count);
   }
 
+  private Pace drawPace() {
+    if (setup.isBulky() || (setup.calm() && dice.chance(0.7))) {
+      return Pace.BRISK;
+    }
+    return setup.isRace() ? Pace.racing(dice) : Pace.draw(dice, setup.isStorm());
+  }
+
   private Size drawSize() {
     if (setup.isBulky()) {
       return Size.LARGE;
     }
-    if (setup.isStorm()) {
+    if (setup.isStorm() || setup.isRace()) {
       return dice.oneOf(Size.DEEP, Size.BRITTLE, Size.BRITTLE);
     }
     return dice.chance(setup.calm() ? 0.15 : 0.6) ? Size.DEEP : Size.SMALL;

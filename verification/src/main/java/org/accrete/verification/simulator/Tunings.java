@@ -13,14 +13,15 @@ final class Tunings {
   private Tunings() {}
 
   static Tuning draw(Dice dice, Layout layout, Setup setup) {
+    boolean hurried = setup.isStorm() || setup.isRace();
     Timings usual = Timings.DEFAULT;
     Thresholds thresholds =
         new Thresholds(
-            setup.isStorm() ? 0 : dice.oneOf(0, 0, 30, 300, 100_000),
+            hurried ? 0 : dice.oneOf(0, 0, 30, 300, 100_000),
             dice.oneOf(2, 5, 20, 2_000),
             dice.oneOf(0, 20, 100_000),
             dice.oneOf(0, 100_000),
-            dice.oneOf(0, 100_000));
+            setup.isRace() ? 100_000 : dice.oneOf(0, 100_000));
     boolean small = !layout.isLarge();
     int scale = setup.isBulky() ? 100 : 1;
     return new Tuning(
@@ -33,12 +34,12 @@ final class Tunings {
         small && dice.chance(0.4) ? new Routing(0, 0, 0) : Routing.DEFAULT,
         new Sizing(
             (int) dice.magnitude(2L * scale, 1024),
-            (int) dice.magnitude(4L * scale, setup.isStorm() ? 8 : 16_384),
+            (int) dice.magnitude(4L * scale, hurried ? 8 : 16_384),
             (int) dice.magnitude(200L * scale, 4 << 20),
             (int) dice.magnitude(1, 100),
             (int) dice.magnitude(setup.isStorm() ? 500 : 64L * scale, 100_000),
             small && !setup.isBulky()
-                ? dice.magnitude(2_000_000, setup.isStorm() ? 4_000_000 : 100_000_000)
+                ? dice.magnitude(2_000_000, hurried ? 4_000_000 : 100_000_000)
                 : 100_000_000,
             1 << 30));
   }

@@ -60,6 +60,20 @@ public record Pace(
         dice.oneOf(0.0, 0.002, 0.02));
   }
 
+  /** Slow waves and quick facts, of which a few straggle behind the waves. */
+  public static Pace racing(Dice dice) {
+    long hop = 500 * MICROSECOND;
+    return new Pace(
+        hop / 25,
+        dice.magnitude(hop / 50, hop / 4),
+        hop,
+        hop,
+        hop * dice.between(2, 6),
+        hop / 5,
+        hop,
+        0.05);
+  }
+
   /** One duration of a kind that usually takes this long. */
   long around(long usual, Dice dice) {
     long nanos = usual / 4 + dice.below(1024) * usual * 3 / 2048;

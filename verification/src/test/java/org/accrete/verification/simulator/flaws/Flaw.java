@@ -68,6 +68,8 @@ enum Flaw {
           "newest >= generation ? total - ofNewest : total",
           "each.getOrDefault(generation - 1, 0L)")),
 
+  ONE_WAVE_TO_DRAIN(engine("wave/Generations", "older.observe(true, tally)", "tally.balanced()")),
+
   OLD_EPOCHS_MESSAGES_COUNTED(
       engine(
           "Engine",
@@ -100,7 +102,10 @@ enum Flaw {
     this.edits = List.of(edits);
   }
 
-  /** The n-th seed to try. Some flaws show only in storms, which are every fourth seed. */
+  /**
+   * The n-th seed to try. Some flaws need a storm or a race; see {@link
+   * org.accrete.verification.simulator.Setup}.
+   */
   long seed(long n) {
     return switch (this) {
       case DRAINS_WHILE_A_SENDER_BUFFERS,
@@ -108,6 +113,7 @@ enum Flaw {
           MISSED_REWINDS_FORGOTTEN,
           NARROWED_ROWS_REMEMBERED_AS_SENT ->
           4 * n;
+      case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> 8 * n + 2;
       default -> n;
     };
   }
