@@ -22,15 +22,6 @@
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>../rules</directory>
-        <targetPath>org/accrete/rules</targetPath>
-        <includes>
-          <include>*.dl</include>
-        </includes>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-jar-plugin</artifactId>

@@ -65,4 +65,19 @@
       <version>2.0.20</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+      </resource>
+      <resource>
+        <directory>../rules</directory>
+        <targetPath>org/accrete/rules</targetPath>
+        <includes>
+          <include>*.dl</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

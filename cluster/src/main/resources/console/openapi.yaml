@@ -38,9 +38,19 @@ paths:
         content:
           application/json:
             schema: {type: object, required: [analyst], properties: {analyst: *string, days: &integer {type: integer}}}
-      responses:
+      responses: &token
         "200": {description: The token, content: {application/json: {schema: {type: object, properties: {analyst: *string, token: *string}}}}}
         default: *problem
+  /api/v1/invitations:
+    post:
+      summary: Make a link that signs one browser in to this node's console, within five minutes
+      responses:
+        "200": {description: The link, content: {application/json: {schema: {type: object, properties: {url: *string}}}}}
+        default: *problem
+  /api/v1/invitations/redeem:
+    post:
+      summary: Exchange a link's code, sent in place of a token, for the token of whoever made it
+      responses: *token
 
   /api/v1/datasets:
     get:
@@ -139,7 +149,35 @@ paths:
     post:
       summary: Check a program
       requestBody: {content: {application/json: {schema: *program}}}
-      responses: *done
+      responses:
+        "200":
+          description: What it takes and gives
+          content: {application/json: {schema: {type: object, properties: {inputs: *schemas, outputs: *schemas}}}}
+        default: *problem
+  /api/v1/rules:
+    get:
+      summary: The rule library
+      responses:
+        "200":
+          description: Its programs
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  rules:
+                    type: array
+                    items:
+                      type: object
+                      properties: {name: *string, summary: *string, inputs: &names {type: array, items: *string}, outputs: *names}
+        default: *problem
+  /api/v1/rules/{name}:
+    parameters: [{name: name, in: path, required: true, schema: *string}]
+    get:
+      summary: One program of the library
+      responses:
+        "200": {description: The program, content: {application/json: {schema: *program}}}
+        default: *problem
   /api/v1/explain:
     post:
       summary: The plan that a query would get now

@@ -9,6 +9,7 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.accrete.cluster.api.ClusterStatus;
 import org.accrete.cluster.api.Dataset;
+import org.accrete.cluster.api.Invitation;
 import org.accrete.cluster.api.Output;
 import org.accrete.cluster.api.Problem;
 import org.accrete.cluster.api.QueryStatus;
@@ -51,6 +52,11 @@ public final class Client {
 
   public Token token(String analyst, @Nullable Integer days) {
     return connection.call(Request.post("tokens", new Token.Request(analyst, days)), Token.class);
+  }
+
+  /** A link that signs one browser in to the console, with this client's token. */
+  public Invitation invite() {
+    return connection.call(Request.post("invitations"), Invitation.class);
   }
 
   /** A load into the data set, which with {@code append} adds to the relations that it has. */

@@ -19,6 +19,7 @@ public final class Commands {
           ExplainCommand.class,
           RulesCommand.class,
           ClusterCommand.class,
+          ConsoleCommand.class,
           LoadCommand.class,
           GenerateCommand.class,
           DatasetsCommand.class,

@@ -7,6 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import org.accrete.cli.terminal.Failure;
 import org.accrete.cluster.api.ProgramText;
+import org.accrete.cluster.library.RuleLibrary;
 import org.accrete.language.Compiler;
 import org.accrete.language.program.Program;
 import org.jspecify.annotations.Nullable;

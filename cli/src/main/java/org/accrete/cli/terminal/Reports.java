@@ -40,7 +40,8 @@ public final class Reports {
         + ". "
         + weakness(cluster).orElseGet(() -> copies(cluster))
         + "\nConsole: "
-        + cluster.url();
+        + cluster.url()
+        + " (`accrete console` signs you in)";
   }
 
   /** Why the loss of some one host would be too much for this cluster, if it would. */

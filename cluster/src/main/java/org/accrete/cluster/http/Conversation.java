@@ -28,6 +28,11 @@ final class Conversation {
   /** Netty copies what it writes into direct memory, of which a slow reader may hold this much. */
   private static final int WRITE_BYTES = 256 << 10;
 
+  /** Only the console's own files may run, and no script of it may turn a string into markup. */
+  private static final String CONSOLE_POLICY =
+      "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none';"
+          + " require-trusted-types-for 'script'";
+
   private final Channel channel;
   private final Inbound inbound;
   private final Handler handler;
@@ -96,7 +101,13 @@ final class Conversation {
         .set(HttpHeaderNames.CONTENT_LENGTH, body.length)
         .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
         .set("x-content-type-options", "nosniff")
-        .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY");
+        .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONSOLE_POLICY)
+        // A console goes on at other nodes. There are no cookies, so a stranger's page gains
+        // nothing.
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization")
+        .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
     channel.write(response);
     int at = 0;
     for (; body.length - at > WRITE_BYTES; at += WRITE_BYTES) {

@@ -5,9 +5,12 @@ import java.util.Optional;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.accrete.base.rows.InputError;
+import org.accrete.cluster.api.Invitation;
 import org.accrete.cluster.api.Problem;
 import org.accrete.cluster.api.Reply;
+import org.accrete.cluster.api.Token;
 import org.accrete.cluster.http.Handler;
+import org.accrete.cluster.security.Invitations;
 import org.accrete.cluster.security.Tokens;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
@@ -19,6 +22,7 @@ public final class Api implements Handler {
   private static final Logger LOG = Logger.getLogger(Api.class.getName());
 
   private final Router router = new Router();
+  private final Invitations invitations = new Invitations();
   private final Tokens tokens;
   private final Site site;
 
@@ -28,6 +32,7 @@ public final class Api implements Handler {
     ClusterRoutes cluster = new ClusterRoutes(service, tokens, site);
     Answers answers = new Answers(service);
     cluster.addTo(router);
+    ProgramRoutes.addTo(router);
     new LoadRoutes(service, cluster, site).addTo(router);
     new QueryRoutes(service, cluster, answers).addTo(router);
     new PageRoutes(answers, reader, site).addTo(router);
@@ -36,6 +41,13 @@ public final class Api implements Handler {
 
   @Override
   public Optional<Reply> screen(Head head) {
+    if (head.method().equals("OPTIONS")) {
+      // A console whose own node is gone asks another, and its browser first asks whether it may.
+      return Optional.of(Reply.json(Router.DONE));
+    }
+    if (isPost(head, "/api/v1/invitations/redeem")) {
+      return Optional.of(redeem(head.token()));
+    }
     if (!head.target().startsWith("/api/") && !head.target().startsWith("/metrics")) {
       return Optional.of(OpenPages.answer(head, site.self()));
     }
@@ -45,7 +57,10 @@ public final class Api implements Handler {
   @Override
   public Reply answer(Head head, byte[] body) {
     return caller(head)
-        .map(caller -> answer(caller, head.method(), head.target(), body))
+        .map(caller ->
+            isPost(head, "/api/v1/invitations")
+                ? invite(head.token())
+                : answer(caller, head.method(), head.target(), body))
         .orElseGet(Api::stranger);
   }
 
@@ -65,6 +80,28 @@ public final class Api implements Handler {
       return Reply.of(
           Problem.Kind.FAILED, "node " + site.self() + " failed to answer; its log says why");
     }
+  }
+
+  private static boolean isPost(Head head, String target) {
+    return head.method().equals("POST") && head.target().equals(target);
+  }
+
+  private Reply invite(String token) {
+    String code = invitations.issue(token, Instant.now());
+    return Reply.json(new Invitation(site.url() + "#invitation=" + code));
+  }
+
+  private Reply redeem(String code) {
+    Instant now = Instant.now();
+    return invitations
+        .redeem(code, now)
+        .flatMap(
+            token -> tokens.check(token, now).map(caller -> new Token(caller.analyst(), token)))
+        .map(Reply::json)
+        .orElseGet(() ->
+            Reply.of(
+                Problem.Kind.UNAUTHENTICATED,
+                "this link has been used or is too old; run `accrete console` again"));
   }
 
   private Optional<Caller> caller(Head head) {

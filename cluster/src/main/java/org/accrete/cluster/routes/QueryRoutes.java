@@ -24,7 +24,7 @@ import org.accrete.language.Compiler;
 import org.accrete.language.program.Fact;
 import org.accrete.language.program.Program;
 
-/** A query's life: checking, submitting, watching, cancelling and forgetting it. */
+/** A query's life: explaining, submitting, watching, cancelling and forgetting it. */
 final class QueryRoutes {
   private static final double MAX_WAIT_SECONDS = 60;
 
@@ -39,7 +39,6 @@ final class QueryRoutes {
   }
 
   void addTo(Router router) {
-    router.add("POST", "/api/v1/check", this::check);
     router.add("POST", "/api/v1/explain", this::explain);
     router.add("POST", "/api/v1/queries", this::submit);
     router.add("GET", "/api/v1/queries", _ -> list());
@@ -48,12 +47,6 @@ final class QueryRoutes {
     router.add("POST", "/api/v1/queries/{query}/cancel", this::cancel);
     router.add("GET", "/api/v1/queries/{query}/program", this::program);
     router.add("POST", "/api/v1/queries/{query}/snapshots", this::snapshot);
-  }
-
-  private Object check(Request request) {
-    ProgramText program = request.json(ProgramText.class);
-    Compiler.compile(program.name(), program.text());
-    return Router.DONE;
   }
 
   private Submission.Explanation explain(Request request) {

@@ -1,9 +1,10 @@
-package org.accrete.cli.files;
+package org.accrete.cluster.library;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
@@ -14,7 +15,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.cluster.api.LibraryEntry;
 import org.accrete.cluster.api.ProgramText;
+import org.accrete.language.Compiler;
+import org.accrete.language.program.Program;
+import org.accrete.language.program.Relation;
 
 /** The programs of {@code rules/}, which travel inside the jar and go by their bare names. */
 public final class RuleLibrary {
@@ -23,7 +28,7 @@ public final class RuleLibrary {
 
   private RuleLibrary() {}
 
-  public static Optional<ProgramText> find(String name) throws IOException {
+  public static Optional<ProgramText> find(String name) {
     if (!name.matches("[a-z0-9-]+")) {
       return Optional.empty();
     }
@@ -31,21 +36,40 @@ public final class RuleLibrary {
       return in == null
           ? Optional.empty()
           : Optional.of(new ProgramText(name + ENDING, new String(in.readAllBytes(), UTF_8)));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
-  public static List<String> names() throws IOException {
+  /** Synchronized, because a jar can be open as a file system only once at a time. */
+  public static synchronized List<String> names() {
     URI folder =
         URI.create(Objects.requireNonNull(RuleLibrary.class.getResource(FOLDER)).toString());
     try (FileSystem _ =
             folder.getScheme().equals("jar") ? FileSystems.newFileSystem(folder, Map.of()) : null;
         Stream<Path> files = Files.list(Path.of(folder))) {
       return files.map(file -> file.getFileName().toString().replace(ENDING, "")).sorted().toList();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 
+  public static LibraryEntry.Listing listing() {
+    return new LibraryEntry.Listing(names().stream().map(RuleLibrary::entry).toList());
+  }
+
+  private static LibraryEntry entry(String name) {
+    ProgramText source = find(name).orElseThrow();
+    Program program = Compiler.compile(source.name(), source.text());
+    return new LibraryEntry(
+        name,
+        summary(source),
+        program.inputs().stream().map(Relation::name).toList(),
+        program.outputs().stream().map(Relation::name).toList());
+  }
+
   /** The opening paragraph of a program's first comment. */
-  public static String summary(ProgramText program) {
+  private static String summary(ProgramText program) {
     Stream<String> opening = program.text().lines().takeWhile(line -> line.startsWith("// "));
     return String.join(" ", opening.map(line -> line.substring(3)).toList());
   }

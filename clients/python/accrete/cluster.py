@@ -1,0 +1,184 @@
+"""A cluster, as an analyst sees it."""
+
+import base64
+import os
+import re
+import tempfile
+import uuid
+from pathlib import Path
+
+from . import command, whereabouts
+from .connection import Connection, path
+from .errors import InputError
+from .loading import Loader
+from .progress import Bar
+from .query import Query
+from .tables import Table
+
+
+def connect(cluster=None, *, token=None, certificate=None, patience=60):
+    """Connects to a local cluster's folder, or to some nodes' HOST:PORT addresses.
+
+    The defaults are $ACCRETE_CLUSTER, $ACCRETE_TOKEN and $ACCRETE_CERTIFICATE. A local cluster's
+    credentials are found unasked. Each request tries the nodes for `patience` seconds.
+    """
+    return Cluster(whereabouts.find(cluster, token, certificate), patience)
+
+
+def start(folder, nodes=None, **options):
+    """Starts a cluster on this machine, or the nodes of it that are down, and connects.
+
+    Options are those of `accrete cluster start`, such as threads=4 or memory="4G".
+    """
+    command.run("cluster", "start", *command.options(dir=folder, nodes=nodes, **options))
+    return connect(Path(folder).resolve())
+
+
+class Cluster:
+    """A program is its text, a name from the library, or the path of a file."""
+
+    def __init__(self, place, patience):
+        self._place = place
+        self._connection = Connection(place, patience)
+        self._connection.survey()
+
+    def __repr__(self):
+        return f"<Cluster at {self._place.folder or ','.join(self._place.addresses)}>"
+
+    def status(self):
+        """The nodes and their health, as `accrete cluster status --json` gives them."""
+        return self._connection.survey()
+
+    def console(self):
+        """A link that signs one browser in to the console, within five minutes."""
+        return self._connection.json("POST", "invitations")["url"]
+
+    def stop(self):
+        """Ends a local cluster's processes. Its data stays."""
+        self._command("cluster", "stop")
+
+    def rules(self):
+        """The library: each program's name, summary, inputs and outputs."""
+        return self._connection.json("GET", "rules")["rules"]
+
+    def source(self, program):
+        """A program's text."""
+        return self._program(program)["text"]
+
+    def check(self, program):
+        """Returns a program's inputs and outputs, or raises `ProgramError`."""
+        return self._connection.json("POST", "check", self._program(program))
+
+    def datasets(self):
+        return self._connection.json("GET", "datasets")["datasets"]
+
+    def drop(self, dataset):
+        self._connection.call("DELETE", path("datasets", dataset, request_id=uuid.uuid4()))
+
+    def load(self, dataset, relations, *, schema=None, append=False, progress=None):
+        """Loads frames, arrays or lists, by relation, all or nothing. Returns the data set.
+
+        Columns take the types that the program `schema` declares, or else their own.
+        """
+        tables = self._tables(relations, schema and self._program(schema))
+        with Bar(progress) as bar:
+            return Loader(self._connection, dataset, append, bar).upload(tables)
+
+    def load_files(self, dataset, schema, files=None, *, folder=None, append=False, **reading):
+        """Loads the inputs of the program `schema` from files here, all or nothing.
+
+        `files` maps relations to files or globs; others are looked for in `folder`. Keywords say
+        how to read them, such as format="csv" or columns=["haloId", "np"]: see docs/formats.md.
+        """
+        self.check(schema)
+        sources = [f"{relation}={os.fspath(file)}" for relation, file in (files or {}).items()]
+        read = [f"{key}={_parameter(value)}" for key, value in reading.items()]
+        options = command.options(fact_dir=folder, append=append, read=read, **{"from": sources})
+        with tempfile.NamedTemporaryFile("w", suffix=".dl", encoding="utf-8") as file:
+            print(self.source(schema), file=file, flush=True)
+            return self._command("load", dataset, "--schema", file.name, *options)
+
+    def load_on_nodes(self, dataset, schema, folder, *, append=False, progress=None):
+        """Has the nodes read the inputs of `schema` from a folder that they all see and allow."""
+        source = {"schema": self._program(schema), "folder": os.path.abspath(folder)}
+        with Bar(progress) as bar:
+            return Loader(self._connection, dataset, append, bar).have_nodes_make("files", source)
+
+    def generate(self, dataset, kind, rows, *, seed=1, progress=None, **options):
+        """Has the nodes make synthetic data: see `accrete generate --help`."""
+        named = {key.replace("_", "-"): str(value) for key, value in options.items()}
+        recipe = {"kind": kind, "seed": seed, "rows": int(rows), "options": named}
+        with Bar(progress) as bar:
+            loader = Loader(self._connection, dataset, False, bar)
+            return loader.have_nodes_make("generated", recipe)
+
+    def query(self, program, dataset=None, facts=None, *, progress=None, **options):
+        """Submits a query as `submit` does, waits, and returns its `Answer`."""
+        return self.submit(program, dataset, facts, **options).wait(progress=progress)
+
+    def submit(
+        self, program, dataset=None, facts=None, *, save_as=None, time_limit=None, quota=None
+    ):
+        """Returns a `Query` at once.
+
+        `facts` maps small inputs to their rows, as in {"galaxy": [42, 43]}. `save_as` keeps the
+        outputs as a data set. The query fails beyond `time_limit` seconds or `quota` bytes.
+        """
+        submission = {
+            **self._submission(program, dataset, facts),
+            "request_id": str(uuid.uuid4()),
+            "save_as": save_as,
+            "time_limit_seconds": time_limit,
+            "memory_limit_bytes": quota,
+        }
+        return Query(self._connection, self._connection.json("POST", "queries", submission)["id"])
+
+    def explain(self, program, dataset=None, facts=None):
+        """The plan that this query would get now."""
+        submission = self._submission(program, dataset, facts)
+        return self._connection.json("POST", "explain", submission)["plan"]
+
+    def attach(self, id):
+        """The `Query` with this id, whoever submitted it."""
+        query = Query(self._connection, id)
+        query.status()
+        return query
+
+    def queries(self):
+        """The status of every query on record, newest first."""
+        return self._connection.json("GET", "queries")["queries"]
+
+    def _command(self, *arguments):
+        environment = command.environment_for(self._place, self._connection.addresses())
+        return command.run(*arguments, environment=environment)
+
+    def _program(self, program):
+        if isinstance(program, os.PathLike) or re.fullmatch(r"[^\n()]+\.dl", program):
+            return {"name": str(program), "text": Path(program).read_text(encoding="utf-8")}
+        if re.fullmatch(r"[\w-]+", program):
+            return self._connection.json("GET", path("rules", program))
+        return {"name": "program", "text": program}
+
+    def _submission(self, program, dataset, facts):
+        source = self._program(program)
+        blocks = [
+            {"relation": table.name, "rows": base64.b64encode(table.block(rows)).decode()}
+            for table in (self._tables(facts, source) if facts else [])
+            for rows in table.slices()
+        ]
+        return {"program": source, "dataset": dataset, "blocks": blocks}
+
+    def _tables(self, relations, source):
+        if not source:
+            return [Table(name, data) for name, data in relations.items()]
+        inputs = self._connection.json("POST", "check", source)["inputs"]
+        declared = {schema["name"]: schema["columns"] for schema in inputs}
+        for name in relations.keys() - declared.keys():
+            raise InputError(f"{name} is not among the program's inputs: {', '.join(declared)}")
+        return [Table(name, data, declared[name]) for name, data in relations.items()]
+
+
+def _parameter(value):
+    if isinstance(value, bool):
+        return str(value).lower()
+    return ":".join(map(str, value)) if isinstance(value, (list, tuple)) else value

@@ -1,0 +1,122 @@
+"""Gets each request answered by some node. Repeating a request never repeats its effect."""
+
+import http.client
+import json
+import ssl
+import threading
+import time
+from urllib.parse import quote, urlencode
+
+from .errors import InputError, Unavailable, from_problem
+
+#: How long a node may be silent before the next is asked. It doubles each time all were tried.
+_SILENCE_SECONDS = 2.0
+_COSTLY_SILENCE_SECONDS = 10.0
+_BETWEEN_ROUNDS_SECONDS = 0.2
+
+#: A cluster that has never answered and is not listening is more likely stopped than busy.
+_PATIENCE_WITH_NOBODY_SECONDS = 2.0
+
+
+def path(*segments, **parameters):
+    """A target under /api/v1/, with every name escaped."""
+    escaped = "/".join(quote(str(segment), safe="") for segment in segments)
+    return f"{escaped}?{urlencode(parameters)}" if parameters else escaped
+
+
+class Connection:
+    """Safe for any thread. Nodes that failed are asked last."""
+
+    def __init__(self, whereabouts, patience):
+        self._headers = {"Authorization": "Bearer " + whereabouts.token}
+        self._tls = whereabouts.certificate and _trusting(whereabouts.certificate)
+        self._patience = patience
+        self._lock = threading.Lock()
+        self._addresses = list(whereabouts.addresses)
+        self._suspects = set()
+        self._answered = False
+
+    def addresses(self, turn=0):
+        """In the order to ask them. Different turns begin at different nodes."""
+        with self._lock:
+            sound = [each for each in self._addresses if each not in self._suspects]
+            suspects = [each for each in self._addresses if each in self._suspects]
+        first = turn % max(1, len(sound))
+        return sound[first:] + sound[:first] + suspects
+
+    def survey(self):
+        """Returns the cluster's status, and from then on uses all of its nodes."""
+        status = self.json("GET", "cluster")
+        with self._lock:
+            known = self._addresses + [node["id"] for node in status["nodes"]]
+            self._addresses = list(dict.fromkeys(known))
+            self._suspects |= {node["id"] for node in status["nodes"] if node["state"] != "up"}
+        return status
+
+    def json(self, method, target, body=None, **options):
+        if body is not None and not isinstance(body, bytes):
+            body = json.dumps(body).encode()
+        return json.loads(self.call(method, target, body, **options))
+
+    def call(self, method, target, body=None, *, turn=0, costly=False):
+        began = time.monotonic()
+        silence = _COSTLY_SILENCE_SECONDS if costly else _SILENCE_SECONDS
+        troubles = {}
+        while True:
+            for address in self.addresses(turn):
+                try:
+                    return self._ask(address, method, target, body, silence)
+                except (OSError, http.client.HTTPException, Unavailable) as trouble:
+                    troubles[address] = trouble
+                    self._suspect(address, True)
+                if time.monotonic() - began > self._patience_with(troubles):
+                    lines = "".join(f"\n  {node}: {why}" for node, why in troubles.items())
+                    raise Unavailable("the cluster does not answer." + lines)
+            silence = min(2 * silence, self._patience)
+            time.sleep(_BETWEEN_ROUNDS_SECONDS)
+
+    def _patience_with(self, troubles):
+        hopeless = (ConnectionRefusedError, ssl.SSLCertVerificationError)
+        if self._answered or not all(isinstance(each, hopeless) for each in troubles.values()):
+            return self._patience
+        return min(self._patience, _PATIENCE_WITH_NOBODY_SECONDS)
+
+    def _ask(self, address, method, target, body, silence):
+        if self._tls:
+            link = http.client.HTTPSConnection(address, timeout=silence, context=self._tls)
+        else:
+            link = http.client.HTTPConnection(address, timeout=silence)
+        try:
+            link.request(method, "/api/v1/" + target, body, self._headers)
+            response = link.getresponse()
+            answer = response.read()
+        finally:
+            link.close()
+        if response.status != 200:
+            raise _refusal(answer)
+        self._answered = True
+        self._suspect(address, False)
+        return answer
+
+    def _suspect(self, address, suspected):
+        with self._lock:
+            (self._suspects.add if suspected else self._suspects.discard)(address)
+
+
+def _refusal(body):
+    try:
+        return from_problem(json.loads(body))
+    except (ValueError, KeyError, AttributeError):
+        return Unavailable("its answer is not Accrete's; check the address")
+
+
+def _trusting(certificate):
+    """All nodes present the one certificate, which alone is trusted, whatever their names."""
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.minimum_version = ssl.TLSVersion.TLSv1_3
+    context.check_hostname = False
+    try:
+        context.load_verify_locations(certificate)
+    except ssl.SSLError:
+        raise InputError(f"{certificate} is not a cluster's certificate") from None
+    return context

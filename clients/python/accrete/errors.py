@@ -1,0 +1,56 @@
+"""What can go wrong. Every message is the cluster's own, and is fit to show."""
+
+
+class AccreteError(Exception):
+    """The base of every error that this package raises."""
+
+
+class InputError(AccreteError, ValueError):
+    """A request, a file or an array is wrong. Nothing was changed."""
+
+
+class ProgramError(InputError):
+    """A program does not compile.
+
+    `diagnostics` has a dict for each error, with its line, column, length, message and remedy.
+    """
+
+    def __init__(self, message, diagnostics=()):
+        super().__init__(message)
+        self.diagnostics = list(diagnostics)
+
+
+class NotFound(AccreteError, LookupError):
+    """There is no such data set, query, relation or program."""
+
+
+class Forbidden(AccreteError):
+    """The token is bad, or the work is someone else's."""
+
+
+class Unavailable(AccreteError):
+    """No node could answer in time. A load or a submission may still have taken effect."""
+
+
+class QueryFailed(AccreteError):
+    """A query ended without an answer."""
+
+
+class QueryCancelled(QueryFailed):
+    """Someone cancelled the query."""
+
+
+_BY_KIND = {
+    "invalid": InputError,
+    "unauthenticated": Forbidden,
+    "forbidden": Forbidden,
+    "not_found": NotFound,
+    "unavailable": Unavailable,
+}
+
+
+def from_problem(problem):
+    """The exception for the body of a refusal."""
+    if problem.get("diagnostics"):
+        return ProgramError(problem["message"], problem["diagnostics"])
+    return _BY_KIND.get(problem["kind"], AccreteError)(problem["message"])

@@ -1,0 +1,67 @@
+"""Loads that go through the HTTP API: begin, store in parallel at many nodes, commit."""
+
+import contextlib
+import uuid
+from concurrent.futures import ThreadPoolExecutor
+
+from .connection import path
+from .errors import AccreteError
+
+_THREADS = 8
+
+
+def in_parallel(work, items):
+    """Yields `work(turn, item)` in order. What has not begun is dropped at the first failure."""
+    pool = ThreadPoolExecutor(_THREADS)
+    try:
+        yield from pool.map(work, range(len(items)), items)
+    finally:
+        pool.shutdown(wait=False, cancel_futures=True)
+
+
+class Loader:
+    """One load. Nothing of it can be seen unless all of it is stored."""
+
+    def __init__(self, connection, dataset, append, bar):
+        self._connection = connection
+        self._dataset = dataset
+        self._append = append
+        self._bar = bar
+
+    def upload(self, tables):
+        def store(load, number, piece):
+            table, rows = piece
+            target = path("loads", load, "relations", table.name, "blocks", number)
+            return self._post(target, table.block(rows), number)
+
+        pieces = [(table, rows) for table in tables if table.rows for rows in table.slices()]
+        return self._run([table.schema for table in tables], pieces, store)
+
+    def have_nodes_make(self, kind, description):
+        """`kind` is a source of the API: files or generated."""
+
+        def store(load, turn, task):
+            return self._post(path("loads", load, "tasks"), task, turn)
+
+        source = self._post(path("sources", kind), description)
+        return self._run(source["relations"], source["tasks"], store)
+
+    def _run(self, relations, pieces, store):
+        begin = {"dataset": self._dataset, "append": self._append, "relations": relations}
+        load = self._post("loads", {"request_id": str(uuid.uuid4()), **begin})["id"]
+        blocks = rows = 0
+        try:
+            receipts = in_parallel(lambda turn, piece: store(load, turn, piece), pieces)
+            for done, receipt in enumerate(receipts, 1):
+                blocks += receipt["blocks"]
+                rows += receipt["rows"]
+                self._bar.show(done / len(pieces), f"{self._dataset}: {rows:,} rows stored")
+        except BaseException:
+            # A courtesy: the cluster would also let the load expire.
+            with contextlib.suppress(AccreteError):
+                self._connection.call("DELETE", path("loads", load))
+            raise
+        return self._post(path("loads", load, "commit"), {"blocks": blocks})
+
+    def _post(self, target, body, turn=0):
+        return self._connection.json("POST", target, body, turn=turn, costly=True)

@@ -1,0 +1,65 @@
+"""A handle on a query, which lives in the cluster and outlives this process."""
+
+import math
+import sys
+import time
+
+from .connection import path
+from .errors import QueryCancelled, QueryFailed
+from .progress import Bar
+from .results import Answer, Snapshot
+
+_POLL_SECONDS = 0.25
+_ENDED = ("complete", "failed", "cancelled")
+
+
+class Query:
+    def __init__(self, connection, id):
+        self._connection = connection
+        self.id = str(id)
+
+    def __repr__(self):
+        return f"<Query {self.id}>"
+
+    def status(self):
+        """A dict with `state`, `seconds`, `recoveries` and more: see docs/cli.md."""
+        return self._connection.json("GET", path("queries", self.id))
+
+    def wait(self, timeout=math.inf, *, progress=None):
+        """Returns the `Answer`, or raises `QueryFailed`. On a `TimeoutError` the query goes on."""
+        try:
+            with Bar(progress) as bar:
+                status = self._follow(time.monotonic() + timeout, bar)
+        except KeyboardInterrupt:
+            print(f"Query {self.id} goes on: see cluster.attach({self.id}).", file=sys.stderr)
+            raise
+        if status["state"] == "complete":
+            return Answer(self._connection, status)
+        error = QueryCancelled if status["state"] == "cancelled" else QueryFailed
+        raise error(f"query {self.id} {status['state']}: {status['reason']}")
+
+    def snapshot(self, *outputs):
+        """Fetches the rows so far, of the named outputs or of all."""
+        taken = self._connection.json("POST", path("queries", self.id, "snapshots"), costly=True)
+        return Snapshot(self._connection, self.id, taken, outputs)
+
+    def cancel(self):
+        """Stops the query, unless it has ended, and returns its status."""
+        return self._connection.json("POST", path("queries", self.id, "cancel"))
+
+    def drop(self):
+        """Deletes an ended query and its answer from the cluster."""
+        self._connection.call("DELETE", path("queries", self.id))
+
+    def _follow(self, deadline, bar):
+        target = path("queries", self.id, wait=_POLL_SECONDS)
+        turn = 0
+        while True:
+            status = self._connection.json("GET", target, turn=turn)
+            bar.show_query(status)
+            if status["state"] in _ENDED:
+                return status
+            if time.monotonic() > deadline:
+                raise TimeoutError(f"query {self.id} is still {status['state']}")
+            # It may look stalled only from this node's side of a partition.
+            turn += status["state"] == "stalled"

@@ -1,0 +1,133 @@
+"""Turns frames, arrays and lists into typed columns. Nothing is ever rounded or wrapped."""
+
+from collections.abc import Mapping
+from numbers import Integral, Real
+
+import numpy as np
+
+from . import blocks
+from .errors import InputError
+
+_BLOCK_VALUES = 1 << 19
+_BLOCK_SYMBOL_CHARACTERS = 4 << 20
+_INTEGER_RANGES = {
+    "number": (-(2**63), 2**63 - 1),
+    "unsigned": (0, 2**64 - 1),
+    "float": (-(2**53), 2**53),
+}
+
+
+class Table:
+    """One relation's rows. `declared` has the columns that a program gives it, if one does."""
+
+    def __init__(self, name, data, declared=None):
+        names, arrays = _split(name, data, declared and len(declared))
+        if declared is None:
+            names = names or [f"c{i}" for i in range(len(arrays))]
+            declared = [{"name": n, "type": _type_of(a)} for n, a in zip(names, arrays)]
+        else:
+            arrays = _choose(name, names, arrays, [column["name"] for column in declared])
+        if len({array.shape for array in arrays}) != 1 or arrays[0].ndim != 1:
+            raise InputError(f"{name} needs columns of one dimension, all equally long")
+        self.name = name
+        self.schema = {"name": name, "columns": declared}
+        self.rows = len(arrays[0])
+        self._types = [column["type"] for column in declared]
+        self._columns = [
+            _convert(array, column["type"], f"column {column['name']} of {name}")
+            for array, column in zip(arrays, declared)
+        ]
+
+    def slices(self):
+        """The rows of each block. An empty table has one, which says that it is given."""
+        cost = np.full(self.rows, len(self._types) / _BLOCK_VALUES)
+        for column in self._columns:
+            if column.dtype == object:
+                cost += np.fromiter(map(len, column), float, self.rows) / _BLOCK_SYMBOL_CHARACTERS
+        cuts = (np.flatnonzero(np.diff(cost.cumsum() // 1)) + 1).tolist()
+        return [slice(*ends) for ends in zip([0, *cuts], [*cuts, self.rows])]
+
+    def block(self, rows):
+        return blocks.encode(self._types, [column[rows] for column in self._columns])
+
+
+def _split(name, data, arity):
+    """Returns the columns' names, or None if they have none, and the columns."""
+    if isinstance(data, Mapping) or hasattr(data, "columns"):
+        return [str(key) for key in data], [_array(data[key]) for key in data]
+    if isinstance(data, (str, bytes)) or not hasattr(data, "__iter__"):
+        data = [data]
+    if hasattr(data, "dtype"):
+        data = np.atleast_1d(data)
+        if data.dtype.names:
+            return list(data.dtype.names), [data[field] for field in data.dtype.names]
+        return None, [data] if data.ndim == 1 else list(data.T)
+    rows = [row if isinstance(row, (tuple, list)) else (row,) for row in data]
+    if len(set(map(len, rows))) > 1:
+        raise InputError(f"the rows of {name} are not all equally long")
+    return None, [_array(column) for column in (zip(*rows) if rows else [()] * (arity or 1))]
+
+
+def _array(values):
+    """Python's values stay objects, since numpy would turn [1, 2**63] into floats."""
+    return np.asarray(values) if hasattr(values, "dtype") else np.array(list(values), object)
+
+
+def _choose(relation, names, arrays, wanted):
+    """By name, as the file readers do, and by position if no name fits."""
+    by_name = {_plain(name): array for name, array in zip(names or [], arrays)}
+    found = [_plain(name) in by_name for name in wanted]
+    if all(found):
+        return [by_name[_plain(name)] for name in wanted]
+    if any(found) or len(arrays) != len(wanted):
+        given = f"the columns {', '.join(names)}" if names else f"{len(arrays)} columns"
+        raise InputError(
+            f"{relation} is declared with the columns {', '.join(wanted)}, but was given {given}."
+        )
+    return arrays
+
+
+def _plain(name):
+    return name.lower().replace("_", "")
+
+
+def _sorts(array):
+    """Which of integer, float, text and anything else the values are."""
+    if array.dtype != object:
+        kinds = dict(b="integer", i="integer", u="integer", f="float", U="text", S="text")
+        return {kinds.get(array.dtype.kind, str(array.dtype))} if len(array) else set()
+    classes = {Integral: "integer", Real: "float", (str, bytes): "text"}
+    return {
+        next((sort for base, sort in classes.items() if issubclass(each, base)), each.__name__)
+        for each in set(map(type, array))
+    }
+
+
+def _type_of(array):
+    sorts = _sorts(array)
+    if "text" in sorts or array.dtype.kind in "US":
+        return "symbol"
+    if "float" in sorts or array.dtype.kind == "f":
+        return "float"
+    large = sorts == {"integer"} and int(array.max()) >= 2**63
+    return "unsigned" if large or array.dtype == np.uint64 else "number"
+
+
+def _convert(array, kind, place):
+    sorts = _sorts(array)
+    allowed = {"symbol": {"text"}, "float": {"integer", "float"}}.get(kind, {"integer"})
+    if sorts - allowed:
+        raise InputError(
+            f"{place} is declared {kind}, but holds {' and '.join(sorted(sorts - allowed))} values."
+            "\n  Convert it yourself if nothing is lost: ids above 2^53 do not survive as floats."
+        )
+    if "integer" in sorts:
+        integers = array if len(sorts) == 1 else [v for v in array if isinstance(v, Integral)]
+        least, most = _INTEGER_RANGES[kind]
+        for value in (int(np.min(integers)), int(np.max(integers))):
+            if not least <= value <= most:
+                raise InputError(f"{place} holds {value}, which does not fit its type, {kind}.")
+    column = array.astype(blocks.DTYPES[kind], copy=False)
+    if kind == "float" and np.isnan(column).any():
+        raise InputError(f"{place} holds NaN at index {np.isnan(column).argmax()}. Drop that row.")
+    return column

@@ -1,0 +1,88 @@
+"""Finds a cluster and its credentials, by the same rules as the command line."""
+
+import json
+import os
+import re
+from dataclasses import dataclass, field
+from pathlib import Path
+from typing import Optional
+
+from .errors import InputError, Unavailable
+
+_ADDRESS = re.compile(r"([A-Za-z0-9.-]+|\[[0-9A-Fa-f:]+\]):\d{1,5}")
+_LOOPBACK = re.compile(r"(?:127\.[\d.]+|localhost|\[::1\]):(\d+)")
+
+
+@dataclass(frozen=True)
+class Whereabouts:
+    """Without a certificate, connections are plain. Only a local cluster has a folder."""
+
+    addresses: list
+    certificate: Optional[Path]
+    folder: Optional[Path]
+    token: str = field(repr=False)
+
+
+def find(cluster, token, certificate):
+    if cluster is None:
+        cluster = os.environ.get("ACCRETE_CLUSTER")
+    if not cluster:
+        raise InputError(
+            "which cluster? Give its folder or addresses, or set ACCRETE_CLUSTER.\n"
+            "To start one on this machine: accrete.start(folder)"
+        )
+    name = ",".join(cluster) if isinstance(cluster, (list, tuple)) else os.fspath(cluster)
+    addresses = [re.sub(r"^https?://|/.*", "", each.strip()) for each in name.split(",")]
+    if os.path.isdir(name) or not all(map(_ADDRESS.fullmatch, addresses)):
+        folder = Path(name).expanduser().resolve()
+        addresses = [f"127.0.0.1:{node['port']}" for node in _layout(folder)["nodes"]]
+    else:
+        folder = _local_cluster_at(addresses)
+
+    if "://" in name:
+        tls = name.startswith("https://")
+    elif folder:
+        tls = _layout(folder)["settings"]["tls"]
+    else:
+        tls = not all(map(_LOOPBACK.fullmatch, addresses))
+    usual = os.environ.get("ACCRETE_CREDENTIALS", _home() / "credentials")
+    credentials = folder / "credentials" if folder else Path(usual)
+    pinned = _certificate(certificate, credentials) if tls else None
+    return Whereabouts(addresses, pinned, folder, _token(token, credentials))
+
+
+def _home():
+    return Path.home() / ".accrete"
+
+
+def _layout(folder):
+    try:
+        return json.loads((folder / "cluster.json").read_text())
+    except OSError:
+        raise Unavailable(
+            f"there is no cluster in {folder}. Start one with accrete.start({str(folder)!r})"
+        ) from None
+
+
+def _local_cluster_at(addresses):
+    ports = (match[1] for match in map(_LOOPBACK.fullmatch, addresses) if match)
+    links = (_home() / "ports" / port for port in ports)
+    return next((link.resolve() for link in links if (link / "cluster.json").exists()), None)
+
+
+def _certificate(given, credentials):
+    file = Path(given or os.environ.get("ACCRETE_CERTIFICATE") or credentials / "cluster.pem")
+    if not os.access(file, os.R_OK):
+        raise Unavailable(
+            f"cannot reach the cluster without its certificate, which is not at {file}\n"
+            "Ask its operator for cluster.pem, and pass it as certificate=."
+        )
+    return file.resolve()
+
+
+def _token(given, credentials):
+    token = os.environ.get("ACCRETE_TOKEN") if given is None else given
+    operator = credentials / "operator.token"
+    if token is None:
+        token = operator.read_text() if os.access(operator, os.R_OK) else ""
+    return token.strip()

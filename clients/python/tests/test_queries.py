@@ -1,0 +1,75 @@
+"""A query's life, and who may do what."""
+
+import pytest
+from support import ENDLESS, counting, eventually
+
+import accrete
+
+
+def test_a_library_program_with_parameters(cluster, capsys):
+    assert "shortest-paths" in [entry["name"] for entry in cluster.rules()]
+    cluster.load("roads", {"edge": [(1, 2, 5), (2, 3, 5), (1, 3, 20)]}, schema="shortest-paths")
+    answer = cluster.query("shortest-paths", "roads", {"source": 1}, progress=True)
+    assert dict(answer["distance"].tolist()) == {1: 0, 2: 5, 3: 10}
+    assert f"[{'#' * 20}] query {answer.id} complete" in capsys.readouterr().err
+    assert "distance" in cluster.explain("shortest-paths", "roads", {"source": 1})
+
+
+def test_errors_carry_the_compilers_message(cluster, tmp_path):
+    file = tmp_path / "typo.dl"
+    file.write_text(".decl a(x: number)\na(x) :- b(x).\n")
+    with pytest.raises(accrete.ProgramError, match=r"(?s)typo.dl:2:9.*\^") as raised:
+        cluster.query(file)
+    assert [(each["line"], each["column"]) for each in raised.value.diagnostics] == [(2, 9)]
+    with pytest.raises(accrete.NotFound, match="main-branch"):
+        cluster.query("main-brunch")
+    with pytest.raises(accrete.NotFound):
+        cluster.attach(987654)
+    with pytest.raises(accrete.QueryFailed, match="zero"):
+        cluster.query(counting(1) + ".decl q(x: number)\n.output q\nq(1 / x) :- n(x).")
+
+
+def test_snapshot_reattach_and_cancel(cluster, folder):
+    query = accrete.connect(folder).attach(cluster.submit(ENDLESS).id)
+    with pytest.raises(TimeoutError):
+        query.wait(0.1)
+    first = eventually(lambda: len((taken := query.snapshot())["top"]) and taken)
+    assert not first.complete and "PARTIAL" in repr(first) and "PARTIAL" in str(first.frame())
+    eventually(lambda: query.snapshot("top")["top"]["n"][0] > first["top"]["n"][0])
+    query.cancel()
+    with pytest.raises(accrete.QueryCancelled):
+        query.wait()
+
+
+def test_saved_outputs_outlive_their_query(cluster):
+    answer = cluster.query(counting(3), save_as="counted")
+    assert cluster.attach(answer.id).snapshot().complete
+    cluster.attach(answer.id).drop()
+    assert answer.id not in [status["id"] for status in cluster.queries()]
+    again = cluster.query(".decl n(x: number)\n.input n\n.output n", "counted")
+    assert sorted(again["n"]["x"]) == [0, 1, 2, 3]
+    cluster.drop("counted")
+
+
+def test_analysts_keep_to_their_own_work(cluster, folder, monkeypatch):
+    monkeypatch.setenv("ACCRETE_CLUSTER", cluster.status()["url"])
+    monkeypatch.setenv("ACCRETE_CERTIFICATE", str(folder / "credentials/cluster.pem"))
+    vera, fritz = (
+        accrete.connect(token=accrete.command.run("token", name)["token"])
+        for name in ("vera", "fritz")
+    )
+    vera.generate("veras", "path", 10)
+    query = vera.submit(ENDLESS)
+    with pytest.raises(accrete.Forbidden):
+        fritz.attach(query.id).cancel()
+    with pytest.raises(accrete.Forbidden):
+        fritz.drop("veras")
+    assert query.cancel()["state"] == "cancelled"
+    with pytest.raises(accrete.Forbidden, match="token"):
+        accrete.connect(token="vera.0.forged")
+
+
+def test_another_clusters_certificate_is_not_trusted(cluster, folder, tmp_path):
+    accrete.command.run("credentials", tmp_path / "other")
+    with pytest.raises(accrete.Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
+        accrete.connect(folder, certificate=tmp_path / "other/cluster.pem")

@@ -1,0 +1,110 @@
+"""Rows go in and come out unchanged, or are refused."""
+
+import gzip
+import re
+
+import h5py
+import numpy as np
+import pandas as pd
+import pytest
+from support import copying
+
+import accrete
+
+
+def test_extreme_values_survive_a_round_trip(cluster):
+    rows = {
+        (-(2**63), 2**64 - 1, 0.1, "tab\tand\nline"),
+        (2**63 - 1, 2**63, -np.inf, "Ω, longer than eight bytes"),
+        (2**53 + 1, 1, 5e-324, ""),
+        (0, 0, 3, "not UTF-8: \udcff"),
+    }
+    program = copying("a: number, b: unsigned, c: float, d: symbol")
+    cluster.load("extremes", {"given": rows})
+    answer = cluster.query(program, "extremes")
+    assert set(answer["copy"].tolist()) == rows
+    assert list(answer.frame().dtypes) == [np.int64, np.uint64, np.float64, object]
+    assert set(answer.frame().itertuples(index=False, name=None)) == rows
+    assert set(cluster.query(program, facts={"given": rows})["copy"].tolist()) == rows
+
+
+def test_many_blocks_and_pages(cluster):
+    ids = np.random.default_rng(1).permutation(300_000) * (2**44 + 1)
+    program = copying("id: number, small: number")
+    frame = pd.DataFrame({"other": 0.5, "Small": (ids % 7).astype(np.int8), "ID": ids})
+    cluster.load("many", {"given": frame[:10]}, schema=program)
+    cluster.load("many", {"given": frame[10:]}, schema=program, append=True)
+    copy = cluster.query(program, "many")["copy"]
+    assert np.array_equal(np.sort(copy["id"]), np.sort(ids))
+    assert np.array_equal(copy["small"], copy["id"] % 7)
+
+
+@pytest.mark.parametrize(
+    "rows, expected",
+    [
+        (7, [7]),
+        (np.int32(7), [7]),
+        (range(2), [0, 1]),
+        ([], []),
+        (pd.Series([3]), [3]),
+        (np.array([[4], [5]], ">i4"), [4, 5]),
+        (np.array([(6, 0)], [("x", "u2"), ("y", "f4")]), [6]),
+    ],
+)
+def test_the_shapes_that_facts_may_have(cluster, rows, expected):
+    answer = cluster.query(copying("x: number"), facts={"given": rows})
+    assert sorted(answer["copy"]["x"]) == expected
+
+
+@pytest.mark.parametrize(
+    "columns, rows, message",
+    [
+        ("x: number", np.array([1e18]), "holds float values"),
+        ("x: number", np.array([2**63], np.uint64), "holds 9223372036854775808"),
+        ("x: unsigned", [-1], "holds -1"),
+        ("x: float", [0.5, 2**53 + 1], "holds 9007199254740993"),
+        ("x: float", [0.5, np.nan], "NaN at index 1"),
+        ("x: symbol", ["a", None], "holds NoneType values"),
+        ("x: number, y: number", {"y": [1], "z": [2]}, "given the columns y, z"),
+        ("x: number, y: number", {"x": [1], "y": [2, 3]}, "equally long"),
+    ],
+)
+def test_nothing_is_rounded_wrapped_or_guessed(cluster, columns, rows, message):
+    with pytest.raises(accrete.InputError, match=message):
+        cluster.load("refused", {"given": rows}, schema=copying(columns))
+    assert "refused" not in [dataset["name"] for dataset in cluster.datasets()]
+
+
+def test_hdf5_files_by_glob(cluster, tmp_path):
+    for i in range(3):
+        with h5py.File(tmp_path / f"snap.{i}.hdf5", "w") as file:
+            file["PartType4/ParticleIDs"] = np.array([2**64 - 1 - i], np.uint64)
+    program = copying("id: unsigned")
+    files = {"given": tmp_path / "snap.*.hdf5"}
+    cluster.load_files("stars", program, files, group="PartType4", columns=["ParticleIDs"])
+    ids = cluster.query(program, "stars")["copy"]["id"]
+    assert sorted(ids.tolist()) == [2**64 - 3, 2**64 - 2, 2**64 - 1]
+
+
+def test_a_bad_row_names_its_place(cluster, tmp_path):
+    file = tmp_path / "given.facts.gz"
+    file.write_bytes(gzip.compress(b"1\nx17\n"))
+    with pytest.raises(accrete.InputError, match=re.escape(f"{file}:2:1: 'x17'")):
+        cluster.load_files("bad", copying("x: number"), folder=tmp_path)
+
+
+def test_nodes_read_only_allowed_folders(cluster, allowed, tmp_path):
+    program = copying("x: number")
+    for place in (allowed, tmp_path):
+        (place / "given.facts").write_text("5\n")
+    cluster.load_on_nodes("inside", program, allowed)
+    assert cluster.query(program, "inside")["copy"].tolist() == [(5,)]
+    with pytest.raises(accrete.Forbidden):
+        cluster.load_on_nodes("outside", program, tmp_path)
+
+
+def test_rows_that_were_altered_on_the_way_are_refused(cluster, monkeypatch):
+    answer = cluster.query(copying("x: number"), facts={"given": [1, 2]})
+    monkeypatch.setattr(accrete.blocks, "decode", lambda _: (2, [np.array([1, 3])]))
+    with pytest.raises(accrete.AccreteError, match="wrong digest"):
+        answer["copy"]

@@ -1,0 +1,64 @@
+// The HTTP API. The page outlives the node that served it: a request that gets no answer goes to
+// the next node. The token stays in this tab's session storage, and never enters an address.
+
+const SILENCE_MILLIS = 1500;
+const COSTLY_SILENCE_MILLIS = 30_000;
+
+/** Those that failed come last. */
+const origins = new Set([location.origin]);
+
+export class Refusal extends Error {
+  constructor({ kind, message, diagnostics = [] }) {
+    super(message);
+    this.kind = kind;
+    this.diagnostics = diagnostics;
+  }
+}
+
+export const token = {
+  get: () => sessionStorage.getItem("token"),
+  set: (value) => sessionStorage.setItem("token", value),
+  forget: () => sessionStorage.removeItem("token"),
+};
+
+export const get = (path) => call("GET", path, undefined, SILENCE_MILLIS);
+
+export const getRows = (path) => call("GET", path, undefined, COSTLY_SILENCE_MILLIS);
+
+export const post = (path, body) => call("POST", path, JSON.stringify(body), COSTLY_SILENCE_MILLIS);
+
+export async function survey() {
+  const cluster = await get("cluster");
+  for (const node of cluster.nodes) origins.add(`${location.protocol}//${node.id}`);
+  return cluster;
+}
+
+export async function redeem(code) {
+  token.set((await ask(location.origin, "invitations/redeem", code, { method: "POST" })).token);
+}
+
+async function call(method, path, body, silence) {
+  // Each node is tried twice, the second time with more patience.
+  const attempts = [silence, 4 * silence].flatMap((limit) => [...origins].map((at) => [at, limit]));
+  let reason = "no node answers";
+  for (const [origin, limit] of attempts) {
+    try {
+      const signal = AbortSignal.timeout(limit);
+      return await ask(origin, path, token.get(), { method, body, signal });
+    } catch (error) {
+      if (error instanceof Refusal && error.kind !== "unavailable") throw error;
+      if (error instanceof Refusal) reason = error.message;
+      origins.delete(origin);
+      origins.add(origin);
+    }
+  }
+  throw new Refusal({ kind: "unavailable", message: `The cluster cannot answer now: ${reason}.` });
+}
+
+async function ask(origin, path, bearer, request) {
+  const headers = { Authorization: `Bearer ${encodeURI(bearer)}` };
+  const response = await fetch(`${origin}/api/v1/${path}`, { ...request, headers });
+  const answer = await response.json();
+  if (!response.ok) throw new Refusal(answer);
+  return answer;
+}

@@ -1,0 +1,76 @@
+// Chooses the page that the address names, and keeps it fresh.
+// A page is {element, title, refresh(cluster)}; `refresh` is optional.
+
+import { redeem, survey, token } from "./api.js";
+import { badge, patch } from "./dom.js";
+import { editorPage } from "./editor/page.js";
+import { health, overviewPage } from "./overview.js";
+import { queryPage } from "./query/page.js";
+import { signInPage } from "./sign-in.js";
+
+const REFRESH_MILLIS = 400;
+const HIDDEN_REFRESH_MILLIS = 3000;
+
+const trouble = document.getElementById("trouble");
+const summary = document.getElementById("health");
+let current;
+
+async function route() {
+  const [, code] = location.hash.match(/^#invitation=(\w+)$/) ?? [];
+  if (code) {
+    history.replaceState(null, "", "#/");
+    try {
+      await redeem(code);
+    } catch (error) {
+      if (!token.get()) return show(signInPage(route, error.message));
+    }
+  }
+  const [, query] = location.hash.match(/^#\/queries\/(\d+)$/) ?? [];
+  if (!token.get()) show(signInPage(route));
+  else if (query) show(queryPage(query));
+  else show(location.hash === "#/editor" ? editorPage() : overviewPage());
+}
+
+async function show(page) {
+  current = page;
+  document.title = `${page.title} · Accrete`;
+  document.querySelector("main").replaceChildren(page.element);
+  for (const link of document.querySelectorAll("nav a")) {
+    link.classList.toggle("current", link.hash === (location.hash || "#/"));
+  }
+  report(null);
+  while (current === page && token.get()) {
+    await refresh(page);
+    const pause = document.hidden ? HIDDEN_REFRESH_MILLIS : REFRESH_MILLIS;
+    await new Promise((resolve) => setTimeout(resolve, pause));
+  }
+}
+
+async function refresh(page) {
+  try {
+    const cluster = await survey();
+    patch(summary, health(cluster));
+    await page.refresh?.(cluster);
+    report(null);
+  } catch (error) {
+    if (current !== page) return;
+    if (error.kind === "unauthenticated") {
+      token.forget();
+      patch(summary);
+      show(signInPage(route, error.message));
+    } else {
+      if (error.kind === "unavailable") patch(summary, badge("down", "no answer"));
+      report(error.message);
+    }
+  }
+}
+
+/** What is on the page may be out of date meanwhile, so it fades. */
+function report(message) {
+  trouble.hidden = !message;
+  trouble.textContent = message;
+  document.body.classList.toggle("stale", Boolean(message));
+}
+
+addEventListener("hashchange", route);
+route();

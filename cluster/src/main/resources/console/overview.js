@@ -1,0 +1,89 @@
+// The cluster at a glance: its nodes, the queue, past queries and data sets.
+
+import { get } from "./api.js";
+import { badge, card, h, patch, table } from "./dom.js";
+import { hasEnded } from "./query/history.js";
+import { bytes, count, exact, seconds, several } from "./units.js";
+
+const PAST_QUERIES_SHOWN = 25;
+
+/** Listings cost the leader more than a query's status does. */
+const LISTING_MILLIS = 1500;
+
+export function overviewPage() {
+  const nodes = h("div");
+  const listings = h("div");
+  let listedAt = -Infinity;
+
+  async function refresh(cluster) {
+    patch(
+      nodes,
+      card("Nodes", h("div.nodes", cluster.nodes.map(tile)), h("p.quiet", facts(cluster))),
+    );
+    if (performance.now() - listedAt < LISTING_MILLIS) return;
+    const [{ queries }, { datasets }] = await Promise.all([get("queries"), get("datasets")]);
+    listedAt = performance.now();
+    const queue = queries.filter((query) => !hasEnded(query)).reverse();
+    const past = queries.filter(hasEnded).slice(0, PAST_QUERIES_SHOWN);
+    patch(
+      listings,
+      card("Queue", queryTable(queue, "Nothing is running or waiting.")),
+      card("Ended lately", queryTable(past, "No query has ended yet.")),
+      card("Data sets", datasetTable(datasets)),
+    );
+  }
+
+  return { title: "Cluster", element: h("div", nodes, listings), refresh };
+}
+
+export function health(cluster) {
+  const up = cluster.nodes.filter((node) => node.state === "up").length;
+  const all = cluster.nodes.length;
+  return [
+    badge(up === all ? "up" : "joining", `${up} of ${several(all, "node")} up`),
+    !cluster.redundant && badge("joining", "no redundancy"),
+    cluster.under_replicated > 0 &&
+      badge("joining", `${several(cluster.under_replicated, "partition")} short of a copy`),
+  ];
+}
+
+function facts({ epoch, partitions, moving }) {
+  return `Epoch ${epoch} · ${several(partitions, "partition")}${moving ? `, ${moving} moving` : ""}`;
+}
+
+function tile(node) {
+  const role = node.leader ? "leader" : node.coordinator ? "coordinator" : "worker";
+  return h(
+    "div",
+    { class: `node ${node.state}` },
+    h("div.row", h("strong.grow", node.id), badge(node.state)),
+    h("div.quiet", `${node.host} · ${role}${node.draining ? " · draining" : ""}`),
+    h("div.quiet", `${several(node.threads, "thread")} · ${several(node.partitions, "partition")}`),
+  );
+}
+
+function queryTable(queries, whenEmpty) {
+  const rows = queries.map((query) => [
+    h("a", { href: `#/queries/${query.id}` }, `${query.id} · ${query.program}`),
+    badge(query.state),
+    query.dataset,
+    query.owner,
+    seconds(query.seconds),
+    count(query.tuples_joined),
+    h("span.quiet.brief", query.reason ?? query.recoveries.at(-1)?.cause),
+  ]);
+  return table(["query", "state", "data set", "owner", "#time", "#joined", ""], rows, whenEmpty);
+}
+
+function datasetTable(datasets) {
+  const rows = datasets.flatMap((dataset) =>
+    dataset.relations.map(({ name, columns, rows, bytes: size }, i) => [
+      i === 0 && h("strong", dataset.name),
+      i === 0 && dataset.owner,
+      h("code", `${name}(${columns.map((each) => `${each.name}: ${each.type}`).join(", ")})`),
+      exact(rows),
+      bytes(size),
+    ]),
+  );
+  return table(["name", "owner", "relation", "#rows", "#size"], rows, "Nothing is loaded yet.");
+}
