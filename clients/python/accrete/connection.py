@@ -2,6 +2,7 @@
 
 import http.client
 import json
+import socket
 import ssl
 import threading
 import time
@@ -9,9 +10,10 @@ from urllib.parse import quote, urlencode
 
 from .errors import InputError, Unavailable, from_problem
 
-#: How long a node may be silent before the next is asked. It doubles each time all were tried.
+#: How long a node may be silent before the next is asked. It doubles each time, in case the
+#: request is just slow.
 _SILENCE_SECONDS = 2.0
-_COSTLY_SILENCE_SECONDS = 10.0
+_COSTLY_SILENCE_SECONDS = 15.0
 _BETWEEN_ROUNDS_SECONDS = 0.2
 
 #: A cluster that has never answered and is not listening is more likely stopped than busy.
@@ -50,7 +52,7 @@ class Connection:
         with self._lock:
             known = self._addresses + [node["id"] for node in status["nodes"]]
             self._addresses = list(dict.fromkeys(known))
-            self._suspects |= {node["id"] for node in status["nodes"] if node["state"] != "up"}
+            self._suspects = {node["id"] for node in status["nodes"] if node["state"] != "up"}
         return status
 
     def json(self, method, target, body=None, **options):
@@ -69,10 +71,10 @@ class Connection:
                 except (OSError, http.client.HTTPException, Unavailable) as trouble:
                     troubles[address] = trouble
                     self._suspect(address, True)
+                    silence *= 2 if isinstance(trouble, socket.timeout) else 1
                 if time.monotonic() - began > self._patience_with(troubles):
                     lines = "".join(f"\n  {node}: {why}" for node, why in troubles.items())
                     raise Unavailable("the cluster does not answer." + lines)
-            silence = min(2 * silence, self._patience)
             time.sleep(_BETWEEN_ROUNDS_SECONDS)
 
     def _patience_with(self, troubles):

@@ -34,11 +34,14 @@ def test_snapshot_reattach_and_cancel(cluster, folder):
     with pytest.raises(TimeoutError):
         query.wait(0.1)
     first = eventually(lambda: len((taken := query.snapshot())["top"]) and taken)
-    assert not first.complete and "PARTIAL" in repr(first) and "PARTIAL" in str(first.frame())
+    assert not first.complete and "PARTIAL" in repr(first)
     eventually(lambda: query.snapshot("top")["top"]["n"][0] > first["top"]["n"][0])
     query.cancel()
     with pytest.raises(accrete.QueryCancelled):
         query.wait()
+
+    pytest.importorskip("pandas")
+    assert "PARTIAL" in str(first.frame())
 
 
 def test_saved_outputs_outlive_their_query(cluster):

@@ -28,14 +28,18 @@ export function editorPage() {
   const name = h("input", { name: "name", oninput: save });
   const dataset = h("select", { name: "dataset", onchange: save });
   const facts = h("textarea", { name: "facts", rows: 1, placeholder: "galaxy(42)", oninput: save });
-  const code = codeArea(edited);
+  const code = codeArea(() => {
+    typed = true;
+    edited();
+  });
   const program = () => ({ name: name.value, text: code.text() });
   let timer;
   let listed = false;
+  let typed = draft.get().typed;
 
   function save() {
     const chosen = listed ? dataset.value : draft.get().dataset;
-    draft.set({ ...program(), dataset: chosen, facts: facts.value });
+    draft.set({ ...program(), dataset: chosen, facts: facts.value, typed });
   }
 
   function edited() {
@@ -75,14 +79,19 @@ export function editorPage() {
 
   function libraryButton(entry) {
     const label = [h("strong", entry.name), h("span.quiet", entry.summary)];
-    return button("button", label, outlet, async () => open(await get(`rules/${entry.name}`)));
+    return button("button", label, outlet, async () => {
+      if (typed && !confirm(`Replace your rules by ${entry.name}?`)) return;
+      typed = false;
+      open(await get(`rules/${entry.name}`));
+    });
   }
 
   async function refresh() {
     if (listed) return;
     const [{ rules }, { datasets }] = await Promise.all([get("rules"), get("datasets")]);
     library.append(...rules.map(libraryButton));
-    dataset.append(new Option("none", ""), ...datasets.map((each) => new Option(each.name)));
+    const options = datasets.map((each) => new Option(each.name, each.name));
+    dataset.append(new Option("none", ""), ...options);
     dataset.value = draft.get().dataset ?? "";
     listed = true;
   }

@@ -27,11 +27,14 @@ class History {
     const last = this.#last;
     const unchanged = JSON.stringify(progress) === JSON.stringify(last?.progress);
     if (unchanged && now - last.at < QUIET_SECONDS) return;
-    this.#last = { at: now, progress };
+    const before = last?.progress.stages_done === progress.stages_done ? last.progress : null;
+    // During a rewind the totals drop for a moment. Facts that come back are not new.
+    if (before?.facts > 0 && progress.facts === 0) return;
+    const known = before ? last.mostFacts : 0;
+    this.#last = { at: now, progress, mostFacts: Math.max(known, progress.facts) };
     if (!last || now <= last.at) return;
 
     const elapsed = now - last.at;
-    const before = last.progress.stages_done === progress.stages_done ? last.progress : null;
     const busyBefore = new Map(before?.nodes.map((load) => [load.node, load.busy_seconds]));
     const threads = new Map(cluster.nodes.map((node) => [node.id, node.threads]));
     const nodes = progress.nodes.map(({ node, busy_seconds: total, pending }) => {
@@ -43,7 +46,7 @@ class History {
     this.samples.push({
       from: last.at,
       to: now,
-      factsPerSecond: Math.max(0, progress.facts - (before?.facts ?? 0)) / elapsed,
+      factsPerSecond: Math.max(0, progress.facts - known) / elapsed,
       pending: progress.pending,
       nodes: new Map(nodes),
     });

@@ -6,7 +6,7 @@ import { button, h, patch, table } from "../dom.js";
 import { exact, seconds, several } from "../units.js";
 import { hasEnded } from "./history.js";
 
-const ROWS_SHOWN = 8;
+const ROWS_SHOWN = 6;
 
 export function preview(id) {
   const content = h(

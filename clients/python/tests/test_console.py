@@ -1,0 +1,99 @@
+"""The console, driven as a person would drive it. It is here because the client sets the scenes."""
+
+import os
+import signal
+
+import pytest
+from browser import Browser
+from support import ENDLESS, copying, eventually
+
+import accrete
+
+
+@pytest.fixture
+def browser():
+    opened = Browser()
+    try:
+        yield opened
+        assert opened.complaints() == []
+    finally:
+        opened.driver.quit()
+
+
+def test_a_link_signs_in_once_and_holds_no_token(browser, cluster, folder):
+    token = (folder / "credentials/operator.token").read_text().strip()
+    link = accrete.command.run("console", "--no-browser", "--cluster", folder)["url"]
+    assert token not in link
+    browser.driver.get(link)
+    browser.sees("#health", "2 of 2 nodes up")
+    assert "invitation" not in browser.driver.current_url
+
+    browser.driver.switch_to.new_window("tab")
+    browser.driver.get(link)
+    browser.sees(".notice", "has been used")
+    browser.type("input", "vera.0.forged\n")
+    browser.sees(".notice", "token is missing, expired")
+    browser.type("input", token + "\n")
+    browser.sees(".node", "leader")
+
+
+def test_from_an_error_in_the_editor_to_an_answer(browser, cluster):
+    cluster.load("lanes", {"edge": [(1, 2**63 - 1, 5)]})
+    browser.sign_in(cluster)
+    browser.click("New query")
+    browser.type(".code textarea", ".decl a(x: number)\na(x) :- missing(x).")
+    browser.sees(".marks mark", "missing")
+    browser.sees(".verdict", "2:9")
+
+    browser.click("shortest-paths")
+    browser.driver.switch_to.alert.accept()
+    browser.sees(".verdict", "Reads edge, source; gives distance")
+    assert browser.texts(".marks mark") == []
+    browser.find("option[value=lanes]").click()
+    browser.type("[name=facts]", "source(1)")
+    browser.click("Explain")
+    browser.sees(".listing", "distance")
+    browser.click("Run")
+    browser.sees(".final td", "9223372036854775807")
+    browser.sees(".rule", "distance(y, d + w)")
+    assert browser.texts(".partial") == []
+
+
+def test_what_analysts_write_stays_text(browser, cluster, tmp_path):
+    attack = "<img src=x onerror=alert(1)>"
+    file = tmp_path / f"{attack}.dl"
+    file.write_text(copying("s: symbol") + f'copy("{attack}!") :- given(_).')
+    answer = cluster.query(file, facts={"given": attack})
+    browser.sign_in(cluster)
+    browser.sees("td a", attack)
+    browser.go(f"/queries/{answer.id}")
+    for place in ("h1", ".rule", ".final td"):
+        browser.sees(place, attack)
+    browser.click("Edit a copy")
+    browser.sees(".code .literal", attack)
+    assert browser.texts("main img") == []
+
+
+def test_a_live_query_while_the_consoles_own_node_dies(browser, doomed):
+    link = browser.sign_in(doomed)
+    query = doomed.submit(ENDLESS)
+    browser.click(f"{query.id} ·")
+    browser.sees(".plot.facts .line")
+    browser.sees(".plot.pending .line")
+    # The program has one key, so one node has all the work.
+    eventually(lambda: len(browser.texts(".load")) == 4 and len(browser.texts(".straggler")) == 1)
+
+    browser.click("Take a snapshot")
+    browser.sees(".partial", "PARTIAL")
+    assert browser.texts(".partial td") and not browser.texts(".final")
+
+    serving = next(node for node in doomed.status()["nodes"] if node["id"] in link)
+    os.kill(serving["pid"], signal.SIGKILL)
+    browser.sees("#health", "3 of 4 nodes up")
+    browser.sees(".recovery", serving["id"])
+    browser.sees(".stages .band")
+
+    browser.click("Cancel")
+    browser.driver.switch_to.alert.accept()
+    browser.sees(".heading .badge", "cancelled")
+    eventually(lambda: not browser.texts(".partial"))
