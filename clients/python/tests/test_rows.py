@@ -121,13 +121,23 @@ def test_mutated_blocks_are_stored_or_refused(cluster, monkeypatch):
         block[dice.randrange(len(block))] = dice.choice([0, 0x7F, 0xFF, dice.randrange(256)])
         return bytes(block[: dice.choice([None, None, dice.randrange(len(block))])])
 
+    rows = {"given": [(1, 0.5, "a"), (2, np.inf, "b")]}
+    cluster.load("mutants", rows)
     monkeypatch.setattr(accrete.blocks, "encode", damaged)
     epoch = cluster.status()["epoch"]
     refused = 0
     for _ in range(200):
         try:
-            cluster.load("mutants", {"given": [(1, 0.5, "a"), (2, np.inf, "b")]}, append=True)
+            cluster.load("mutants", rows, append=True)
         except accrete.InputError:
             refused += 1
     assert 0 < refused < 200
     assert cluster.status()["epoch"] == epoch
+
+
+def test_the_library_reads_a_real_galacticus_file(cluster, trees):
+    file = trees / "splitForests-milliMillennium-tree1000019000000.hdf5"
+    cluster.load_files("nodes", "from-galacticus", {"node": file})
+    cluster.query("from-galacticus", "nodes", save_as="catalogue")
+    labels = cluster.query("forests", "catalogue")["forest"]["label"]
+    assert labels.tolist() == [1000019000000] * 14869

@@ -64,7 +64,7 @@ class Hdf5Test {
             "50000000000673577|-1|99|2.5",
             "50000000000673578|50000000000673577|98|1.5",
             "50000000000673579|50000000000673577|97|0.5"),
-        Reading.of(sample(files), "halo descendant snapshot mass:float", "format=sublink").rows());
+        Reading.of(sample(files), "id descendant snapshot mass:float", "format=sublink").rows());
   }
 
   @Test

@@ -16,7 +16,7 @@ public record Preset(List<String> groups, List<List<String>> synonyms) {
       new Preset(
           List.of("Tree"),
           List.of(
-              List.of("halo", "SubhaloID"),
+              List.of("halo", "id", "SubhaloID"),
               List.of("descendant", "DescendantID"),
               List.of("host", "FirstSubhaloInFOFGroupID"),
               List.of("snapshot", "SnapNum"),
@@ -26,7 +26,7 @@ public record Preset(List<String> groups, List<List<String>> synonyms) {
       new Preset(
           List.of("forestHalos", "haloTrees"),
           List.of(
-              List.of("halo", "nodeIndex"),
+              List.of("halo", "id", "nodeIndex"),
               List.of("descendant", "descendantIndex", "descendentIndex"),
               List.of("host", "hostIndex"),
               List.of("particles", "particleCount"),

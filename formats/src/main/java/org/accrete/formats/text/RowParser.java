@@ -125,6 +125,9 @@ final class RowParser {
 
   private String shortRowRemedy() {
     String only = fields.count() == 1 ? fields.string(0) : "";
+    if (only.startsWith("#")) {
+      return "If this line is a comment, give the .input comment=\"#\", or format=\"csv\".";
+    }
     if (only.contains(",")) {
       return "For commas, give the .input delimiter=\",\", or format=\"csv\" if there is a header.";
     }
