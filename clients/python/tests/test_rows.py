@@ -137,7 +137,7 @@ def test_mutated_blocks_are_stored_or_refused(cluster, monkeypatch):
 
 def test_the_library_reads_a_real_galacticus_file(cluster, trees):
     file = trees / "splitForests-milliMillennium-tree1000019000000.hdf5"
-    cluster.load_files("nodes", "from-galacticus", {"node": file})
+    cluster.load_files("nodes", "from-galacticus", {"node": file}, format="galacticus")
     cluster.query("from-galacticus", "nodes", save_as="catalogue")
     labels = cluster.query("forests", "catalogue")["forest"]["label"]
     assert labels.tolist() == [1000019000000] * 14869
