@@ -1,0 +1,84 @@
+# The planner
+
+## The problem
+Join orders and exchanges must follow the data, but the size of a derived relation is unknown until
+it has been derived. A leader can die between two stages, and a sealed table can be lost. Every
+stage costs a commit and two synced copies, 10 to 40 ms here, which is most of a lookup's time.
+
+All figures are from 4 nodes of 3 threads on one 32-core machine that other work kept at a load of
+30 to 60, so CPU seconds (of all nodes, waiting by spinning included) are given where they matter.
+
+## One stage at a time, with no memory
+`Planner.next` is a function of the program and the tables that exist. Like `make`, it walks back
+from the outputs and puts whatever can be derived now into one stage. So each choice is made on real
+statistics, a lost table is planned again by the same code, and a new leader needs no hand-over.
+`explain` is the same loop with imagined tables. One call takes 1.3 ms for `rules/lineage.dl`.
+Planning the whole query in advance was not built: it would have needed estimates of recursions, and
+a second mechanism for lost tables.
+
+The price is that a table's name must determine its contents. Three kinds of table did not, and
+have a version in the names of what is made from them: a giant component (its pivot), cells (their
+table's id) and a clause's prefix (its goals).
+
+## What saves stages
+- A relation that only selects, reorders and unites columns is a view. Its indexes are built from
+  the stored tables and named after them, so other programs find them.
+- A relation of one row becomes constants. This at first ran before the test for views, so a single
+  `--fact` turned into a clause that needed a stage of its own. A test that counts stages found it.
+- A query that starts from a few rows reads through a filter such as `next != -1`. Keeping the
+  filtered table was the alternative; it would keep one for every constant that anyone tried.
+
+## Join order
+Dynamic programming over the goals done and the place the rows are in, 24 drafts wide. Mean group
+sizes were not enough:
+- `explain` on estimates showed a plan that read all of a halo's particles to keep one, because an
+  index by halo happened to exist. Such a probe is now charged the size of a typical *row's* group,
+  from collisions in the sample.
+- An exchange is charged by its busiest partition, so a hub's rows are sliced and not gathered.
+- A store's route was first chosen with every clause weighing the same, which routed a closure to
+  suit its base rule and cost an exchange on each hop. Recursive clauses now weigh eight times more.
+
+## Lineage: which indexes, and when
+`rules/lineage.dl` on 40 million rows, where the query traces about a third of them:
+
+| plan | large builds in the first run | first run, CPU s | later runs: seconds, CPU s, bytes sent |
+| --- | --- | --- | --- |
+| an index for each probe | 3 | 91 | 1.9 to 2.3, 26, 920 MB |
+| and the self-join kept at once | 4 | 152 (load 79) | 0.9 to 1.0, 12, 335 MB |
+| chosen: see below | 2 | 89 (cold JVMs) | the second 46 CPU s; then 12 to 14, 165 MB |
+
+The kept join (`JoinIndex`) halves later runs, but takes two to four runs to repay, and a lookup
+never repays it. So the first query only keeps a sample of the keys that it asked for (`Demand`), and
+the next one builds the join if that was a sixteenth of all keys or more. The second run is therefore
+slower than the third. The join is tried on a sample first, because the estimate of a two-column key
+is a product of sketches and cannot see that it repeats.
+
+The third index, by particle, served one probe that read a third of it. Scanning the relation against
+the particles wanted (`Prefixes`) took 0.23 to 0.34 s where the probe had taken 0.19 to 0.25 s, and
+saves a build of 1.3 s.
+
+Keeping the *counts* of shared particles would be smaller and faster still. It was not built: that
+keeps most of an answer, and a comparison with programs that count afresh would mean little.
+
+## Faults
+The engine drops a row that faults and reports the rule. Guarding every expression in every plan
+would slow the queries that never fault, so only a rule that was reported is audited, over sealed
+tables. The audit splits the rule at each value that can fault. That is exponential at worst, so a
+rule with more than 1,024 cases fails its query. The simulator found one case that reports nothing:
+an empty `mean` can drop a row before its group is computed. Such rules are always audited.
+
+## Aggregates that the recursion must tell their groups
+`r(x + 1) :- r(x), count : { a(y), y < x } < 5` has no set of groups until `r` is known. The stratum
+is evaluated again until it asks for no new group. That is quadratic in the number of rounds, and
+was preferred to a new kind of step in the engine for so rare a shape.
+
+## Others
+- Non-linear transitive closure joined 31 million tuples where a direct traversal joins 8.6 million.
+  `Closure` now makes it linear. A `min` closure keeps its two copies.
+- A chain of 1,000 relations overflowed the stack. The walk now unwinds at depth 48 and resumes.
+
+## How it is checked
+`PlansAgreeTest` interprets stages without the engine, in random order, with random thresholds and
+lost tables, and compares with the reference evaluator. Over more than 20,000 random programs, across the
+versions above, it found no disagreement. It cannot see a slow plan: a version that ran lineage's
+recursion twice passed it, and was caught by reading the list of stages on a cluster.
