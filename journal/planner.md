@@ -29,7 +29,7 @@ table's id) and a clause's prefix (its goals).
   filtered table was the alternative; it would keep one for every constant that anyone tried.
 
 ## Join order
-Dynamic programming over the goals done and the place the rows are in, 24 drafts wide. Mean group
+Dynamic programming over the goals done and the place the rows are in, up to 24 drafts wide. Mean group
 sizes were not enough:
 - `explain` on estimates showed a plan that read all of a halo's particles to keep one, because an
   index by halo happened to exist. Such a probe is now charged the size of a typical *row's* group,

@@ -11,6 +11,7 @@ import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store;
 import org.accrete.language.plan.Table;
+import org.accrete.language.planner.stage.Stage;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Relation;
 

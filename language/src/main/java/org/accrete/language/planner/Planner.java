@@ -6,6 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.language.plan.Fault;
 import org.accrete.language.plan.Table;
+import org.accrete.language.planner.agenda.Agenda;
+import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.lowering.Audit;
+import org.accrete.language.planner.lowering.Lowering;
+import org.accrete.language.planner.stage.Stage;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Relation;
 import org.accrete.language.program.Rule;
@@ -14,9 +19,7 @@ import org.accrete.language.program.Rule;
  * Decides a query's next stage from its program and the tables that exist. The same question always
  * gets the same answer, so a new leader carries on where the old one stopped.
  *
- * <p>{@link Strata} lowers the rules to {@link Clause}s, the {@link Agenda} finds those whose
- * inputs are finished, and {@link GroupPlan} turns them into stores and pipelines. A relation that
- * no answer depends on is never derived, so its rules cannot fail the query.
+ * <p>A relation that no answer depends on is never derived, so its rules cannot fail the query.
  */
 public final class Planner {
   private Planner() {}

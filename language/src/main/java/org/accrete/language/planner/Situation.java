@@ -31,7 +31,7 @@ public record Situation(
         partitions, nodes, Map.of(), Map.of(), Map.of(), Set.of(), Thresholds.DEFAULT);
   }
 
-  Table table(String name) {
+  public Table table(String name) {
     return Objects.requireNonNull(sealed.get(name), name);
   }
 }

@@ -31,6 +31,8 @@ import org.accrete.language.plan.StagePlan;
 import org.accrete.language.plan.Step;
 import org.accrete.language.plan.Store;
 import org.accrete.language.plan.Table;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.program.Program;
 import org.junit.jupiter.api.Test;
 
@@ -134,9 +136,10 @@ final class PlannerTest {
   @Test
   void aChainOfThousandsOfRelationsIsStartedAtItsFarEnd() {
     load("a", LARGE, row -> row);
-    String link = ".decl r%2$d(x: number)\nr%2$d(x + 1) :- r%1$d(x).\n";
     String chain =
-        IntStream.range(0, 2_000).mapToObj(i -> link.formatted(i, i + 1)).collect(joining());
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> ".decl r%2$d(x: number) r%2$d(x + 1) :- r%1$d(x).\n".formatted(i, i + 1))
+            .collect(joining());
     Program program =
         compile(".decl r0(x: number)\nr0(x) :- a(x, _). out(x, x) :- r2000(x).\n" + chain);
     assertEquals("r1", run(program).stage().title());

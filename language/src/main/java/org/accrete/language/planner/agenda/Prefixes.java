@@ -1,0 +1,40 @@
+package org.accrete.language.planner.agenda;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.stage.Moves;
+import org.accrete.language.planner.stage.Stage;
+
+/**
+ * Cuts a clause where it would otherwise build an index only to read a large part of it. What has
+ * been joined so far becomes a small relation, and the large one is scanned against that.
+ */
+final class Prefixes {
+  private Prefixes() {}
+
+  /** Defines the part that it cuts off, if it does. The clause reads only finished relations. */
+  static Clause cut(Clause clause, Moves moves, Agenda agenda) {
+    Optional<List<Goal>> cut = clause.joins() > 2 ? moves.cut(clause) : Optional.empty();
+    if (cut.isEmpty()) {
+      return clause;
+    }
+    List<Goal> later = cut.get();
+    List<Goal> done = Lists.without(clause.body(), later);
+    List<Register> passed = clause.passed(done, later);
+    // Another query's index can move the cut, so the name depends on what the table holds.
+    UUID version = UUID.nameUUIDFromBytes(("" + done + passed).getBytes(UTF_8));
+    Atom prefix = Atom.of(clause.head().relation() + Stage.VERSION + version + ".prefix", passed);
+    agenda.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
+    return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));
+  }
+}

@@ -1,0 +1,2 @@
+/** Rules as the planner works on them: clauses of simple goals, and the relations they define. */
+package org.accrete.language.planner.clause;

@@ -1,0 +1,102 @@
+package org.accrete.language.planner.components;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.agenda.Agenda;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.extent.Feed;
+
+/**
+ * Plans the propagation of labels over symmetric links as the search for connected components that
+ * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
+ * wide, and on a path with rising labels is quadratic. So a large graph is first made small: by
+ * setting its {@link Giant} component aside, if it looks like having one, and by contracting {@link
+ * Cells} for as long as that takes.
+ */
+public final class Components {
+  /** With this many links for each seed, the query is a lookup that should not touch the rest. */
+  private static final int LINKS_PER_SEED = 4096;
+
+  /** A graph that needed contracting may be a path, so it is taken this much further down. */
+  private static final int MARGIN = 16;
+
+  /** A level keeps at most half of the vertices, and usually a 32nd or far fewer. */
+  private static final int MOST_LEVELS = 16;
+
+  private final Agenda agenda;
+
+  public Components(Agenda agenda) {
+    this.agenda = agenda;
+  }
+
+  /** Defines the labels, or needs what deciding how must wait for. */
+  public void define(Definition labels, Propagation propagation) {
+    Definition links = Definition.of(Merge.SET, propagation.links());
+    Extent seeds =
+        agenda.need(agenda.define(Definition.of(Merge.SET, propagation.seeds()))).orElse(null);
+    if (seeds == null) {
+      return;
+    }
+    long limit = agenda.situation().thresholds().propagatedEdges();
+    long largest =
+        agenda.largest(
+            links.clauses().stream().flatMap(each -> each.relationsRead().stream()).toList());
+    if (seeds.rows() * LINKS_PER_SEED < largest) {
+      agenda.define(labels);
+      return;
+    }
+    agenda
+        .need(agenda.define(links))
+        .ifPresent(graph ->
+            solve(new Labelling(labels, links.name(), merged(seeds, graph, labels)), limit, 0));
+  }
+
+  /** The relation with each vertex's seed, unless that is simply the vertex. */
+  private Optional<String> merged(Extent seeds, Extent links, Definition labels) {
+    List<Feed> starts = links.feeds().stream().map(feed -> feed.select(List.of(0, 0))).toList();
+    List<Feed> ends = links.feeds().stream().map(feed -> feed.select(List.of(1, 1))).toList();
+    if (!seeds.feeds().isEmpty()
+        && Lists.concat(starts, ends).containsAll(seeds.feeds())
+        && (seeds.feeds().containsAll(starts) || seeds.feeds().containsAll(ends))) {
+      return Optional.empty();
+    }
+    Clause copy = Clause.copying(seeds.name() + ".best", seeds.name(), labels.types());
+    return Optional.of(
+        seeds.rows() > 2 * seeds.distinct(List.of(0))
+            ? agenda.define(Definition.of(labels.merge(), List.of(copy)))
+            : seeds.name());
+  }
+
+  /** Defines the problem's labels now if its links are known, and those of each smaller one. */
+  private void solve(Labelling problem, long limit, int level) {
+    Runnable definer =
+        () -> {
+          problem.seeds().ifPresent(agenda::need);
+          agenda.need(problem.links()).ifPresent(links -> reduce(problem, links, limit, level));
+        };
+    agenda.defineLater(problem.labels().name(), definer);
+    if (agenda.known(problem.links()).isPresent()) {
+      definer.run();
+    }
+  }
+
+  private void reduce(Labelling problem, Extent links, long limit, int level) {
+    if (links.rows() <= limit || level == MOST_LEVELS) {
+      problem.propagate(agenda);
+      return;
+    }
+    Optional<Giant> giant = Giant.suspected(agenda, problem, links);
+    Optional<Boolean> isLarge = giant.isPresent() ? giant.get().isLarge() : Optional.of(false);
+    if (isLarge.isPresent() && isLarge.get()) {
+      solve(giant.orElseThrow().setAside(), limit, level + 1);
+    } else if (isLarge.isPresent()) {
+      long further = agenda.situation().thresholds().propagatedEdges() / MARGIN;
+      Cells.grow(agenda, problem, level)
+          .ifPresent(cells -> solve(cells.contract(), further, level + 1));
+    }
+  }
+}

@@ -1,0 +1,161 @@
+package org.accrete.language.planner.components;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.agenda.Agenda;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Expressions;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.program.Operator;
+
+/**
+ * Finds most of a small world's largest component by following only two links from each vertex, to
+ * its least and its greatest neighbour, out from a vertex of high degree. The other links among the
+ * vertices so reached cannot change a label, and are never read.
+ */
+final class Giant {
+  /** A graph is likely a small world if it has this many links to a vertex... */
+  private static final int DENSE = 6;
+
+  /** ...or if a typical link ends at a vertex that has this many. */
+  private static final double HUB_DEGREE = 256;
+
+  /** A sample cannot tell a degree below one in this many links from chance. */
+  private static final double CHANCE_MEETINGS = 1e6;
+
+  /** Ample for a small world, and stops the search from walking down a long tail. */
+  private static final int MOST_HOPS = 48;
+
+  /** Setting fewer vertices aside than one in this many would copy most of the graph. */
+  private static final int WORTHWHILE = 2;
+
+  private final Agenda agenda;
+  private final Labelling problem;
+  private final Extent links;
+  private final Expression pivot;
+  private final String least;
+  private final String reached;
+
+  private Giant(Agenda agenda, Labelling problem, Extent links, Expression.Constant pivot) {
+    this.agenda = agenda;
+    this.links = links;
+    this.pivot = pivot;
+    // Links that were lost and derived again may show another pivot, and so another giant.
+    this.problem = problem.named(Long.toHexString(pivot.bits()));
+    least = defineNeighbour(Merge.MIN);
+    reached = defineReached(List.of(least, defineNeighbour(Merge.MAX)));
+  }
+
+  static Optional<Giant> suspected(Agenda agenda, Labelling problem, Extent links) {
+    List<Integer> from = List.of(0);
+    double byChance = links.rows() / CHANCE_MEETINGS;
+    boolean skewed = links.rowsBesideARow(from) > Math.max(HUB_DEGREE, byChance);
+    return skewed || links.rows() >= DENSE * links.distinct(from)
+        ? links.commonest(0).map(pivot -> new Giant(agenda, problem, links, pivot))
+        : Optional.empty();
+  }
+
+  /** Empty until the search has run. The index is built first, to pick the neighbours from. */
+  Optional<Boolean> isLarge() {
+    if (!agenda.needIndex(links, List.of(0))) {
+      return Optional.empty();
+    }
+    return agenda
+        .need(reached)
+        .map(giant -> giant.rows() * WORTHWHILE > links.distinct(List.of(0)));
+  }
+
+  /** Defines the labels in terms of those of a graph in which the pivot stands for the giant. */
+  Labelling setAside() {
+    Register vertex = problem.vertex("vertex");
+    Register giant = problem.vertex("giant");
+    Register label = problem.label();
+    Goal isPivot = new Goal.Define(giant, pivot);
+    String seeds = problem.name("seeds_left");
+    Labelling rest =
+        problem.smaller(
+            agenda,
+            linksLeft(),
+            List.of(
+                problem.seedsIn(Atom.of(reached, vertex), Atom.of(seeds, giant, label), isPivot),
+                problem.seedsWhere(
+                    least, Atom.of(seeds, vertex, label), Goal.absent(reached, vertex))));
+    Clause labelling =
+        problem.clause(
+            Atom.of(problem.name("giant_label"), label),
+            Goal.match(rest.labels().name(), giant, label),
+            isPivot);
+    Definition labels = problem.labels();
+    Clause inheriting =
+        problem.clause(
+            Atom.of(labels.name(), vertex, label),
+            Goal.match(reached, vertex),
+            Goal.match(agenda.define(Definition.of(Merge.SET, List.of(labelling))), label));
+    Clause others = Clause.copying(labels.name(), rest.labels().name(), labels.types());
+    problem.conclude(agenda, inheriting, others);
+    return rest;
+  }
+
+  /** An index of one link from each vertex, which is kept if the links' other indexes are. */
+  private String defineNeighbour(Merge merge) {
+    String purpose = merge.name().toLowerCase(Locale.ROOT) + "_neighbour";
+    String name = links.isShared() ? links.identity() + "." + purpose : problem.name(purpose);
+    Definition neighbour =
+        Definition.of(merge, List.of(Clause.copying(name, links.name(), links.types())));
+    return agenda.define(links.isShared() ? neighbour.kept(links.sources()) : neighbour);
+  }
+
+  private String defineReached(List<String> neighbours) {
+    Register from = problem.vertex("from");
+    Register to = problem.vertex("to");
+    Register hops = problem.number("hops");
+    Register more = problem.number("more");
+    String sparse = problem.name("sparse_links");
+    List<Clause> bothWays = new ArrayList<>();
+    for (String neighbour : neighbours) {
+      bothWays.add(problem.clause(Atom.of(sparse, from, to), Goal.match(neighbour, from, to)));
+      bothWays.add(problem.clause(Atom.of(sparse, to, from), Goal.match(neighbour, from, to)));
+    }
+    agenda.define(Definition.of(Merge.SET, bothWays));
+    Atom head = Atom.of(problem.name("giant"), to, more);
+    Clause start =
+        problem.clause(
+            head, new Goal.Define(to, pivot), new Goal.Define(more, Expressions.number(0)));
+    Clause step =
+        problem.clause(
+            head,
+            Goal.match(head.relation(), from, hops),
+            new Goal.Test(Expressions.numeric(Operator.LESS, hops, MOST_HOPS)),
+            Goal.match(sparse, from, to),
+            new Goal.Define(more, Expressions.numeric(Operator.ADD, hops, 1)));
+    return agenda.define(Definition.of(Merge.MIN, List.of(start, step)));
+  }
+
+  private List<Clause> linksLeft() {
+    Register from = problem.vertex("from");
+    Register to = problem.vertex("to");
+    Register giant = problem.vertex("giant");
+    Clause missed =
+        problem.clause(
+            Atom.of(problem.name("missed"), from),
+            Goal.match(least, from),
+            Goal.absent(reached, from));
+    Goal outside = Goal.match(agenda.define(Definition.of(Merge.SET, List.of(missed))), from);
+    Goal link = Goal.match(problem.links(), from, to);
+    Goal intoGiant = Goal.match(reached, to);
+    Goal isPivot = new Goal.Define(giant, pivot);
+    String left = problem.name("links_left");
+    return List.of(
+        problem.clause(Atom.of(left, from, to), outside, link, Goal.absent(reached, to)),
+        problem.clause(Atom.of(left, from, giant), outside, link, intoGiant, isPivot),
+        problem.clause(Atom.of(left, giant, from), outside, link, intoGiant, isPivot));
+  }
+}

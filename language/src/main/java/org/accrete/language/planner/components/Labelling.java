@@ -1,0 +1,115 @@
+package org.accrete.language.planner.components;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.agenda.Agenda;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.clause.Variables;
+import org.accrete.language.planner.stage.Stage;
+
+/**
+ * The problem of giving each vertex the best label among the seeds of its connected component, with
+ * a vocabulary for writing the clauses that solve it.
+ *
+ * @param prefix of the names that are made up for it
+ * @param labels the relation to be defined, with no clauses
+ * @param links symmetric
+ * @param seeds if absent, each vertex of a link is its own first label
+ */
+record Labelling(
+    String prefix, Definition labels, String links, Optional<String> seeds, Variables variables) {
+  Labelling(Definition labels, String links, Optional<String> seeds) {
+    this(labels.name(), labels.with(List.of()), links, seeds, new Variables());
+  }
+
+  /** The same problem, with names that are made up for it marked as of this version. */
+  Labelling named(String version) {
+    return new Labelling(prefix + Stage.VERSION + version, labels, links, seeds, variables);
+  }
+
+  /** Names a relation that is made up for this problem. */
+  String name(String purpose) {
+    return prefix + "." + purpose;
+  }
+
+  Register vertex(String name) {
+    return variables.named(name, labels.types().getFirst());
+  }
+
+  Register label() {
+    return variables.named("label", labels.types().getLast());
+  }
+
+  Register number(String name) {
+    return variables.named(name, Type.NUMBER);
+  }
+
+  Clause clause(Atom head, Goal... body) {
+    return new Clause(Clause.NO_RULE, variables, head, List.of(body));
+  }
+
+  /** A clause over the seeds of the vertices that the given relation starts with. */
+  Clause seedsIn(Atom vertices, Atom head, Goal... more) {
+    Register label = head.variables().getLast();
+    Goal seed =
+        seeds
+            .map(each -> Goal.match(each, vertices.at(0), label))
+            .orElse(new Goal.Define(label, vertices.at(0)));
+    return new Clause(
+        Clause.NO_RULE,
+        variables,
+        head,
+        Lists.concat(List.of(new Goal.Match(vertices), seed), List.of(more)));
+  }
+
+  /** Derives the seeds that pass the tests. The relation starts with every vertex of a link. */
+  Clause seedsWhere(String vertices, Atom head, Goal... tests) {
+    List<Goal> seed =
+        seeds
+            .map(each -> List.of(Goal.match(each, head.at(0), head.at(1))))
+            .orElse(
+                List.of(Goal.match(vertices, head.at(0)), new Goal.Define(head.at(1), head.at(0))));
+    return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
+  }
+
+  /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
+  void conclude(Agenda agenda, Clause... clauses) {
+    agenda.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
+  }
+
+  /** Defines the labels by passing them along the links, as the program does. */
+  void propagate(Agenda agenda) {
+    Atom head = Atom.of(labels.name(), vertex("vertex"), label());
+    agenda.define(
+        labels.with(List.of(seedsWhere(links, head), passing(labels.name(), head.at(1)))));
+  }
+
+  /** Passes the relation's labels along the links. */
+  Clause passing(String relation, Register label) {
+    Register from = vertex("from");
+    Register to = vertex("to");
+    return clause(
+        Atom.of(relation, to, label),
+        Goal.match(relation, from, label),
+        Goal.match(links, from, to));
+  }
+
+  /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
+  Labelling smaller(Agenda agenda, List<Clause> newLinks, List<Clause> newSeeds) {
+    Definition seeded = Definition.of(labels.merge(), newSeeds);
+    Definition shell =
+        new Definition(
+            name("reduced"), seeded.types(), labels.merge(), new Definition.Free(), List.of());
+    return new Labelling(
+        shell,
+        agenda.define(Definition.of(Merge.SET, newLinks)),
+        Optional.of(agenda.define(seeded)));
+  }
+}

@@ -1,0 +1,2 @@
+/** Label propagation over symmetric links, planned as a search for connected components. */
+package org.accrete.language.planner.components;

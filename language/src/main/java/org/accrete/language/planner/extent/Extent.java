@@ -1,0 +1,153 @@
+package org.accrete.language.planner.extent;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.accrete.base.columns.Type;
+import org.accrete.base.table.Statistics;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Table;
+import org.accrete.language.planner.Situation;
+import org.accrete.language.planner.clause.Lists;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a finished relation, and what is known about them. They are those of its feeds, where
+ * they may repeat; so a relation that only selects and unites columns of others costs no stage.
+ */
+public final class Extent {
+  public static final String KEPT = "kept:";
+  private static final int LONGEST_NAME = 80;
+
+  /** Hashing balances partitions only if each gets about this many keys. */
+  private static final int KEYS_PER_PARTITION = 16;
+
+  private final String name;
+  private final List<Type> types;
+  private final List<Feed> feeds;
+  private final Situation situation;
+  private final Statistics sketches;
+  private final Map<Integer, Long> distinct = new HashMap<>();
+  private @Nullable Skew skew;
+
+  public Extent(String name, List<Type> types, List<? extends Feed> feeds, Situation situation) {
+    this.name = name;
+    this.types = types;
+    this.feeds = feeds.stream().filter(feed -> feed.rows() > 0).map(Feed.class::cast).toList();
+    this.situation = situation;
+    this.sketches =
+        this.feeds.stream().map(Feed::sketches).reduce(Statistics.EMPTY, Statistics::plus);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public List<Type> types() {
+    return types;
+  }
+
+  public List<Feed> feeds() {
+    return feeds;
+  }
+
+  /** With repeats; 0 only if the relation is empty. */
+  public long rows() {
+    return sketches.rows();
+  }
+
+  /** About how many different values the columns have together. */
+  public double distinct(List<Integer> columns) {
+    double combinations = 1;
+    for (int column : columns) {
+      combinations *= distinct.computeIfAbsent(column, sketches::distinct);
+    }
+    return Math.max(1, Math.min((double) rows(), combinations));
+  }
+
+  /** The hashes of the keys that are too large to leave to one partition. */
+  public List<Long> hubs(List<Integer> key) {
+    return skew().hubs(key);
+  }
+
+  /** The columns, among the others, by which the rows of the key's hubs are best spread. */
+  List<Integer> spread(List<Integer> key, List<Integer> others) {
+    return skew().spread(key, others);
+  }
+
+  /** The share of the rows that a column's largest hub has, or 0 if it has none. */
+  public double crowd(int column) {
+    return skew().crowd(List.of(column));
+  }
+
+  /** The size of a typical row's group, which with skewed keys is far above the mean size. */
+  public double rowsBesideARow(List<Integer> key) {
+    return skew().rowsBesideARow(key);
+  }
+
+  /** The value that the sample shows most often in a column, unless it is a symbol. */
+  public Optional<Expression.Constant> commonest(int column) {
+    Type type = types.get(column);
+    return skew()
+        .commonest(column)
+        .filter(_ -> type != Type.SYMBOL)
+        .map(bits -> new Expression.Constant(bits, type));
+  }
+
+  public boolean spreadsEvenly(List<Integer> columns) {
+    return distinct(columns) >= (double) KEYS_PER_PARTITION * situation.partitions()
+        && hubs(columns).isEmpty();
+  }
+
+  /** Whether its indexes are the same for every query, and so are worth keeping. */
+  public boolean isShared() {
+    return feeds.stream()
+        .allMatch(feed -> feed instanceof Feed.OfTable table && table.shared().isPresent());
+  }
+
+  public List<Table> tables() {
+    return Lists.ofKind(Feed.OfTable.class, feeds).stream().map(Feed.OfTable::table).toList();
+  }
+
+  /** The ids of the data set's tables that a shared relation is made of. */
+  public List<Long> sources() {
+    return Lists.ofKind(Feed.OfTable.class, feeds).stream()
+        .flatMap(feed -> feed.shared().orElseThrow().sources().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** What its indexes are named after: for a shared relation, nothing that a program chose. */
+  public String identity() {
+    if (!isShared()) {
+      return name;
+    }
+    String structure =
+        Lists.ofKind(Feed.OfTable.class, feeds).stream()
+            .map(feed ->
+                feed.shared().orElseThrow().identity() + "(" + Lists.commas(feed.columns()) + ")")
+            .sorted()
+            .collect(joining("+"));
+    return keptName(structure);
+  }
+
+  public static String keptName(String structure) {
+    return KEPT
+        + (structure.length() <= LONGEST_NAME
+            ? structure
+            : UUID.nameUUIDFromBytes(structure.getBytes(UTF_8)));
+  }
+
+  private Skew skew() {
+    if (skew == null) {
+      skew = new Skew(this, situation);
+    }
+    return skew;
+  }
+}

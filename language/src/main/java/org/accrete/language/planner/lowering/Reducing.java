@@ -1,0 +1,108 @@
+package org.accrete.language.planner.lowering;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Reduction;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.agenda.Agenda;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Lists;
+
+/**
+ * Defines counts and sums over the distinct rows of a relation that share its leading columns. They
+ * are reduced where the group lives if that spreads the rows evenly, and otherwise first in parts.
+ *
+ * @param rows a set, whose name the results take
+ */
+public record Reducing(Definition rows, int groupColumns, Agenda agenda) {
+  /** A {@code count} column keeps a key's witnesses in one partition, which a large key fills. */
+  public static Definition spreadCount(Definition counted, Agenda agenda) {
+    String name = counted.name() + ".count";
+    List<Clause> witnesses =
+        counted.clauses().stream()
+            .map(each -> each.deriving(name, each.head().variables()))
+            .toList();
+    Reducing reducing =
+        new Reducing(Definition.of(Merge.SET, witnesses), counted.keyColumns().size(), agenda);
+    if (reducing.fitsWhole()) {
+      return counted;
+    }
+    String counts = reducing.define(Reduction.Function.COUNT, Type.NUMBER);
+    Clause copy = Clause.copying(counted.name(), counts, counted.sealedTypes());
+    return Definition.of(Merge.SET, List.of(copy)).as(counted.form());
+  }
+
+  /** Defines the relation of group, result and fault code, and returns its name. */
+  public String define(Reduction.Function function, Type type) {
+    Route byGroup = new Route.Hashed(Lists.upTo(groupColumns));
+    if (fitsWhole()) {
+      return define(rows, new Reduction(function, type, Reduction.Phase.WHOLE), byGroup);
+    }
+    Reduction partial = new Reduction(function, type, Reduction.Phase.PARTIAL);
+    String parts = rows.name() + ".parts";
+    List<Clause> clauses =
+        rows.clauses().stream().map(each -> each.deriving(parts, each.head().variables())).toList();
+    define(Definition.of(Merge.SET, clauses), partial, routeOfParts());
+    List<Type> types = partial.reducedTypes(rows.types().subList(0, groupColumns));
+    Definition gathered =
+        Definition.of(Merge.SET, List.of(Clause.copying(rows.name(), parts, types)));
+    return define(gathered, new Reduction(function, type, Reduction.Phase.TOTAL), byGroup);
+  }
+
+  private String define(Definition input, Reduction reduction, Route route) {
+    return agenda.define(
+        input.as(
+            new Definition.Keyed(new Seal.Working(), groupColumns, route, Optional.of(reduction))));
+  }
+
+  private boolean fitsWhole() {
+    long few = agenda.situation().thresholds().wholeRows();
+    return rows.clauses().stream()
+        .allMatch(clause -> agenda.largest(clause.relationsRead()) <= few || isEven(clause));
+  }
+
+  /** Whether its largest relation, or one that is not far smaller, shows many groups and no hub. */
+  private boolean isEven(Clause clause) {
+    long largest = agenda.largest(clause.relationsRead());
+    for (Atom atom : clause.atoms()) {
+      List<Integer> columns = atom.only(groupOf(clause)::contains).columns();
+      if (agenda
+          .known(atom.relation())
+          .filter(extent -> extent.rows() * 2 > largest && extent.spreadsEvenly(columns))
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Splits only the large groups, if they are known: every part costs a row. */
+  private Route routeOfParts() {
+    Set<Long> hubs = new TreeSet<>();
+    for (Clause clause : rows.clauses()) {
+      List<Register> group = groupOf(clause);
+      for (Atom atom : clause.atoms()) {
+        if (!group.isEmpty() && atom.variables().containsAll(group)) {
+          agenda
+              .known(atom.relation())
+              .ifPresent(extent -> hubs.addAll(extent.hubs(atom.columnsOf(group))));
+        }
+      }
+    }
+    return hubs.isEmpty()
+        ? new Route.Hashed(rows.keyColumns())
+        : new Route.Sliced(Lists.upTo(groupColumns), List.copyOf(hubs), rows.keyColumns());
+  }
+
+  private List<Register> groupOf(Clause clause) {
+    return clause.head().variables().subList(0, groupColumns);
+  }
+}

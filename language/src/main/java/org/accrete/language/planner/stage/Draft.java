@@ -1,0 +1,312 @@
+package org.accrete.language.planner.stage;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.Step;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Expressions;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.clause.Variables;
+import org.accrete.language.planner.extent.Index;
+import org.accrete.language.program.Operator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline for a clause, part way through its goals. It knows which register holds each variable,
+ * and which partition a row is in, so that it exchanges rows only when they are not there already.
+ */
+final class Draft {
+  private final Clause clause;
+  private final List<Goal> pending;
+  private final Map<Register, Register> registers;
+  private final List<Register> contents;
+  private final List<Step> steps;
+  private final List<Index> indexes;
+  private final List<List<Goal>> cuts;
+  private Function<Stage, List<Source>> sources = _ -> List.of();
+  private @Nullable List<Register> location;
+  private Flow flow;
+
+  Draft(Clause clause, Flow flow) {
+    this.clause = clause;
+    this.flow = flow;
+    pending = new ArrayList<>(clause.body());
+    registers = new HashMap<>();
+    contents = new ArrayList<>();
+    steps = new ArrayList<>();
+    indexes = new ArrayList<>();
+    cuts = new ArrayList<>();
+  }
+
+  Draft copy() {
+    Draft copy = new Draft(clause, flow);
+    copy.pending.clear();
+    copy.pending.addAll(pending);
+    copy.registers.putAll(registers);
+    copy.contents.addAll(contents);
+    copy.steps.addAll(steps);
+    copy.indexes.addAll(indexes);
+    copy.cuts.addAll(cuts);
+    copy.sources = sources;
+    copy.location = location;
+    return copy;
+  }
+
+  Clause clause() {
+    return clause;
+  }
+
+  List<Goal> pending() {
+    return pending;
+  }
+
+  List<Index> indexes() {
+    return indexes;
+  }
+
+  /** The goals that were still pending wherever the clause must be cut, the next atom first. */
+  List<List<Goal>> cuts() {
+    return cuts;
+  }
+
+  Flow flow() {
+    return flow;
+  }
+
+  void estimate(UnaryOperator<Flow> change) {
+    flow = change.apply(flow);
+  }
+
+  /** The variables by whose hash the rows are now placed, if any. */
+  Optional<List<Register>> location() {
+    return Optional.ofNullable(location);
+  }
+
+  long joinsDone() {
+    return clause.joins() - pending.stream().filter(Goal::multiplies).count();
+  }
+
+  boolean isBound(Register variable) {
+    return registers.containsKey(variable);
+  }
+
+  boolean isReady(Goal goal) {
+    return registers.keySet().containsAll(goal.reads());
+  }
+
+  /** Starts from one row with no columns. */
+  void startFromNothing() {
+    RowBlock unit = new RowBlock(List.of(), new long[0][], 1, new Symbols());
+    sources = _ -> List.of(new Source.Literal(unit.encode(), List.of()));
+    settle();
+  }
+
+  /**
+   * Starts from an atom's rows.
+   *
+   * @param route the relation's columns by which they are placed, if any
+   */
+  void startFrom(
+      Goal.Match match,
+      Optional<List<Integer>> route,
+      BiFunction<Stage, List<Binding>, List<Source>> reading) {
+    Atom atom = match.atom();
+    location = route.filter(atom.columns()::containsAll).map(atom::at).orElse(null);
+    read(match, List.of(), bindings -> sources = stage -> reading.apply(stage, bindings));
+  }
+
+  void use(Index index) {
+    indexes.add(index);
+  }
+
+  /** Joins with the rows that the index has here. */
+  void probe(Goal.Match match, Index index) {
+    List<Integer> key = registersOf(match.atom().at(index.key()));
+    read(
+        match,
+        index.key(),
+        bindings -> steps.add(new Step.Probe(index.table().id(), key, index.translate(bindings))));
+  }
+
+  /** Keeps the rows for which the index has the atom's key, or for a negation those without. */
+  void check(Goal goal, Atom atom, Index index) {
+    List<Integer> key = registersOf(atom.at(index.key()));
+    Register found = allocate(Variables.FOUND);
+    steps.add(new Step.Exists(index.table().id(), key, found.index()));
+    steps.add(
+        new Step.Filter(
+            goal instanceof Goal.Match ? found : Expressions.numeric(Operator.EQUAL, found, 0)));
+    pending.remove(goal);
+    settle();
+  }
+
+  void cutBefore(Goal goal) {
+    cuts.add(Lists.concat(List.of(goal), Lists.minus(pending, goal)));
+  }
+
+  /** Joins with what a store in this partition holds under the key, which is its only lookup. */
+  void meet(Goal.Match match, int store, List<Integer> key) {
+    cutBefore(match);
+    List<Integer> keyRegisters = registersOf(match.atom().at(key));
+    location = match.atom().at(key);
+    read(match, key, bindings -> steps.add(new Step.ProbeStore(store, 0, keyRegisters, bindings)));
+  }
+
+  void enumerate(Goal.Range range) {
+    List<Integer> bounds = registersOf(range.bounds());
+    int step = bounds.size() > 2 ? bounds.get(2) : Step.Range.TOWARDS;
+    Register value = allocate(range.variable());
+    steps.add(new Step.Range(value.index(), bounds.get(0), bounds.get(1), step));
+    assign(range.variable(), value);
+    pending.remove(range);
+    settle();
+  }
+
+  /** Computes what was put off, and adds the pipelines, which end by emitting the head. */
+  void finish(Stage stage, int store) {
+    while (!pending.isEmpty()) {
+      evaluate(pending.stream().filter(this::isReady).findFirst().orElseThrow());
+    }
+    steps.add(new Step.Emit(store, registersOf(clause.head().variables())));
+    indexes.forEach(index -> stage.read(index.table(), index.extent().name()));
+    List<Type> types = contents.stream().map(Register::type).toList();
+    List<String> names = contents.stream().map(clause.variables()::name).toList();
+    for (Source source : sources.apply(stage)) {
+      stage.add(new Pipeline(clause.rule(), types, source, List.copyOf(steps)), names);
+    }
+  }
+
+  /** Takes the rows to wherever the index holds their key. */
+  void goTo(Atom atom, Index index, int partitions) {
+    use(index);
+    List<Register> key = atom.at(index.key());
+    switch (index.table().route()) {
+      case Route.Everywhere _ -> {}
+      case Route.Hashed hashed when index.table().key().containsAll(hashed.key()) -> {
+        List<Register> wanted = atom.at(index.inRelation(hashed.key()));
+        if (!wanted.equals(location)) {
+          exchange(
+              new Route.Hashed(registersOf(wanted)), flow.imbalance(wanted, partitions), wanted);
+        }
+      }
+      case Route.Sliced sliced ->
+          exchange(
+              new Route.Sliced(registersOf(key), sliced.hubs(), List.of()),
+              key.equals(location) ? 0 : 1,
+              null);
+      case Route.Hashed _, Route.Anywhere _ -> exchange(new Route.Everywhere(), partitions, null);
+    }
+  }
+
+  private void exchange(Route route, double effort, @Nullable List<Register> newLocation) {
+    steps.add(new Step.Exchange(route));
+    flow = flow.spendOnEach(effort * Flow.EXCHANGE);
+    location = newLocation;
+  }
+
+  /** Binds the atom's columns outside the key by the given step, and tests those bound already. */
+  private void read(Goal.Match match, List<Integer> key, Consumer<List<Binding>> step) {
+    Atom atom = match.atom();
+    List<Binding> bindings =
+        atom.columns().stream()
+            .filter(column -> !key.contains(column))
+            .map(column -> new Binding(column, allocate(atom.at(column)).index()))
+            .toList();
+    step.accept(bindings);
+    for (Binding binding : bindings) {
+      Register variable = atom.at(binding.column());
+      assign(variable, new Register(binding.register(), variable.type()));
+    }
+    pending.remove(match);
+    settle();
+  }
+
+  private void assign(Register variable, Register value) {
+    Register earlier = registers.putIfAbsent(variable, value);
+    if (earlier != null) {
+      requireEqual(variable, value);
+    }
+  }
+
+  private void requireEqual(Register variable, Expression value) {
+    steps.add(new Step.Filter(Expressions.numeric(Operator.EQUAL, registerOf(variable), value)));
+    flow = flow.times(Math.min(Flow.PASSING, 1 / flow.domain(variable)));
+  }
+
+  /** Evaluates tests as early as possible, and what can fault after what cannot. */
+  private void settle() {
+    while (true) {
+      Optional<Goal> next =
+          pending.stream().filter(this::isDue).min(Comparator.comparing(Goal::canFault));
+      if (next.isEmpty()) {
+        return;
+      }
+      evaluate(next.get());
+    }
+  }
+
+  /** A value that only the head needs waits until every test has been passed. */
+  private boolean isDue(Goal goal) {
+    return switch (goal) {
+      case Goal.Test _ -> isReady(goal);
+      case Goal.Define(Register variable, _) ->
+          isReady(goal)
+              && (isBound(variable)
+                  || pending.stream().filter(each -> each.variables().contains(variable)).count()
+                      > 1);
+      case Goal.Match _, Goal.Absent _, Goal.Range _ -> false;
+    };
+  }
+
+  private void evaluate(Goal goal) {
+    pending.remove(goal);
+    if (goal instanceof Goal.Test(Expression condition)) {
+      steps.add(new Step.Filter(Expressions.rename(condition, this::registerOf)));
+      flow = flow.times(Flow.PASSING);
+    } else if (goal instanceof Goal.Define(Register variable, Expression definition)) {
+      Expression value = Expressions.rename(definition, this::registerOf);
+      if (isBound(variable)) {
+        requireEqual(variable, value);
+      } else {
+        registers.put(variable, allocate(variable));
+        steps.add(new Step.Compute(registerOf(variable).index(), value));
+        flow =
+            flow.withDomain(variable, flow.domain(goal.reads()))
+                .withCrowd(variable, goal.reads().isEmpty() ? 1 : 0);
+      }
+    }
+  }
+
+  private Register allocate(Register variable) {
+    contents.add(variable);
+    return new Register(contents.size() - 1, variable.type());
+  }
+
+  private Register registerOf(Register variable) {
+    return Objects.requireNonNull(registers.get(variable));
+  }
+
+  private List<Integer> registersOf(List<Register> variables) {
+    return variables.stream().map(variable -> registerOf(variable).index()).toList();
+  }
+}

@@ -1,0 +1,164 @@
+package org.accrete.language.planner.stage;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.extent.Index;
+import org.accrete.language.planner.extent.Indexes;
+
+/** The stores and pipelines that derive relations which depend on each other, or just one. */
+public final class GroupPlan {
+  private final Moves moves;
+  private final Indexes indexes;
+  private final Map<String, Definition> relations;
+  private final List<Firing> firings;
+  private final Placement placement;
+  private final List<Copy> copies = new ArrayList<>();
+  private final List<Draft> drafts = new ArrayList<>();
+  private final int firstStore;
+
+  private record Copy(String relation, List<Integer> route) {}
+
+  private GroupPlan(List<Definition> group, Moves moves, Indexes indexes, int firstStore) {
+    this.moves = moves;
+    this.indexes = indexes;
+    this.firstStore = firstStore;
+    Splitting splitting = new Splitting(group, moves);
+    relations = splitting.relations();
+    firings = splitting.firings();
+    placement = new Placement(relations, firings, moves);
+    for (String name : relations.keySet()) {
+      placement.routes(name).forEach(route -> copies.add(new Copy(name, route)));
+    }
+    // Recursive clauses choose their indexes first, and the others make do with those if they can.
+    firings.stream()
+        .sorted(Comparator.comparing(firing -> firing instanceof Firing.Once))
+        .forEach(this::draft);
+  }
+
+  /**
+   * Adds the group to the stage, sealing the wanted relations, or else requests the indexes that it
+   * has to wait for.
+   */
+  public static void plan(
+      List<Definition> group, Set<String> wanted, Moves moves, Indexes indexes, Stage stage) {
+    GroupPlan plan = new GroupPlan(group, moves, indexes, stage.nextStore());
+    if (plan.drafts.stream().flatMap(draft -> draft.indexes().stream()).allMatch(Index::isBuilt)) {
+      plan.addTo(stage, wanted);
+    }
+  }
+
+  private void draft(Firing firing) {
+    switch (firing) {
+      case Firing.Once(Clause clause) -> keep(moves.best(clause));
+      case Firing.Linear(Clause clause, Goal.Match match) ->
+          keep(
+              JoinOrder.cheapest(
+                  placement.routes(match.atom().relation()).stream()
+                      .map(route -> moves.fired(clause, match, store(match, route), route))
+                      .toList(),
+                  moves));
+      case Firing.Symmetric join -> {
+        keep(side(join, join.left(), join.right()));
+        keep(side(join, join.right(), join.left()));
+      }
+    }
+  }
+
+  private Draft side(Firing.Symmetric join, Goal.Match fired, Goal.Match other) {
+    List<Integer> route = join.key(fired);
+    Draft draft = moves.fired(join.clause(), fired, store(fired, route), route);
+    draft.meet(other, store(other, join.key(other)), join.key(other));
+    return JoinOrder.cheapest(List.of(draft), moves);
+  }
+
+  private void keep(Draft draft) {
+    draft.indexes().forEach(indexes::request);
+    drafts.add(draft);
+  }
+
+  private int store(Goal.Match match, List<Integer> route) {
+    return firstStore + copies.indexOf(new Copy(match.atom().relation(), route));
+  }
+
+  private int firstStoreOf(String relation) {
+    return firstStore + copies.indexOf(new Copy(relation, placement.routes(relation).getFirst()));
+  }
+
+  private void addTo(Stage stage, Set<String> wanted) {
+    for (Definition relation : relations.values()) {
+      List<List<Integer>> routes = placement.routes(relation.name());
+      int first = addFirstCopy(stage, relation, wanted.contains(relation.name()));
+      routes.stream().skip(1).forEach(route -> addOtherCopy(stage, relation, first, route));
+    }
+    drafts.forEach(draft -> draft.finish(stage, firstStoreOf(draft.clause().head().relation())));
+  }
+
+  private int addFirstCopy(Stage stage, Definition relation, boolean wanted) {
+    String name = relation.name();
+    List<Integer> columns = placement.routes(name).getFirst();
+    Route route = new Route.Hashed(columns);
+    List<Integer> key = relation.merge() == Merge.SET ? columns : relation.keyColumns();
+    Seal seal = new Seal(name, key, relation.role(), Optional.empty());
+    if (relation.form() instanceof Definition.Keyed keyed) {
+      route = keyed.route();
+      seal = new Seal(name, Lists.upTo(keyed.keyColumns()), keyed.role(), keyed.reduction());
+    }
+    boolean fires =
+        firings.stream().anyMatch(firing -> firing.clause().relationsRead().contains(name));
+    double derived = 0;
+    double possible = 0;
+    for (Draft draft : drafts) {
+      Atom head = draft.clause().head();
+      if (head.relation().equals(name)) {
+        derived += draft.flow().rows();
+        possible += draft.flow().domain(head.at(relation.keyColumns()));
+      }
+    }
+    // Collecting is quicker, but holds every repeat until the end.
+    boolean fewRepeats = derived < Math.min(possible * Moves.MANY_REPEATS, moves.growingRows() * 2);
+    boolean collects =
+        relation.merge() == Merge.SET && !fires && (fewRepeats || seal.reduction().isPresent());
+    return stage.add(
+        new Store(
+            Stage.shown(name),
+            relation.types(),
+            collects ? Merge.COLLECT : relation.merge(),
+            route,
+            placement.isJoined(name) ? List.of(columns) : List.of(),
+            wanted ? Optional.of(seal) : Optional.empty()),
+        fires ? moves.growingRows() : Math.min(derived, possible));
+  }
+
+  /** It is fed by the first, which has already removed the repeats and counted the witnesses. */
+  private void addOtherCopy(Stage stage, Definition relation, int first, List<Integer> route) {
+    List<Type> types = relation.sealedTypes();
+    Store store =
+        new Store(
+            Stage.shown(relation.name()),
+            types,
+            relation.merge() == Merge.COUNT ? Merge.MAX : relation.merge(),
+            new Route.Hashed(route),
+            List.of(route),
+            Optional.empty());
+    stage.copy(
+        types,
+        Lists.upTo(types.size()),
+        bindings -> List.of(new Source.Fired(first, bindings)),
+        stage.add(store, moves.growingRows()));
+  }
+}

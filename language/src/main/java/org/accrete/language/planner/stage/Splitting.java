@@ -1,0 +1,90 @@
+package org.accrete.language.planner.stage;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
+
+/**
+ * Cuts clauses until none joins more than two growing relations, and those two directly. What has
+ * been joined before a cut is kept in a supplementary relation. That may come to hold values that
+ * have since improved, which is sound because the compiler allows only monotone uses of them.
+ */
+final class Splitting {
+  private final Moves moves;
+  private final Map<String, Definition> relations = new LinkedHashMap<>();
+  private final List<Firing> firings = new ArrayList<>();
+
+  Splitting(List<Definition> group, Moves moves) {
+    this.moves = moves;
+    group.forEach(definition -> relations.put(definition.name(), definition));
+    group.forEach(definition -> definition.clauses().forEach(this::split));
+  }
+
+  /** The group's relations and the supplementary ones, by name. */
+  Map<String, Definition> relations() {
+    return relations;
+  }
+
+  List<Firing> firings() {
+    return firings;
+  }
+
+  private void split(Clause clause) {
+    List<Goal.Match> growing = clause.matches(relations.keySet());
+    if (growing.size() <= 1) {
+      firings.add(
+          growing.isEmpty()
+              ? new Firing.Once(clause)
+              : new Firing.Linear(clause, growing.getFirst()));
+      return;
+    }
+    List<Draft> starts =
+        growing.stream().map(match -> moves.fired(clause, match, -1, List.of())).toList();
+    List<List<Goal>> cuts = JoinOrder.cheapest(starts, moves).cuts();
+    List<Goal> done = Lists.without(clause.body(), cuts.getFirst());
+    Goal.Match left = growing.stream().filter(done::contains).findFirst().orElseThrow();
+    if (!joinsDirectly(left, done, (Goal.Match) cuts.getFirst().getFirst())) {
+      Clause first = clause.with(supplement(clause, done, cuts.getFirst()), done);
+      firings.add(new Firing.Linear(first, left));
+      left = new Goal.Match(first.head());
+      done = List.of(left);
+    }
+    for (int cut = 0; cut < cuts.size(); cut++) {
+      boolean last = cut == cuts.size() - 1;
+      List<Goal> later = last ? List.of() : cuts.get(cut + 1);
+      List<Goal> body = Lists.concat(done, Lists.without(cuts.get(cut), later));
+      Atom head = last ? clause.head() : supplement(clause, body, later);
+      Goal.Match right = (Goal.Match) cuts.get(cut).getFirst();
+      firings.add(new Firing.Symmetric(clause.with(head, body), left, right));
+      left = new Goal.Match(head);
+      done = List.of(left);
+    }
+  }
+
+  /** Whether the first atom can be stored as it is, with the tests on it made at each firing. */
+  private static boolean joinsDirectly(Goal.Match left, List<Goal> done, Goal.Match right) {
+    List<Goal> between = Lists.minus(done, left);
+    return between.stream().noneMatch(goal -> goal.multiplies() || goal instanceof Goal.Absent)
+        && between.stream()
+            .filter(goal -> !goal.reads().isEmpty())
+            .allMatch(goal -> Collections.disjoint(goal.binds(), right.binds()));
+  }
+
+  /** Defines a relation of the variables that are bound before a cut and needed after it. */
+  private Atom supplement(Clause clause, List<Goal> done, List<Goal> later) {
+
+    String name = clause.head().relation() + ".joined" + relations.size();
+    Atom atom = Atom.of(name, clause.passed(done, later));
+    relations.put(
+        name, new Definition(name, atom.types(), Merge.SET, new Definition.Free(), List.of()));
+    return atom;
+  }
+}

@@ -1,0 +1,133 @@
+package org.accrete.language.planner.stage;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Function;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Step;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.plan.Table;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.extent.Index;
+
+/** A {@link StagePlan} being put together, with what is needed besides to explain it. */
+public final class Stage {
+  /** Begins a part of a relation's name that is only there to tell versions apart. */
+  public static final String VERSION = "~";
+
+  private final Map<Long, Table> inputs = new TreeMap<>();
+  private final Map<Long, String> inputNames = new HashMap<>();
+  private final List<Store> stores = new ArrayList<>();
+  private final List<Double> expectedRows = new ArrayList<>();
+  private final List<Pipeline> pipelines = new ArrayList<>();
+  private final List<Names> names = new ArrayList<>();
+
+  /** What a pipeline calls its registers, and the table it scans, which may have several names. */
+  public record Names(List<String> registers, String scanned) {}
+
+  /** What people are shown of a relation's name. */
+  static String shown(String name) {
+    return name.replaceAll(VERSION + "[\\w-]+|^" + Extent.KEPT + "(.*\\)|[^.]*)\\.", "");
+  }
+
+  int nextStore() {
+    return stores.size();
+  }
+
+  public int add(Store store, double rows) {
+    stores.add(store);
+    expectedRows.add(rows);
+    return stores.size() - 1;
+  }
+
+  public void add(Pipeline pipeline, List<String> registers) {
+    pipelines.add(pipeline);
+    names.add(
+        new Names(
+            registers,
+            pipeline.source() instanceof Source.Scan scan ? inputName(scan.table()) : ""));
+  }
+
+  void read(Table table, String name) {
+    inputs.put(table.id(), table);
+    inputNames.put(table.id(), shown(name));
+  }
+
+  List<Source> scan(Extent extent, List<Binding> bindings) {
+    extent.tables().forEach(table -> read(table, extent.name()));
+    return extent.feeds().stream().map(feed -> feed.source(bindings)).toList();
+  }
+
+  /** Adds pipelines that emit some columns of their sources as they are. */
+  void copy(
+      List<Type> types,
+      List<Integer> columns,
+      Function<List<Binding>, List<Source>> sources,
+      int store) {
+    List<Integer> registers = Lists.upTo(columns.size());
+    List<Binding> bindings =
+        registers.stream().map(register -> new Binding(columns.get(register), register)).toList();
+    for (Source source : sources.apply(bindings)) {
+      add(
+          new Pipeline(Clause.NO_RULE, types, source, List.of(new Step.Emit(store, registers))),
+          columns.stream().map(column -> "column " + (column + 1)).toList());
+    }
+  }
+
+  public void build(Index index) {
+    Extent extent = index.extent();
+    Table table = index.table();
+    Seal.Role role = extent.isShared() ? new Seal.Kept(extent.sources()) : new Seal.Working();
+    Store store =
+        new Store(
+            "index of " + shown(extent.name()),
+            table.types(),
+            index.rows() * Moves.MANY_REPEATS < extent.rows() ? Merge.SET : Merge.COLLECT,
+            table.route(),
+            List.of(),
+            Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
+    copy(
+        table.types(),
+        index.columns(),
+        bindings -> scan(extent, bindings),
+        add(store, index.rows()));
+  }
+
+  public StagePlan plan() {
+    String title =
+        stores.stream()
+            .filter(store -> store.seal().isPresent())
+            .map(Store::name)
+            .distinct()
+            .collect(joining(", "));
+    return new StagePlan(
+        title, List.copyOf(inputs.values()), List.copyOf(stores), List.copyOf(pipelines));
+  }
+
+  public String inputName(long table) {
+    return Objects.requireNonNull(inputNames.get(table));
+  }
+
+  public long expectedRows(int store) {
+    return Math.max(2, Math.round(expectedRows.get(store)));
+  }
+
+  public Names names(int pipeline) {
+    return names.get(pipeline);
+  }
+}
