@@ -260,13 +260,13 @@ components:
     token: {type: http, scheme: bearer}
   responses:
     Problem:
-      description: Why not. Only 503 (unavailable) is worth repeating.
+      description: Why not. Only 503 is worth repeating.
       content:
         application/json:
           schema:
             type: object
             properties:
-              kind: {enum: [invalid, unauthenticated, forbidden, not_found, failed, unavailable]}
+              kind: {enum: [invalid, unauthenticated, forbidden, not_found, failed, unavailable, stalled]}
               message: *string
               diagnostics:
                 type: array

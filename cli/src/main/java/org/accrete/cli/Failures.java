@@ -19,6 +19,7 @@ import org.accrete.cli.terminal.Failure;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.ClusterError;
 import org.accrete.cluster.StartFailure;
+import org.accrete.cluster.api.Problem;
 import org.accrete.language.program.ProgramError;
 import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.UnmatchedArgumentException;
@@ -28,6 +29,9 @@ public final class Failures {
   /** What {@code --json} prints instead of a result. */
   record Report(String error, int exitCode) {}
 
+  /** The same, for a query that cannot go on because the coordinators have no quorum. */
+  record Stall(String state, String reason, String error, int exitCode) {}
+
   private Failures() {}
 
   /** Tells the user, and returns the exit code. */
@@ -35,7 +39,10 @@ public final class Failures {
     Report report = describe(failure);
     boolean beginsWithPlace = failure instanceof ProgramError || failure instanceof InputError;
     terminal.warn((beginsWithPlace ? "" : "error: ") + report.error());
-    terminal.result(report, "");
+    boolean stalled = failure instanceof ClusterError error && error.kind() == Problem.Kind.STALLED;
+    terminal.result(
+        stalled ? new Stall("stalled", report.error(), report.error(), report.exitCode()) : report,
+        "");
     if (System.getenv("ACCRETE_DEBUG") != null) {
       StringWriter trace = new StringWriter();
       failure.printStackTrace(new PrintWriter(trace));
@@ -75,7 +82,7 @@ public final class Failures {
     return switch (refusal.kind()) {
       case INVALID, NOT_FOUND, UNAUTHENTICATED, FORBIDDEN -> BAD_INPUT;
       case FAILED -> FAILED;
-      case UNAVAILABLE -> UNAVAILABLE;
+      case UNAVAILABLE, STALLED -> UNAVAILABLE;
     };
   }
 

@@ -55,6 +55,7 @@ final class Call {
   private final Map<String, String> complaints = new LinkedHashMap<>();
   private final Set<String> triedThisRound = new HashSet<>();
   private final Set<String> absent = new HashSet<>();
+  private volatile boolean stalled;
   private long nextMoveNanos = System.nanoTime();
   private long lastHeardNanos = System.nanoTime();
 
@@ -179,7 +180,10 @@ final class Call {
       Reply reply = transport.exchange(node, what, attempt);
       if (reply.status() != 200) {
         ClusterError error = ClusterError.of(reply);
-        if (error.kind() == Problem.Kind.UNAVAILABLE) {
+        if (error.kind().status() == Problem.Kind.UNAVAILABLE.status()) {
+          if (error.kind() == Problem.Kind.STALLED) {
+            stalled = true;
+          }
           return new Missed(node, error.getMessage(), false);
         }
       }
@@ -202,6 +206,11 @@ final class Call {
             .limit(MOST_COMPLAINTS_SHOWN)
             .map(complaint -> "\n  " + complaint.getKey() + ": " + complaint.getValue())
             .collect(joining());
+    if (stalled) {
+      return new ClusterError(
+          Problem.Kind.STALLED,
+          "the query is stalled" + nodes + "\nIt goes on when they are back.");
+    }
     return new ClusterError(
         Problem.Kind.UNAVAILABLE,
         absent.containsAll(complaints.keySet())

@@ -11,6 +11,7 @@ import org.accrete.control.state.Identity;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
+import org.accrete.control.state.Stage;
 import org.accrete.control.tree.Relay;
 import org.accrete.control.tree.Replica;
 import org.accrete.engine.Engine;
@@ -34,6 +35,7 @@ final class Foreman {
   private Briefing briefing = new Briefing(new Catalogue().roster());
   private Roster roster = briefing.roster();
   private volatile Manifest manifest = Manifest.UNKNOWN;
+  private volatile List<Long> running = List.of();
   private List<Seats> seats = List.of();
   private boolean admitted;
   private long briefedVersion;
@@ -55,6 +57,11 @@ final class Foreman {
   /** Safe for any thread. */
   Manifest manifest() {
     return manifest;
+  }
+
+  /** Whether the query had a stage running when this node last heard. Safe for any thread. */
+  boolean wasRunning(long query) {
+    return running.contains(query);
   }
 
   /** Whether the leader may be waiting for this node's next report. */
@@ -92,6 +99,7 @@ final class Foreman {
       router.update(state.all(Member.class).stream().map(Member::id).toList(), next.liveIds());
       seats = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
     }
+    running = state.all(Stage.class).stream().map(Stage::query).toList();
     manifest = briefing.manifest(state, briefedVersion);
     storage.update(manifest);
     if (!next.placement().isEmpty()) {

@@ -109,7 +109,11 @@ public final class Node implements Network.Receiver {
     calls = new Calls(self.incarnation(), settings.coordinators(), scheduler, network, mailbox);
     service =
         new Gateway(
-            calls, new Uploads(calls, scheduler, memory, storage), storage, foreman::manifest);
+            calls,
+            new Uploads(calls, scheduler, memory, storage),
+            storage,
+            foreman::manifest,
+            foreman::wasRunning);
     candidacy =
         consensus.map(
             quorum -> new Candidacy(office(settings, scheduler, wallClock, quorum, log), relay));

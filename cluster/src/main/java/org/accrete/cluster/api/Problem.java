@@ -10,7 +10,7 @@ import java.util.List;
  */
 public record Problem(Kind kind, String message, List<Diagnostic> diagnostics) {
 
-  /** What a client should do next. Only {@link #UNAVAILABLE} is worth trying again. */
+  /** What a client should do next. Only those with status 503 are worth trying again. */
   public enum Kind {
     /** The request, its program or its input is wrong. */
     INVALID(400),
@@ -20,7 +20,9 @@ public record Problem(Kind kind, String message, List<Diagnostic> diagnostics) {
     /** The operation was tried and failed, for instance on a full disk. */
     FAILED(500),
     /** No answer now: try again, here or at another node. */
-    UNAVAILABLE(503);
+    UNAVAILABLE(503),
+    /** As {@link #UNAVAILABLE}, about a query that was running when this node last heard. */
+    STALLED(503);
 
     private final int status;
 

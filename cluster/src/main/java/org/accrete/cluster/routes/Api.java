@@ -115,11 +115,13 @@ public final class Api implements Handler {
       case NOT_FOUND -> Reply.of(Problem.Kind.NOT_FOUND, message);
       case FORBIDDEN -> Reply.of(Problem.Kind.FORBIDDEN, message);
       case FAILED -> Reply.of(Problem.Kind.FAILED, message);
-      case UNAVAILABLE ->
-          Reply.of(
-              Problem.Kind.UNAVAILABLE,
-              message + site.obstacle().get().map(why -> "; " + why).orElse(""));
+      case UNAVAILABLE -> Reply.of(Problem.Kind.UNAVAILABLE, withObstacle(message));
+      case STALLED -> Reply.of(Problem.Kind.STALLED, withObstacle(message));
     };
+  }
+
+  private String withObstacle(String message) {
+    return message + site.obstacle().get().map(why -> "; " + why).orElse("");
   }
 
   private static Reply stranger() {

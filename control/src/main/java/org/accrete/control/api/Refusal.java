@@ -18,7 +18,13 @@ public final class Refusal extends RuntimeException {
     /** The operation failed, and repeating it as it is will not help. */
     FAILED,
     /** No answer now. The request may or may not have taken effect: repeat it. */
-    UNAVAILABLE
+    UNAVAILABLE,
+    /** As {@code UNAVAILABLE}, about a query that was running when this node last heard. */
+    STALLED;
+
+    public boolean isWorthRepeating() {
+      return this == UNAVAILABLE || this == STALLED;
+    }
   }
 
   private final Kind kind;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.base.columns.RowBlock;
@@ -34,9 +35,16 @@ public final class Gateway implements Service {
   private final Uploads uploads;
   private final Storage storage;
   private final Supplier<Manifest> manifest;
+  private final LongPredicate wasRunning;
 
-  /** Makes a gateway. The manifest must be safe to get on any thread. */
-  public Gateway(Calls calls, Uploads uploads, Storage storage, Supplier<Manifest> manifest) {
+  /** Makes a gateway. The manifest, and whether a query was running, are asked on any thread. */
+  public Gateway(
+      Calls calls,
+      Uploads uploads,
+      Storage storage,
+      Supplier<Manifest> manifest,
+      LongPredicate wasRunning) {
+    this.wasRunning = wasRunning;
     this.calls = calls;
     this.uploads = uploads;
     this.storage = storage;
@@ -106,7 +114,13 @@ public final class Gateway implements Service {
 
   @Override
   public CompletableFuture<QueryStatus> await(long query, Duration patience) {
-    return askStatus(new Request.Await(query, TimeUnit.NANOSECONDS.convert(patience)));
+    return askStatus(new Request.Await(query, TimeUnit.NANOSECONDS.convert(patience)))
+        .exceptionally(failure -> {
+          Refusal refusal = Refusal.of(failure);
+          throw refusal.kind() == Refusal.Kind.UNAVAILABLE && wasRunning.test(query)
+              ? new Refusal(Refusal.Kind.STALLED, refusal.getMessage())
+              : refusal;
+        });
   }
 
   @Override

@@ -77,8 +77,7 @@ final class Client {
                   cluster.timeline.after(
                       MILLISECOND,
                       () -> {
-                        if (failure != null
-                            && Refusal.of(failure).kind() != Refusal.Kind.UNAVAILABLE) {
+                        if (failure != null && !Refusal.of(failure).kind().isWorthRepeating()) {
                           reply.completeExceptionally(Refusal.of(failure));
                         } else if (failure != null || dice.chance(0.03)) {
                           again.complete(null);

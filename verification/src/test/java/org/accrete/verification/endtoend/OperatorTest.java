@@ -96,6 +96,22 @@ class OperatorTest {
     }
   }
 
+  @Test
+  void withNoQuorumAQueryIsStalledAndGoesOnWhenItReturns() throws Exception {
+    JsonNode nodes = shell.json("cluster start --dir cluster --nodes 3" + SMALL).get("nodes");
+    loadRoads();
+    shell.write("endless.dl", ".decl n(min x: number) .output n n(0). n(x - 1) :- n(x).");
+    String id = shell.json("query endless.dl --dataset roads --detach").get("id").asText();
+    shell.until("status " + id, now -> now.at("/progress/pending").isNumber());
+    for (int lost = 0; lost < 2; lost++) {
+      ProcessHandle.of(nodes.get(lost).get("pid").asLong()).orElseThrow().destroyForcibly();
+    }
+    shell.run("status " + id).expect(3, "stalled", nodes.get(0).get("id").asText());
+
+    shell.json("cluster start --dir cluster");
+    shell.until("status " + id, now -> now.get("state").asText().equals("running"));
+  }
+
   private static void wipe(Path folder) throws IOException {
     try (Stream<Path> files = Files.walk(folder)) {
       files.sorted(Comparator.reverseOrder()).forEach(file -> assertTrue(file.toFile().delete()));

@@ -29,7 +29,8 @@ public record Target(List<String> addresses, String operatorToken, Optional<SSLC
         client.cluster();
         return client;
       } catch (ClusterError error) {
-        if (error.kind() != Problem.Kind.UNAVAILABLE || Thread.currentThread().isInterrupted()) {
+        if (error.kind().status() != Problem.Kind.UNAVAILABLE.status()
+            || Thread.currentThread().isInterrupted()) {
           throw error;
         }
       }
