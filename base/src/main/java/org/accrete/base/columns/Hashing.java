@@ -39,10 +39,14 @@ public final class Hashing {
 
   /** Hashes a symbol's bytes. */
   public static long bytes(byte[] bytes) {
-    long hash = extend(SEED, bytes.length);
-    for (int start = 0; start < bytes.length; start += Long.BYTES) {
+    return bytes(bytes, 0, bytes.length);
+  }
+
+  static long bytes(byte[] bytes, int from, int to) {
+    long hash = extend(SEED, to - from);
+    for (int start = from; start < to; start += Long.BYTES) {
       long word = 0;
-      for (int i = Math.min(bytes.length, start + Long.BYTES) - 1; i >= start; i--) {
+      for (int i = Math.min(to, start + Long.BYTES) - 1; i >= start; i--) {
         word = word << 8 | (bytes[i] & 0xFF);
       }
       hash = extend(hash, word);

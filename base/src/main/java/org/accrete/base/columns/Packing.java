@@ -4,7 +4,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.util.Arrays;
 
 /**
  * One column of values as bytes, for sockets and checkpoints. Everything is little-endian.
@@ -32,8 +31,7 @@ public final class Packing {
   public static void write(ByteSink out, Type type, long[] values, int rows, Symbols symbols) {
     if (type == Type.SYMBOL) {
       for (int row = 0; row < rows; row++) {
-        byte[] bytes = symbols.bytes(values[row]);
-        out.putInt(bytes.length).put(bytes);
+        symbols.write(values[row], out.putInt(symbols.length(values[row])));
       }
       return;
     }
@@ -60,11 +58,7 @@ public final class Packing {
   /** Reads into {@code values[0..rows)} from a little-endian buffer that wraps a whole array. */
   public static void read(ByteBuffer in, Type type, long[] values, int rows, Symbols symbols) {
     if (type == Type.SYMBOL) {
-      for (int row = 0; row < rows; row++) {
-        int length = in.getInt();
-        int start = skip(in, length);
-        values[row] = symbols.intern(Arrays.copyOfRange(in.array(), start, start + length));
-      }
+      readSymbols(in, values, rows, symbols);
       return;
     }
     int width = in.get();
@@ -86,6 +80,20 @@ public final class Packing {
         value = value << 8 | (bytes[at + i] & 0xFF);
       }
       values[row] = base + value;
+    }
+  }
+
+  private static void readSymbols(ByteBuffer in, long[] values, int rows, Symbols symbols) {
+    int first = in.position();
+    for (int row = 0; row < rows; row++) {
+      int start = skip(in, in.getInt());
+      values[row] = Hashing.bytes(in.array(), start, in.position());
+    }
+    symbols.prepareFor(values, rows);
+    in.position(first);
+    for (int row = 0; row < rows; row++) {
+      int start = skip(in, in.getInt());
+      values[row] = symbols.intern(values[row], in.array(), start, in.position());
     }
   }
 

@@ -2,39 +2,74 @@ package org.accrete.base.columns;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.nio.ByteBuffer;
 import java.util.Arrays;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
 
 /**
  * A dictionary that lets symbols travel through primitive columns. Safe for any thread.
  *
  * <p>An id means nothing outside its dictionary: whatever leaves the node or reaches a disk carries
  * the bytes. The id's high half is a hash of the bytes, so that routing needs no look-up; its low
- * half is a serial number, so that a hash is never taken for an identity.
+ * half is their address, so that a hash is never taken for an identity.
  */
 public final class Symbols {
   static final long CONTENT_BITS = 0xFFFFFFFF00000000L;
-  private static final int ENTRY_OVERHEAD_BYTES = 144;
+  private static final long NONE = 0;
 
-  private final ConcurrentHashMap<ByteBuffer, Long> ids = new ConcurrentHashMap<>();
-  private volatile byte[][] contents = new byte[16][];
+  private final SymbolPages pages = new SymbolPages();
+
+  /** Open addressing, at most half full. Read without the lock: a slot is only ever filled. */
+  private volatile AtomicLongArray ids = new AtomicLongArray(16);
+
   private int size;
-  private long heapBytes;
 
-  /** Returns the id of these bytes, which the caller must not change afterwards. */
+  /** Holds the result of reads that are made only to warm the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
   public long intern(byte[] bytes) {
-    ByteBuffer key = ByteBuffer.wrap(bytes);
-    Long known = ids.get(key);
-    return known != null ? known : ids.computeIfAbsent(key, _ -> add(bytes));
+    return intern(Hashing.bytes(bytes), bytes, 0, bytes.length);
   }
 
   public long intern(String text) {
     return intern(text.getBytes(UTF_8));
   }
 
+  /** Returns the id of {@code source[from..to)}, whose {@link Hashing#bytes} is the hash. */
+  long intern(long hash, byte[] source, int from, int to) {
+    long known = find(hash, source, from, to);
+    return known != NONE ? known : add(hash, source, from, to);
+  }
+
+  /** Overlaps the cache misses that interning these would otherwise meet one after another. */
+  void prepareFor(long[] hashes, int count) {
+    AtomicLongArray table = ids;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += table.getPlain(home(hashes[i], table));
+    }
+    for (int i = 0; i < count; i++) {
+      sum += pages.end((int) table.getAcquire(home(hashes[i], table)));
+    }
+    touched = sum;
+  }
+
+  /** A copy of the symbol's bytes. */
   public byte[] bytes(long id) {
-    return contents[(int) id];
+    int address = (int) id;
+    return Arrays.copyOfRange(pages.page(address), SymbolPages.start(address), pages.end(address));
+  }
+
+  /** In bytes. */
+  public int length(long id) {
+    return pages.end((int) id) - SymbolPages.start((int) id);
+  }
+
+  /** Appends the symbol's bytes. */
+  void write(long id, ByteSink out) {
+    int address = (int) id;
+    int at = out.claim(length(id));
+    System.arraycopy(pages.page(address), SymbolPages.start(address), out.array(), at, length(id));
   }
 
   public String text(long id) {
@@ -43,19 +78,67 @@ public final class Symbols {
 
   /** Orders two symbols by their bytes. */
   public int compare(long left, long right) {
-    return Arrays.compareUnsigned(bytes(left), bytes(right));
+    int address = (int) right;
+    return compare(left, pages.page(address), SymbolPages.start(address), pages.end(address));
+  }
+
+  private int compare(long id, byte[] other, int from, int to) {
+    int address = (int) id;
+    return Arrays.compareUnsigned(
+        pages.page(address), SymbolPages.start(address), pages.end(address), other, from, to);
   }
 
   /** Roughly how much heap the dictionary holds. */
   public synchronized long heapBytes() {
-    return heapBytes;
+    return pages.heapBytes() + (long) ids.length() * Long.BYTES;
   }
 
-  private synchronized long add(byte[] bytes) {
-    byte[][] grown = size < contents.length ? contents : Arrays.copyOf(contents, size * 2);
-    grown[size] = bytes;
-    contents = grown;
-    heapBytes += bytes.length + ENTRY_OVERHEAD_BYTES;
-    return (Hashing.bytes(bytes) & CONTENT_BITS) | size++;
+  private long find(long hash, byte[] source, int from, int to) {
+    AtomicLongArray table = ids;
+    for (int slot = home(hash, table); ; slot = next(slot, table)) {
+      long id = table.getAcquire(slot);
+      if (id == NONE || (((id ^ hash) & CONTENT_BITS) == 0 && compare(id, source, from, to) == 0)) {
+        return id;
+      }
+    }
+  }
+
+  private synchronized long add(long hash, byte[] source, int from, int to) {
+    long id = find(hash, source, from, to);
+    if (id == NONE) {
+      id = (hash & CONTENT_BITS) | Integer.toUnsignedLong(pages.add(source, from, to));
+      if (++size > ids.length() / 2) {
+        grow();
+      }
+      place(id, ids);
+    }
+    return id;
+  }
+
+  private void grow() {
+    AtomicLongArray old = ids;
+    AtomicLongArray grown = new AtomicLongArray(old.length() * 2);
+    for (int slot = 0; slot < old.length(); slot++) {
+      if (old.getPlain(slot) != NONE) {
+        place(old.getPlain(slot), grown);
+      }
+    }
+    ids = grown;
+  }
+
+  private static void place(long id, AtomicLongArray table) {
+    int slot = home(id, table);
+    while (table.getPlain(slot) != NONE) {
+      slot = next(slot, table);
+    }
+    table.setRelease(slot, id);
+  }
+
+  private static int home(long hashOrId, AtomicLongArray table) {
+    return (int) (hashOrId >>> Integer.SIZE) & (table.length() - 1);
+  }
+
+  private static int next(int slot, AtomicLongArray table) {
+    return (slot + 1) & (table.length() - 1);
   }
 }

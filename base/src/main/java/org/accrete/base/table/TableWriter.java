@@ -132,7 +132,7 @@ public final class TableWriter {
         .forEachOrdered(column -> columns[column] = fields.removeFirst());
 
     Field symbolStarts = place(symbolPlaces.size() + 1, List.of(upTo(Long.MAX_VALUE))).getFirst();
-    size += symbolPlaces.keySet().stream().mapToLong(id -> symbols.bytes(id).length).sum();
+    size += symbolPlaces.keySet().stream().mapToLong(symbols::length).sum();
     return new Header(
         rows.size(),
         groups,

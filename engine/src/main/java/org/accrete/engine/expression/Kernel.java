@@ -67,7 +67,7 @@ interface Kernel {
       case TO_FLOAT -> ConversionKernels.of(type, Type.FLOAT, symbols);
       case TO_STRING -> ConversionKernels.of(type, Type.SYMBOL, symbols);
       case CAT -> checked(new SymbolKernels(symbols)::concatenate);
-      case STRLEN -> total((symbol, _) -> symbols.bytes(symbol).length);
+      case STRLEN -> total((symbol, _) -> symbols.length(symbol));
       case CONTAINS -> total(new SymbolKernels(symbols)::contains);
       case MATCH -> checked(new SymbolKernels(symbols)::match);
       case SUBSTR -> throw undefined(operator);
