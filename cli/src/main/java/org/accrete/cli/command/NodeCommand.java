@@ -1,7 +1,6 @@
 package org.accrete.cli.command;
 
 import java.io.IOException;
-import java.net.InetAddress;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -128,8 +127,8 @@ final class NodeCommand extends Subcommand {
   }
 
   private NodeSettings settings(Layout.Settings sized) throws IOException {
-    String advertised = advertised();
     coordinators.forEach(each -> requireAddress("--coordinators", each));
+    String advertised = advertised();
     NodeSettings.Encryption encryption =
         tls
             ? NodeSettings.Encryption.ALWAYS
@@ -141,7 +140,7 @@ final class NodeCommand extends Subcommand {
         listen,
         advertised,
         coordinators,
-        hostId != null ? hostId : advertised.substring(0, advertised.lastIndexOf(':')),
+        hostId != null ? hostId : NodeName.host(advertised),
         sized.threads(),
         sized.memoryBytes(),
         Math.max(expectedNodes, coordinators.size()),
@@ -155,8 +154,7 @@ final class NodeCommand extends Subcommand {
     requireAddress("--listen", listen);
     String port = listen.substring(listen.lastIndexOf(':'));
     if (advertise == null) {
-      boolean everywhere = listen.startsWith("0.0.0.0:") || listen.startsWith("[::]:");
-      return everywhere ? InetAddress.getLocalHost().getHostName() + port : listen;
+      return NodeName.of(listen, coordinators);
     }
     String address = advertise.matches(".*:[0-9]+") ? advertise : advertise + port;
     requireAddress("--advertise", address);

@@ -15,6 +15,8 @@ import org.accrete.cli.terminal.Failure;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.client.HttpTransport;
+import org.accrete.client.Transport;
+import org.accrete.client.UpgradingTransport;
 import org.accrete.cluster.security.Credentials;
 import org.accrete.cluster.security.Tls;
 import org.jspecify.annotations.Nullable;
@@ -58,8 +60,18 @@ public record Whereabouts(List<String> addresses, boolean tls, Optional<ClusterF
     Credentials credentials =
         new Credentials(
             folder.map(ClusterFolder::credentials).orElseGet(() -> Home.credentialsFor(addresses)));
-    Optional<SSLContext> context = tls ? Optional.of(trust(credentials)) : Optional.empty();
-    return new Client(new HttpTransport(token(credentials), context), addresses, patience());
+    return new Client(transport(credentials), addresses, patience());
+  }
+
+  private Transport transport(Credentials credentials) throws IOException {
+    String token = token(credentials);
+    if (tls) {
+      return new HttpTransport(token, Optional.of(trust(credentials)));
+    }
+    Transport plain = new HttpTransport(token, Optional.empty());
+    return folder.isEmpty() && Files.isReadable(certificate(credentials))
+        ? new UpgradingTransport(plain, new HttpTransport(token, Optional.of(trust(credentials))))
+        : plain;
   }
 
   /** With no token at all, the cluster is still asked: it may be down, or say how to get one. */
@@ -68,9 +80,13 @@ public record Whereabouts(List<String> addresses, boolean tls, Optional<ClusterF
     return given != null ? given.strip() : credentials.exist() ? credentials.operatorToken() : "";
   }
 
-  private static SSLContext trust(Credentials credentials) throws IOException {
+  private static Path certificate(Credentials credentials) {
     String given = System.getenv("ACCRETE_CERTIFICATE");
-    Path certificate = given != null ? Path.of(given) : credentials.certificate();
+    return given != null ? Path.of(given) : credentials.certificate();
+  }
+
+  private static SSLContext trust(Credentials credentials) throws IOException {
+    Path certificate = certificate(credentials);
     if (!Files.isReadable(certificate)) {
       throw new Failure(
           Failure.UNAVAILABLE,
