@@ -35,7 +35,7 @@ final class QueryOptions {
   @Option(
       names = "--time-limit",
       paramLabel = "TIME",
-      description = "Fail after this long, such as 10m.")
+      description = "Fail after this long, such as 10m. Default: 24h.")
   private @Nullable Duration timeLimit;
 
   @Option(

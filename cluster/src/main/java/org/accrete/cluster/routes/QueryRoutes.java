@@ -28,6 +28,9 @@ import org.accrete.language.program.Program;
 final class QueryRoutes {
   private static final double MAX_WAIT_SECONDS = 60;
 
+  /** A forgotten negative cycle never grows, so only time can end it. */
+  private static final double USUAL_TIME_LIMIT_SECONDS = 24 * 3600;
+
   private final Service service;
   private final ClusterRoutes cluster;
   private final Answers answers;
@@ -111,7 +114,11 @@ final class QueryRoutes {
         Optional.ofNullable(given.dataset()),
         facts(given, program),
         Optional.ofNullable(given.saveAs()),
-        (long) Math.ceil(1000 * Objects.requireNonNullElse(given.timeLimitSeconds(), 0.0)),
+        (long)
+            Math.ceil(
+                1000
+                    * Objects.requireNonNullElse(
+                        given.timeLimitSeconds(), USUAL_TIME_LIMIT_SECONDS)),
         Objects.requireNonNullElse(given.memoryLimitBytes(), 0L));
   }
 

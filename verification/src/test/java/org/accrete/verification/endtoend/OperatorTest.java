@@ -152,6 +152,39 @@ class OperatorTest {
   }
 
   @Test
+  void aClientOnLoopbackFindsOutThatItsNodeUsesTls() throws Exception {
+    int port;
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      port = free.getLocalPort();
+    }
+    String names = " --listen 127.0.0.1:" + port + " --coordinators localhost:" + port;
+    Process process = shell.start("node --data data --tls" + names + SMALL);
+    try {
+      Shell remote = shell.with("ACCRETE_CLUSTER", "127.0.0.1:" + port);
+      JsonNode status = remote.until("cluster status", now -> now.get("ready").asBoolean());
+      assertEquals("https://localhost:" + port + "/", status.get("url").asText());
+    } finally {
+      process.destroyForcibly().waitFor();
+    }
+  }
+
+  @Test
+  void anEndlessRecursionStopsAtTheUsualQuotaAndHarmsNoNode() throws Exception {
+    shell.json("cluster start --dir cluster --nodes 1 --threads 2 --memory 256M");
+    shell.write(
+        "endless.dl",
+        """
+        .decl tree(node: number)
+        .output tree
+        tree(1).
+        tree((x * 8 + i) % 1000000000039) :- tree(x), i = range(0, 8).
+        """);
+    shell.run("query endless.dl").expect(1, "relation tree grew", "quota");
+    loadRoads();
+    queryRoads();
+  }
+
+  @Test
   void theDemoLosesAWorkerMidQueryAndCleansUp() throws Exception {
     Files.createDirectory(shell.path("tmp"));
     JsonNode demo = shell.with("TMPDIR", shell.path("tmp").toString()).json("demo");
