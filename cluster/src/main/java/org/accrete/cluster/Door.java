@@ -7,14 +7,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.net.ssl.SSLContext;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.security.Credentials;
+import org.accrete.cluster.security.NodeTls;
 import org.accrete.cluster.security.Tls;
 import org.accrete.cluster.security.Tokens;
 
 /** Where a node listens and what guards it, checked before anything is started. */
-record Door(InetSocketAddress address, Tokens tokens, Optional<SSLContext> tls) {
+record Door(InetSocketAddress address, Tokens tokens, Optional<NodeTls> tls) {
   private static final Pattern ADDRESS = Pattern.compile("(.+):([0-9]{1,5})");
 
   static Door of(NodeSettings settings) throws StartFailure {

@@ -2,6 +2,7 @@ package org.accrete.cluster.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.netty.handler.ssl.SslContextBuilder;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -23,6 +24,7 @@ import javax.net.ssl.TrustManager;
  */
 public final class Tls {
   private static final String ALIAS = "accrete";
+  private static final String PROTOCOL = "TLSv1.3";
 
   /** The format insists on one. The file's permissions are what protects the key. */
   private static final String PASSWORD = "accrete";
@@ -30,13 +32,17 @@ public final class Tls {
   private Tls() {}
 
   /** For a node: presents the cluster's key, and trusts only it. */
-  public static SSLContext forNode(Credentials credentials) throws IOException {
+  public static NodeTls forNode(Credentials credentials) throws IOException {
     try {
       KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
       keys.init(keyStore(credentials), PASSWORD.toCharArray());
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(keys.getKeyManagers(), trusting(credentials.certificate()), null);
-      return context;
+      return new NodeTls(
+          SslContextBuilder.forClient()
+              .protocols(PROTOCOL)
+              .trustManager(trusting(credentials.certificate()))
+              .endpointIdentificationAlgorithm(null)
+              .build(),
+          SslContextBuilder.forServer(keys).protocols(PROTOCOL).build());
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use the key in " + credentials.keyStore(), e);
     }
@@ -45,8 +51,8 @@ public final class Tls {
   /** For a client: trusts only the cluster whose certificate is in this file. */
   public static SSLContext forClient(Path certificate) throws IOException {
     try {
-      SSLContext context = SSLContext.getInstance("TLSv1.3");
-      context.init(null, trusting(certificate), null);
+      SSLContext context = SSLContext.getInstance(PROTOCOL);
+      context.init(null, new TrustManager[] {trusting(certificate)}, null);
       return context;
     } catch (GeneralSecurityException e) {
       throw new IOException(certificate + " is not a cluster's certificate", e);
@@ -86,10 +92,10 @@ public final class Tls {
     return KeyStore.getInstance(credentials.keyStore().toFile(), PASSWORD.toCharArray());
   }
 
-  private static TrustManager[] trusting(Path file) throws IOException, GeneralSecurityException {
+  private static TrustManager trusting(Path file) throws IOException, GeneralSecurityException {
     try (InputStream in = Files.newInputStream(file)) {
       Certificate certificate = CertificateFactory.getInstance("X.509").generateCertificate(in);
-      return new TrustManager[] {new PinnedCertificate(certificate)};
+      return new PinnedCertificate(certificate);
     }
   }
 }

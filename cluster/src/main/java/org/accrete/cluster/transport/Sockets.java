@@ -22,7 +22,6 @@ import io.netty.channel.epoll.EpollSocketChannel;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
-import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.net.BindException;
@@ -31,9 +30,8 @@ import java.net.InetSocketAddress;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
-import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLEngine;
 import org.accrete.base.world.NodeId;
+import org.accrete.cluster.security.NodeTls;
 
 /** The event loops, and every socket option. Linux's epoll is used where it is available. */
 final class Sockets implements AutoCloseable {
@@ -53,9 +51,9 @@ final class Sockets implements AutoCloseable {
   private static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
 
   private final EventLoopGroup loops;
-  private final Optional<SSLContext> tls;
+  private final Optional<NodeTls> tls;
 
-  Sockets(Optional<SSLContext> tls) {
+  Sockets(Optional<NodeTls> tls) {
     this.tls = tls;
     this.loops =
         new MultiThreadIoEventLoopGroup(
@@ -132,11 +130,7 @@ final class Sockets implements AutoCloseable {
     return new ChannelInitializer<>() {
       @Override
       protected void initChannel(Channel channel) {
-        if (tls.isPresent()) {
-          SSLEngine engine = tls.get().createSSLEngine();
-          engine.setUseClientMode(dialling);
-          channel.pipeline().addLast(new SslHandler(engine));
-        }
+        tls.ifPresent(secure -> channel.pipeline().addLast(secure.handler(dialling, BUFFERS)));
         channel.pipeline().addLast(handlers.get());
       }
     };

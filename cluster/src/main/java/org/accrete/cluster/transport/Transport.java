@@ -9,10 +9,10 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
-import javax.net.ssl.SSLContext;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
+import org.accrete.cluster.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,7 +35,7 @@ public final class Transport implements Network, AutoCloseable {
    * @param peerSecret what a peer must show before any of its frames is read
    * @param tls if present, every connection in either direction uses it
    */
-  public Transport(NodeId self, String peerSecret, Optional<SSLContext> tls) {
+  public Transport(NodeId self, String peerSecret, Optional<NodeTls> tls) {
     this.hello = new Hello(self, peerSecret);
     this.sockets = new Sockets(tls);
   }

@@ -8,9 +8,9 @@ import java.net.ServerSocket;
 import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
-import javax.net.ssl.SSLContext;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
+import org.accrete.cluster.security.NodeTls;
 
 /** A transport on loopback that records what it hears, and echoes to guests. */
 final class Endpoint implements LinkWatcher, AutoCloseable {
@@ -24,7 +24,7 @@ final class Endpoint implements LinkWatcher, AutoCloseable {
   final NodeId id;
   final Transport transport;
 
-  Endpoint(int port, String secret, Optional<SSLContext> tls) throws IOException {
+  Endpoint(int port, String secret, Optional<NodeTls> tls) throws IOException {
     this.port = port;
     id = new NodeId("127.0.0.1:" + port);
     transport = new Transport(id, secret, tls);

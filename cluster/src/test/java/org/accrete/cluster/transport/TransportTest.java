@@ -19,10 +19,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
-import javax.net.ssl.SSLContext;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.security.Credentials;
+import org.accrete.cluster.security.NodeTls;
 import org.accrete.cluster.security.Tls;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -46,7 +46,7 @@ class TransportTest {
   @ParameterizedTest
   @ValueSource(booleans = {false, true})
   void framesOfEverySizeArriveWhole(boolean secure, @TempDir Path folder) throws Exception {
-    Optional<SSLContext> tls =
+    Optional<NodeTls> tls =
         secure ? Optional.of(Tls.forNode(Credentials.createWithTls(folder))) : Optional.empty();
     Endpoint sender = open(Endpoint.freePort(), SECRET, tls);
     Endpoint receiver = open(Endpoint.freePort(), SECRET, tls);
@@ -163,7 +163,7 @@ class TransportTest {
     return open(Endpoint.freePort(), SECRET, Optional.empty());
   }
 
-  private Endpoint open(int port, String secret, Optional<SSLContext> tls) throws IOException {
+  private Endpoint open(int port, String secret, Optional<NodeTls> tls) throws IOException {
     endpoints.add(new Endpoint(port, secret, tls));
     return endpoints.getLast();
   }
