@@ -14,6 +14,9 @@ import org.accrete.control.state.Roster;
  * Pairs of members that both answer the leader, but not each other. No stage can finish with both
  * in it, so one has to go: the one in the most disputes, or else the one that went last time, so
  * that the two do not take turns.
+ *
+ * <p>Disputes that end by themselves show that links are slow, as they are while a large cluster
+ * dials them all at once. The others are then given longer.
  */
 final class Disputes {
   private record Pair(NodeId accuser, NodeId accused) {}
@@ -21,11 +24,13 @@ final class Disputes {
   private record Span(long silentSince, long firstHeard, long lastHeard) {}
 
   private final Timings timings;
+  private final Patience patience;
   private final Map<Pair, Span> open = new LinkedHashMap<>();
   private final Set<NodeId> losers = new HashSet<>();
 
   Disputes(Timings timings) {
     this.timings = timings;
+    this.patience = new Patience(timings);
   }
 
   void note(NodeId accuser, NodeId accused, long silentNanos, long now) {
@@ -40,8 +45,13 @@ final class Disputes {
   }
 
   /** The member to evict, if some dispute has lasted that long. Never the leader. */
-  Optional<Detector.Loss> settle(Roster roster, long now, long limit, Predicate<NodeId> answers) {
-    open.values().removeIf(span -> now - span.lastHeard > 2 * timings.suspicionNanos());
+  Optional<Detector.Loss> settle(Roster roster, long now, long least, Predicate<NodeId> answers) {
+    Predicate<Span> ended = span -> now - span.lastHeard > 2 * timings.suspicionNanos();
+    open.values().stream()
+        .filter(ended)
+        .forEach(span -> patience.observe(span.lastHeard - span.silentSince, now));
+    open.values().removeIf(ended);
+    long limit = Math.max(least, patience.nanos(now));
     return open.entrySet().stream()
         .filter(dispute -> dispute.getValue().lastHeard - dispute.getValue().firstHeard >= limit)
         .filter(dispute -> answers.test(dispute.getKey().accuser))

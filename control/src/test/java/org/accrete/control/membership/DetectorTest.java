@@ -91,6 +91,13 @@ class DetectorTest {
     assertEquals(ids(4), run(500, () -> {}));
   }
 
+  @Test
+  void aDisputeThatEndsByItselfBuysTheNextOneTime() {
+    assertEquals(ids(), run(1_000, () -> accuse(1, 4)));
+    assertEquals(ids(), run(2_500, () -> accuse(7, 5)));
+    assertEquals(ids(5), run(1_000, () -> accuse(7, 5)));
+  }
+
   private void accuse(int accuser, int accused) {
     detector.suspicion(
         Members.id(accuser),
