@@ -10,11 +10,13 @@ import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.GeneralSecurityException;
 import java.security.KeyStore;
+import java.security.KeyStoreException;
+import java.security.PrivateKey;
 import java.security.cert.Certificate;
 import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
-import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManager;
 
@@ -34,15 +36,19 @@ public final class Tls {
   /** For a node: presents the cluster's key, and trusts only it. */
   public static NodeTls forNode(Credentials credentials) throws IOException {
     try {
-      KeyManagerFactory keys = KeyManagerFactory.getInstance("PKIX");
-      keys.init(keyStore(credentials), PASSWORD.toCharArray());
+      // Taken out once: a key manager over the store would decrypt it again at every handshake.
+      KeyStore store = keyStore(credentials);
+      if (!(store.getKey(ALIAS, PASSWORD.toCharArray()) instanceof PrivateKey key)
+          || !(store.getCertificate(ALIAS) instanceof X509Certificate certificate)) {
+        throw new KeyStoreException("it has no key named " + ALIAS);
+      }
       return new NodeTls(
           SslContextBuilder.forClient()
               .protocols(PROTOCOL)
               .trustManager(trusting(credentials.certificate()))
               .endpointIdentificationAlgorithm(null)
               .build(),
-          SslContextBuilder.forServer(keys).protocols(PROTOCOL).build());
+          SslContextBuilder.forServer(key, certificate).protocols(PROTOCOL).build());
     } catch (GeneralSecurityException e) {
       throw new IOException("cannot use the key in " + credentials.keyStore(), e);
     }

@@ -1,6 +1,7 @@
 package org.accrete.cluster.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import java.io.IOException;
@@ -19,14 +20,17 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
 
   private final NodeId peer;
   private final Network.Receiver receiver;
+  private final Sockets sockets;
   private final byte[] header = new byte[Hello.FRAME_HEADER_BYTES];
   private byte[] filling = header;
   private boolean inBody;
   private int filled;
+  private boolean moved;
 
-  FrameReader(NodeId peer, Network.Receiver receiver) {
+  FrameReader(NodeId peer, Network.Receiver receiver, Sockets sockets) {
     this.peer = peer;
     this.receiver = receiver;
+    this.sockets = sockets;
   }
 
   /** Closes one connection. Its sender sees that, and reports the frames as lost. */
@@ -53,7 +57,7 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
         inBody = !inBody;
         filled = 0;
         if (!inBody) {
-          receiver.receive(peer, TRAFFICS.get(header[Integer.BYTES]), full);
+          deliver(context.channel(), TRAFFICS.get(header[Integer.BYTES]), full);
         }
       }
     }
@@ -62,6 +66,15 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
     hangUp(context, cause);
+  }
+
+  /** A connection's first frame shows its lane, and so the loop that it belongs on. */
+  private void deliver(Channel channel, Traffic traffic, byte[] frame) {
+    receiver.receive(peer, traffic, frame);
+    if (!moved) {
+      moved = true;
+      channel.deregister().addListener(_ -> sockets.loopFor(Lane.of(traffic)).register(channel));
+    }
   }
 
   private byte[] emptyFrame() {

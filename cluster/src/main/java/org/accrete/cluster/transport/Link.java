@@ -59,7 +59,7 @@ final class Link {
     this.shared = shared;
     this.peer = peer;
     this.lane = lane;
-    this.loop = shared.sockets().nextLoop();
+    this.loop = shared.sockets().loopFor(lane);
     this.backlog = new Backlog(shared.backlogBytes());
   }
 

@@ -11,9 +11,10 @@ import io.netty.util.concurrent.Future;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.accrete.base.wire.Codec;
 import org.accrete.base.wire.MalformedMessage;
-import org.accrete.base.world.Network;
+import org.accrete.base.world.NodeId;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,13 +27,13 @@ final class Reception extends ByteToMessageDecoder {
   private static final int PATIENCE_SECONDS = 30;
 
   private final Hello own;
-  private final Network.Receiver receiver;
+  private final Function<NodeId, FrameReader> readers;
   private final Consumer<ChannelPipeline> guests;
   private @Nullable Future<?> deadline;
 
-  Reception(Hello own, Network.Receiver receiver, Consumer<ChannelPipeline> guests) {
+  Reception(Hello own, Function<NodeId, FrameReader> readers, Consumer<ChannelPipeline> guests) {
     this.own = own;
-    this.receiver = receiver;
+    this.readers = readers;
     this.guests = guests;
   }
 
@@ -73,7 +74,7 @@ final class Reception extends ByteToMessageDecoder {
     if (!own.sharesSecretWith(hello)) {
       throw new MalformedMessage("it has another cluster's credentials");
     }
-    context.pipeline().addLast(new FrameReader(hello.sender(), receiver));
+    context.pipeline().addLast(readers.apply(hello.sender()));
     context.pipeline().remove(this);
   }
 }

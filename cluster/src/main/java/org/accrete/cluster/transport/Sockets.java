@@ -27,13 +27,19 @@ import java.io.IOException;
 import java.net.BindException;
 import java.net.ConnectException;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.security.NodeTls;
 
-/** The event loops, and every socket option. Linux's epoll is used where it is available. */
+/**
+ * The event loops, and every socket option. Linux's epoll is used where it is available.
+ *
+ * <p>One turn of a loop with hundreds of busy links can outlast a heartbeat's patience. So the
+ * urgent lane has a loop to itself, and connections are taken, and clients served, on yet others.
+ */
 final class Sockets implements AutoCloseable {
   private static final boolean EPOLL = Epoll.isAvailable();
   private static final int BACKLOG = 4096;
@@ -50,20 +56,26 @@ final class Sockets implements AutoCloseable {
    */
   private static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
 
-  private final EventLoopGroup loops;
+  private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  private final EventLoopGroup doorLoops = loops("door", LOOPS);
+  private final EventLoopGroup urgentLoop = loops("urgent", 1);
+  private final EventLoopGroup bulkLoops = loops("network", LOOPS);
   private final Optional<NodeTls> tls;
 
   Sockets(Optional<NodeTls> tls) {
     this.tls = tls;
-    this.loops =
-        new MultiThreadIoEventLoopGroup(
-            Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4),
-            new DefaultThreadFactory("network", true),
-            EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  EventLoop nextLoop() {
-    return loops.next();
+  private static EventLoopGroup loops(String name, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count,
+        new DefaultThreadFactory(name, true),
+        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  EventLoop loopFor(Lane lane) {
+    return (lane == Lane.URGENT ? urgentLoop : bulkLoops).next();
   }
 
   /** The address of a {@code HOST:PORT}. It may wait for a name server. */
@@ -94,7 +106,7 @@ final class Sockets implements AutoCloseable {
   void listen(InetSocketAddress address, Supplier<ChannelHandler> handlers) throws IOException {
     ServerBootstrap server =
         new ServerBootstrap()
-            .group(loops)
+            .group(doorLoops)
             .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
             .option(ChannelOption.SO_BACKLOG, BACKLOG)
             .option(ChannelOption.SO_REUSEADDR, true)
@@ -123,7 +135,9 @@ final class Sockets implements AutoCloseable {
 
   @Override
   public void close() {
-    loops.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    for (EventLoopGroup group : List.of(doorLoops, urgentLoop, bulkLoops)) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
   }
 
   private ChannelHandler secured(boolean dialling, Supplier<ChannelHandler> handlers) {

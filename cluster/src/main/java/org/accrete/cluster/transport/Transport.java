@@ -57,7 +57,9 @@ public final class Transport implements Network, AutoCloseable {
     listening =
         new Listening(
             receiver, new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent));
-    sockets.listen(address, () -> new Reception(hello, receiver, guests));
+    sockets.listen(
+        address,
+        () -> new Reception(hello, peer -> new FrameReader(peer, receiver, sockets), guests));
   }
 
   @Override
