@@ -10,5 +10,7 @@ import org.accrete.language.plan.Store;
  *
  * @param merge how rows combine where they arrive, and so how a sender may thin them out
  * @param level 0 for a store; otherwise how many exchanges, this one too, lie before the last store
+ * @param hubsOnly rows that are not a hub's are dropped, having been joined where they were
  */
-public record Channel(List<Type> types, Route route, Store.Merge merge, int level) {}
+public record Channel(
+    List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {}

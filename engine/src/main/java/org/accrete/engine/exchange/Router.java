@@ -11,7 +11,10 @@ final class Router {
   /** The row is for every partition. */
   static final int ALL = -1;
 
+  static final int NOWHERE = -2;
+
   private final Route route;
+  private final boolean hubsOnly;
   private final int partitions;
   private final Key key;
   private final Key spread;
@@ -24,6 +27,7 @@ final class Router {
 
   Router(Channel channel, int partitions, int vectorRows) {
     this.route = channel.route();
+    this.hubsOnly = channel.hubsOnly();
     this.partitions = partitions;
     Route.Sliced general =
         switch (route) {
@@ -50,6 +54,9 @@ final class Router {
     key.hashAll(columns, count, hashes);
     for (int i = 0; i < count; i++) {
       targets[i] = Hashing.partition(hashes[i], partitions);
+    }
+    if (hubsOnly) {
+      Arrays.fill(targets, 0, count, NOWHERE);
     }
     if (hubs.length > 0) {
       sliceHubs(columns, count, targets);

@@ -84,7 +84,7 @@ final class Sender implements AutoCloseable {
         for (int partition = 0; partition < counts.length; partition++) {
           buffer(partition, columns, row);
         }
-      } else if (wanted[targets[row]]) {
+      } else if (targets[row] != Router.NOWHERE && wanted[targets[row]]) {
         buffer(targets[row], columns, row);
       }
     }

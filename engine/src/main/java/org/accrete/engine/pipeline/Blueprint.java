@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.accrete.engine.exchange.Channel;
@@ -32,11 +33,16 @@ public final class Blueprint {
   public Blueprint(StagePlan plan) {
     this.plan = plan;
     for (Store store : plan.stores()) {
-      channels.add(new Channel(store.types(), store.route(), store.merge(), 0));
+      channels.add(new Channel(store.types(), store.route(), store.merge(), 0, false));
     }
     for (int number = 0; number < plan.pipelines().size(); number++) {
       Pipeline pipeline = plan.pipelines().get(number);
-      originOf(pipeline.source()).segments().add(cut(number, pipeline));
+      Optional<Pipeline> shortcut = Shortcut.of(pipeline, plan.stores());
+      List<Segment> segments = originOf(pipeline.source()).segments();
+      segments.add(cut(number, pipeline, shortcut.isPresent()));
+      if (shortcut.isPresent()) {
+        segments.add(cut(number, shortcut.get(), false));
+      }
     }
   }
 
@@ -90,7 +96,7 @@ public final class Blueprint {
   }
 
   /** Works from the last step back, and returns the first segment. */
-  private Segment cut(int number, Pipeline pipeline) {
+  private Segment cut(int number, Pipeline pipeline, boolean hubsOnly) {
     List<Step> steps = pipeline.steps();
     List<NavigableSet<Integer>> live = liveness(steps);
     int end = steps.size();
@@ -122,7 +128,9 @@ public final class Blueprint {
               carried.stream().map(pipeline.registers()::get).toList(),
               renumber(((Step.Exchange) steps.get(at)).route(), carried),
               Store.Merge.COLLECT,
-              ++level));
+              ++level,
+              hubsOnly
+                  && steps.subList(0, at).stream().noneMatch(Step.Exchange.class::isInstance)));
     }
   }
 

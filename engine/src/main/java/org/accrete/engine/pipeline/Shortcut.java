@@ -1,0 +1,42 @@
+package org.accrete.engine.pipeline;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.Step;
+import org.accrete.language.plan.Store;
+
+/**
+ * Joins a fact with a sliced table at once if it is already in the right partition, as all but the
+ * hubs may be. In an exchange's queue, facts would lose the order in which they were fired. A hub
+ * takes both ways, and so meets one of its slices twice, which merging hides.
+ */
+final class Shortcut {
+  private Shortcut() {}
+
+  /** The pipeline without its first exchange, if only hubs have any need of that. */
+  static Optional<Pipeline> of(Pipeline pipeline, List<Store> stores) {
+    List<Step> steps = new ArrayList<>(pipeline.steps());
+    int at = (int) steps.stream().takeWhile(Shortcut::isCalculation).count();
+    if (pipeline.source() instanceof Source.Fired(int store, List<Binding> bindings)
+        && stores.get(store).route() instanceof Route.Hashed(List<Integer> columns)
+        && at < steps.size()
+        && steps.remove(at) instanceof Step.Exchange(Route.Sliced route)
+        && route.key().size() == columns.size()
+        && IntStream.range(0, columns.size())
+            .allMatch(i -> bindings.contains(new Binding(columns.get(i), route.key().get(i))))) {
+      return Optional.of(
+          new Pipeline(pipeline.rule(), pipeline.registers(), pipeline.source(), steps));
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isCalculation(Step step) {
+    return step instanceof Step.Compute || step instanceof Step.Filter;
+  }
+}
