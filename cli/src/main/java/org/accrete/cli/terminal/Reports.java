@@ -57,7 +57,7 @@ public final class Reports {
             .toList();
     return hosts.stream()
         .filter(host -> 2 * Collections.frequency(hosts, host) >= hosts.size())
-        .max(Comparator.comparing(host -> Collections.frequency(hosts, host)))
+        .max(Comparator.comparingInt(host -> Collections.frequency(hosts, host)))
         .map(host ->
             2 * Collections.frequency(hosts, host) > hosts.size()
                 ? "Most coordinators are on " + host + ", so the data cannot survive its loss."
