@@ -6,11 +6,14 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Service;
 import org.accrete.verification.programs.Dice;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes each request at one random node after another until it is answered. It gives up on silent
@@ -18,6 +21,7 @@ import org.accrete.verification.programs.Dice;
  */
 final class Client {
   private static final long PATIENCE = 4 * SECOND;
+  private static final double REPLIES_LOST = 0.03;
 
   private final Cluster cluster;
   private final Dice dice;
@@ -69,22 +73,19 @@ final class Client {
             () -> cluster.timeline.after(50 * MILLISECOND, () -> attempt(request, reply)));
     Machine machine = dice.pick(cluster.machines);
     cluster.timeline.after(machine.life().isPresent() ? PATIENCE : 0, () -> again.complete(null));
+    BiConsumer<T, @Nullable Throwable> onReply =
+        (value, failure) -> {
+          if (failure != null && Refusal.of(failure).kind() != Refusal.Kind.UNAVAILABLE) {
+            reply.completeExceptionally(Refusal.of(failure));
+          } else if (failure != null || dice.chance(REPLIES_LOST)) {
+            again.complete(null);
+          } else {
+            reply.complete(value);
+          }
+        };
+    Executor wayBack = task -> cluster.timeline.after(MILLISECOND, task);
     machine.visit(node -> {
-      var ignored =
-          request
-              .apply(node.service())
-              .whenComplete((value, failure) ->
-                  cluster.timeline.after(
-                      MILLISECOND,
-                      () -> {
-                        if (failure != null && !Refusal.of(failure).kind().isWorthRepeating()) {
-                          reply.completeExceptionally(Refusal.of(failure));
-                        } else if (failure != null || dice.chance(0.03)) {
-                          again.complete(null);
-                        } else {
-                          reply.complete(value);
-                        }
-                      }));
+      var _ = request.apply(node.service()).whenCompleteAsync(onReply, wayBack);
     });
   }
 }

@@ -1,9 +1,12 @@
 package org.accrete.verification.simulator;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
@@ -42,6 +45,19 @@ final class SimulationTest {
           assertEquals(first.fingerprint(), second.fingerprint(), setup::replayCommand);
           assertNotEquals(0, first.fingerprint());
         });
+  }
+
+  /** Some orders of iteration, such as that of {@code Set.of}, change only with the process. */
+  @Test
+  void anotherProcessReplaysTheSameRuns() throws IOException {
+    String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+    Process replay =
+        new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Simulate.class.getName(), "--seeds", "40")
+            .redirectErrorStream(true)
+            .start();
+    long events = run(40, Setup::withFaults).getOrDefault("events", 0L);
+    String output = new String(replay.getInputStream().readAllBytes(), UTF_8);
+    assertTrue(output.replaceAll("[^\\w\\n]", "").lines().anyMatch((events + "events")::equals), () -> events + " events here, but there:\n" + output);
   }
 
   private static Map<String, Long> run(int seeds, LongFunction<Setup> setup) {
