@@ -2,7 +2,6 @@ package org.accrete.control.query;
 
 import java.util.Collection;
 import java.util.Collections;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.control.reign.Census;
@@ -58,7 +57,8 @@ final class Losses {
           "only one host is up, so nothing can be stored twice (" + census.absentees() + ")");
     }
     Set<Long> needed = census.unavailable();
-    needed.retainAll(state.find(Stage.class, run.id()).map(Stage::inputs).orElse(List.of()));
+    needed.retainAll(
+        state.find(Stage.class, run.id()).map(Stage::inputs).orElseGet(run::plannedInputs));
     return run.submission.stored().entrySet().stream()
         .filter(relation -> !Collections.disjoint(relation.getValue(), needed))
         .findFirst()

@@ -1,8 +1,11 @@
 package org.accrete.control.query;
 
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.accrete.control.state.Submission;
+import org.accrete.language.plan.Table;
 import org.accrete.language.planner.Next;
 import org.accrete.language.planner.Situation;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +42,15 @@ final class Run {
 
   String analyst() {
     return submission.caller().analyst();
+  }
+
+  /** The tables that its next stage will read, if that is planned and has yet to start. */
+  List<Long> plannedInputs() {
+    return planning != null
+            && planning.next().state() == Future.State.SUCCESS
+            && planning.next().resultNow() instanceof Next.Run next
+        ? next.stage().inputs().stream().map(Table::id).toList()
+        : List.of();
   }
 
   /** The text of a rule, by the number that a pipeline gives. */

@@ -117,6 +117,15 @@ class QueryingTest {
   }
 
   @Test
+  void aQueryThatWaitsForAStalledIndexIsStalledToo() {
+    submit(ADA, request(REACH));
+    long waiting = submit(BOB, request(REACH));
+    court.unavailable.add(edges);
+    court.pass(100);
+    assertEquals(QueryStatus.State.STALLED, court.status(waiting).state());
+  }
+
+  @Test
   void aDroppedDataSetOutlivesTheQueryThatUsesItAndNoMore() {
     long query = submit(ADA, request(REACH));
     court.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);

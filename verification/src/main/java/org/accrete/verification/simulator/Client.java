@@ -75,7 +75,7 @@ final class Client {
     cluster.timeline.after(machine.life().isPresent() ? PATIENCE : 0, () -> again.complete(null));
     BiConsumer<T, @Nullable Throwable> onReply =
         (value, failure) -> {
-          if (failure != null && Refusal.of(failure).kind() != Refusal.Kind.UNAVAILABLE) {
+          if (failure != null && !Refusal.of(failure).kind().isWorthRepeating()) {
             reply.completeExceptionally(Refusal.of(failure));
           } else if (failure != null || dice.chance(REPLIES_LOST)) {
             again.complete(null);

@@ -52,12 +52,20 @@ final class SimulationTest {
   void anotherProcessReplaysTheSameRuns() throws IOException {
     String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
     Process replay =
-        new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), Simulate.class.getName(), "--seeds", "40")
+        new ProcessBuilder(
+                java,
+                "-cp",
+                System.getProperty("java.class.path"),
+                Simulate.class.getName(),
+                "--seeds",
+                "40")
             .redirectErrorStream(true)
             .start();
     long events = run(40, Setup::withFaults).getOrDefault("events", 0L);
     String output = new String(replay.getInputStream().readAllBytes(), UTF_8);
-    assertTrue(output.replaceAll("[^\\w\\n]", "").lines().anyMatch((events + "events")::equals), () -> events + " events here, but there:\n" + output);
+    assertTrue(
+        output.replaceAll("[^\\w\\n]", "").lines().anyMatch((events + "events")::equals),
+        () -> events + " events here, but there:\n" + output);
   }
 
   private static Map<String, Long> run(int seeds, LongFunction<Setup> setup) {
