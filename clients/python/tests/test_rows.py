@@ -112,6 +112,15 @@ def test_rows_that_were_altered_on_the_way_are_refused(cluster, monkeypatch):
         answer["copy"]
 
 
+def test_the_cluster_itself_refuses_nan(cluster, monkeypatch):
+    block = accrete.blocks.encode(["float"], [np.array([np.nan])])
+    monkeypatch.setattr(accrete.blocks, "encode", lambda *_: block)
+    with pytest.raises(accrete.InputError, match="NaN"):
+        cluster.load("nan", {"given": 0.5})
+    with pytest.raises(accrete.InputError, match="NaN"):
+        cluster.query(copying("x: float"), facts={"given": 0.5})
+
+
 def test_mutated_blocks_are_stored_or_refused(cluster, monkeypatch):
     dice = random.Random(1)
     encode = accrete.blocks.encode

@@ -14,7 +14,7 @@ export function loadMap(samples, cluster, running, percent) {
   const seen = new Set(samples.flatMap((sample) => [...sample.nodes.keys()]));
   const nodes = cluster.nodes.filter((node) => seen.has(node.id));
   const loads = recentLoads(samples);
-  const late = running ? stragglers(loads) : [];
+  const late = running ? stragglers(loads, nodes[0]?.threads || 1) : [];
   return nodes.map(({ id, state }) => {
     const strip = h("span.strip", {
       title: id,
@@ -30,15 +30,17 @@ export function loadMap(samples, cluster, running, percent) {
 }
 
 /** The nodes that the others wait for: far busier than most, or with far more still to do. */
-function stragglers(loads) {
+function stragglers(loads, threads) {
   const usual = (measure) => {
     const sorted = [...loads.values()].map(measure).sort((a, b) => a - b);
     return sorted[Math.floor((sorted.length - 1) / 2)];
   };
   const busy = usual((load) => load.busy);
   const pending = usual((load) => load.pending);
+  // One hot key occupies just one thread, however many a node has.
+  const tooBusy = 2 * busy + 0.5 / threads;
   return [...loads]
-    .filter(([, load]) => load.busy > 0.25 + 2 * busy || load.pending > 10_000 + 5 * pending)
+    .filter(([, load]) => load.busy > tooBusy || load.pending > 10_000 + 5 * pending)
     .map(([id]) => id);
 }
 

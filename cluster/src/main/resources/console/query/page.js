@@ -41,6 +41,7 @@ export function queryPage(id) {
     settled = hasEnded(query);
   }
 
+  cancel.hidden = true;
   const element = h(
     "div",
     h("div.row.heading", heading, edit, cancel),

@@ -3,6 +3,7 @@ package org.accrete.base.columns;
 import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -28,6 +29,21 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, Symbols sym
       Packing.write(out, types.get(column), columns[column], rows, symbols);
     }
     return out.take();
+  }
+
+  /** As {@link #decode}, and also refuses NaN, which no relation may hold. */
+  public static RowBlock decodeInput(byte[] bytes, Symbols symbols) {
+    RowBlock block = decode(bytes, symbols);
+    for (int column = 0; column < block.columns.length; column++) {
+      if (block.types.get(column) == Type.FLOAT
+          && Arrays.stream(block.columns[column])
+              .mapToDouble(Double::longBitsToDouble)
+              .anyMatch(Double::isNaN)) {
+        throw new IllegalArgumentException(
+            "column " + (column + 1) + " of a block holds NaN; leave those rows out");
+      }
+    }
+    return block;
   }
 
   /** Reads untrusted bytes; throws {@link IllegalArgumentException} if they are not a block. */

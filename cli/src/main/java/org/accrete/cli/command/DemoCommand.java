@@ -31,7 +31,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "demo",
     description = "Trace galaxies' lineage on a local cluster, and kill a worker half way.",
-    footer = "%nIt takes about a minute, and leaves nothing behind.")
+    footer = "%nIt takes about a minute, and leaves nothing behind.%n%nExample:%n  accrete demo")
 final class DemoCommand extends Subcommand {
   private static final int NODES = 4;
   private static final long NODE_BYTES = 2L << 30;

@@ -60,7 +60,7 @@ final class LoadRoutes {
   }
 
   private Load.Receipt put(Request request) {
-    RowBlock rows = RowBlock.decode(request.body(), new Symbols());
+    RowBlock rows = RowBlock.decodeInput(request.body(), new Symbols());
     int block = (int) request.number("block", 0, Integer.MAX_VALUE);
     store(request, request.text("relation"), block, rows);
     return new Load.Receipt(1, rows.rows());

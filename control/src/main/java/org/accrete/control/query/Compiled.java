@@ -72,7 +72,7 @@ record Compiled(Program program, Map<String, List<RowBlock>> supplied) {
   private static RowBlock decode(Relation relation, byte[] bytes, Symbols symbols) {
     RowBlock block;
     try {
-      block = RowBlock.decode(bytes, symbols);
+      block = RowBlock.decodeInput(bytes, symbols);
     } catch (IllegalArgumentException garbled) {
       throw misfit(relation.name(), String.valueOf(garbled.getMessage()));
     }
