@@ -80,7 +80,7 @@ final class Region {
 
   /** Notes in {@code dirtyPages}, counting from the block's first, those that were used before. */
   private synchronized int take(int count, long limitPages, BitSet dirtyPages) {
-    int first = lowestGap(count);
+    int first = lowestGap(takenUnits, count);
     int fromPage = first / UNITS_PER_PAGE;
     int toPage = Math.ceilDiv(first + count, UNITS_PER_PAGE);
     int newPages = toPage - fromPage - takenPages.get(fromPage, toPage).cardinality();
@@ -103,7 +103,7 @@ final class Region {
     return first;
   }
 
-  private int lowestGap(int count) {
+  static int lowestGap(BitSet takenUnits, int count) {
     int start = takenUnits.nextClearBit(0);
     for (int end; (end = takenUnits.nextSetBit(start)) >= 0 && end - start < count; ) {
       start = takenUnits.nextClearBit(end);
@@ -150,7 +150,7 @@ final class Region {
     idlePages.clear(page);
   }
 
-  private static int unitsFor(long bytes) {
+  static int unitsFor(long bytes) {
     return (int) Math.ceilDiv(bytes, UNIT_BYTES);
   }
 }

@@ -1,11 +1,13 @@
 package org.accrete.storage.local;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
-import java.nio.channels.FileChannel;
+import java.util.Iterator;
+import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -13,16 +15,22 @@ import java.util.concurrent.atomic.AtomicLong;
  * A crash leaves nothing behind. Safe for any thread.
  */
 final class Spills {
-
   private static final String FOLDER = "spills";
 
   /** Linux allows a process 65,530 mappings, and the JVM dies if it cannot have one. */
   private static final int MAX_FILES = 32_768;
 
-  private static final MemorySegment ZEROS = Arena.global().allocate(1 << 20);
+  /** Small blocks share files of this size, or they would soon use up the mappings. */
+  private static final long SHARED_BYTES = 16 << 20;
+
+  private static final long SMALL_BYTES = SHARED_BYTES / 4;
 
   private final FileDisk disk;
-  private final Map<Long, Arena> arenasByAddress = new ConcurrentHashMap<>();
+  private final NavigableMap<Long, SpillFile> byAddress = new TreeMap<>();
+
+  /** Files that have not refused a block since they last got one back. */
+  private final Set<SpillFile> roomy = new LinkedHashSet<>();
+
   private final AtomicLong serial = new AtomicLong();
   private final AtomicLong bytes = new AtomicLong();
 
@@ -34,37 +42,60 @@ final class Spills {
     return bytes.get();
   }
 
-  @SuppressWarnings("MustBeClosedChecker") // The arena lives until the segment is freed.
   MemorySegment allocate(long size) throws IOException {
-    String name = FOLDER + "/" + serial.incrementAndGet();
-    if (arenasByAddress.size() >= MAX_FILES) {
-      throw new IOException("it already has " + MAX_FILES + " spill files; raise --memory");
-    }
-    disk.requireRoom(size);
-    try (FileChannel file = disk.create(name)) {
-      disk.delete(name);
-      // Writing reserves the space. A sparse file would meet a full disk as a signal, mid-store.
-      for (long done = 0; done < size; ) {
-        done +=
-            file.write(ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), size - done)).asByteBuffer());
+    long address = size < SMALL_BYTES ? cutFromShared(size) : 0;
+    if (address == 0) {
+      if (files() >= MAX_FILES) {
+        throw new IOException("it already has " + MAX_FILES + " spill files; raise --memory");
       }
-      Arena arena = Arena.ofShared();
-      long address = file.map(FileChannel.MapMode.READ_WRITE, 0, size, arena).address();
-      arenasByAddress.put(address, arena);
-      bytes.addAndGet(size);
-      // The same class and scope as every other allocation, so that compiled loops stay valid.
-      return Libc.segment(address, size);
+      String name = FOLDER + "/" + serial.incrementAndGet();
+      SpillFile file = new SpillFile(disk, name, size < SMALL_BYTES ? SHARED_BYTES : size);
+      address = file.cut(size);
+      add(file);
     }
+    bytes.addAndGet(size);
+    // The same class and scope as every other allocation, so that compiled loops stay valid.
+    return Libc.segment(address, size);
   }
 
   /** Says false, and does nothing, if the segment is not a spill. */
   boolean free(MemorySegment segment) {
-    Arena arena = arenasByAddress.remove(segment.address());
-    if (arena == null) {
-      return false;
+    SpillFile file;
+    synchronized (this) {
+      Map.Entry<Long, SpillFile> below = byAddress.floorEntry(segment.address());
+      if (below == null || !below.getValue().holds(segment)) {
+        return false;
+      }
+      file = below.getValue();
+      bytes.addAndGet(-segment.byteSize());
+      if (!file.giveBack(segment)) {
+        roomy.add(file);
+        return true;
+      }
+      byAddress.remove(file.address);
+      roomy.remove(file);
     }
-    bytes.addAndGet(-segment.byteSize());
-    arena.close();
+    file.close();
     return true;
+  }
+
+  synchronized int files() {
+    return byAddress.size();
+  }
+
+  private synchronized void add(SpillFile file) {
+    byAddress.put(file.address, file);
+    roomy.add(file);
+  }
+
+  private synchronized long cutFromShared(long size) {
+    for (Iterator<SpillFile> files = roomy.iterator(); files.hasNext(); ) {
+      long address = files.next().cut(size);
+      if (address != 0) {
+        return address;
+      }
+      files.remove();
+    }
+    return 0;
   }
 }

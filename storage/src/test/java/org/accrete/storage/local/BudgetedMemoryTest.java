@@ -45,6 +45,18 @@ class BudgetedMemoryTest {
   }
 
   @Test
+  void pagesThatSpillShareFewFilesWhichGoWithThem() throws IOException {
+    Spills spills = new Spills(new FileDisk(folder));
+    List<MemorySegment> pages = new ArrayList<>();
+    while (pages.size() < 256) {
+      pages.add(spills.allocate(128 << 10));
+    }
+    assertEquals(2, spills.files());
+    pages.forEach(page -> assertTrue(spills.free(page)));
+    assertEquals(0, spills.files());
+  }
+
+  @Test
   void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
     BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
     Exception refusal = assertThrows(MemoryExhausted.class, () -> memory.allocate(1L << 58));
