@@ -33,11 +33,12 @@ final class Analyst {
   void work(AtomicBoolean closing) throws IOException, InterruptedException {
     ledger.append();
     while (!closing.get()) {
-      switch (desk.dice.below(12)) {
+      switch (desk.dice.below(13)) {
         case 0, 1, 2 -> study();
         case 3, 4, 5, 6, 7 -> puzzle();
         case 8, 9 -> ledger.append();
         case 10 -> audit();
+        case 11 -> Inquiry.submit(desk, Question.runaway(), null).ifPresent(Analyst::seeOut);
         default -> ask(Question.endless());
       }
     }
@@ -79,6 +80,11 @@ final class Analyst {
       desk.meddle("DELETE", "datasets/" + question.get().dataset());
       ask(question.get());
     }
+  }
+
+  private static void seeOut(Inquiry inquiry) {
+    inquiry.conclude();
+    inquiry.forget();
   }
 
   private void ask(Question question) throws InterruptedException {

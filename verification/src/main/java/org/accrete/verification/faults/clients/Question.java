@@ -13,6 +13,7 @@ import org.jspecify.annotations.Nullable;
 /** A program, the data set to run it on, and what must come of it. */
 record Question(String kind, String text, @Nullable String dataset, Expectation expected) {
   private static final int SECONDS_FOR_THE_ENDLESS = 8;
+  private static final long BYTES_FOR_THE_RUNAWAY = 32 << 20;
 
   /** Reads a relation of numbers back as it is stored. */
   static Question copy(String dataset, String relation, int arity, Answer rows) {
@@ -43,10 +44,23 @@ record Question(String kind, String text, @Nullable String dataset, Expectation 
     return new Question("endless", text, null, Expectation.toFail("time limit"));
   }
 
+  /** It must stop at its quota, by the name of the relation that grew, and harm nobody else. */
+  static Question runaway() {
+    String text =
+        """
+        .decl swelling(n: number)
+        .output swelling
+        swelling(1).
+        swelling(n * 4 + digit) :- swelling(n), n < 1000000000000, digit = range(0, 4).
+        """;
+    return new Question("runaway", text, null, Expectation.toFail("(?=.*quota).*swelling"));
+  }
+
   Submission submission(String name, @Nullable String saveAs) {
     Double limit = kind.equals("endless") ? Double.valueOf(SECONDS_FOR_THE_ENDLESS) : null;
+    Long quota = kind.equals("runaway") ? Long.valueOf(BYTES_FOR_THE_RUNAWAY) : null;
     String request = UUID.randomUUID().toString();
     return new Submission(
-        request, new ProgramText(name, text), dataset, null, null, saveAs, limit, null);
+        request, new ProgramText(name, text), dataset, null, null, saveAs, limit, quota);
   }
 }
