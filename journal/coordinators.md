@@ -70,6 +70,11 @@ Ratis is unchanged: its messages go through our own links, where votes are count
 A log that cannot be opened is moved aside and treated as empty. A log with a bad tail keeps its good
 prefix, since a power cut can tear all three at once and a shortened log is just a rolled-back one.
 
+That was not enough. On real machines, damage cut a log short of its own snapshot. Ratis opened it, put new
+entries on top of the gap, and spun for ever waiting to apply them, so the coordinator never came back.
+The first guess, a damaged file in the middle, was wrong: Ratis refuses those itself. Checking after Ratis
+had opened the log hung as well, since it cannot then be closed. `Gaps` reads the files first.
+
 `BadDiskTest` plays both stories. With probation taken out, the rolled-back member is elected in the first; with
 rule 1 taken out, the second history is committed. The second test passed without the rule at first: it
 took so long over restarting that the deposed leader had stepped down by itself. It was made quicker.

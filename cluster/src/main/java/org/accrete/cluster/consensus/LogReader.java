@@ -59,6 +59,8 @@ final class LogReader extends BaseStateMachine {
     super.initialize(server, group, storage);
     snapshots.init(storage);
     reinitialize();
+    SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    Gaps.refuse(storage, snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex());
   }
 
   @Override

@@ -19,7 +19,7 @@ import org.apache.ratis.util.TimeDuration;
 final class RatisSettings {
   static final int ENTRIES_PER_SNAPSHOT = 1024;
   private static final long MEBIBYTE = 1 << 20;
-  private static final long MAX_ENTRY_BYTES = 16 * MEBIBYTE;
+  static final long MAX_ENTRY_BYTES = 16 * MEBIBYTE;
 
   private RatisSettings() {}
 

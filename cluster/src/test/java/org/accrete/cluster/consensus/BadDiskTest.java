@@ -8,6 +8,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
@@ -116,6 +117,47 @@ class BadDiskTest {
     }
   }
 
+  /** Found on real machines. What is left of the log is readable, so Ratis accepts it. */
+  @Test
+  void itCatchesUpWhenItsLogEndsBeforeItsSnapshot() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      int victim = (group.leader() + 1) % 3;
+      List<String> entries =
+          IntStream.range(0, RatisSettings.ENTRIES_PER_SNAPSHOT + 200)
+              .mapToObj(i -> "entry" + i)
+              .toList();
+      entries.forEach(group::commit);
+      group.confirmed(victim);
+      group.stop(victim);
+      cutShort(group.folder(victim), "log_inprogress_", 2000);
+      group.start(victim);
+
+      group.awaitCaughtUp();
+      assertEquals(entries, group.confirmed(victim));
+    }
+  }
+
+  @Test
+  void itCatchesUpWhenItsLogHasLostItsBeginning() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      group.commit("early");
+      // A new term begins a new file.
+      int first = group.leader();
+      group.stop(first);
+      group.start(first);
+      group.awaitCaughtUp();
+      group.commit("late");
+      int victim = (group.leader() + 1) % 3;
+      group.confirmed(victim);
+      group.stop(victim);
+      cutShort(group.folder(victim), "log_0-", 10);
+      group.start(victim);
+
+      group.awaitCaughtUp();
+      assertEquals(List.of("early", "late"), group.confirmed(victim));
+    }
+  }
+
   @Test
   void aGroupThatLostEveryLogDoesNotStartAfresh() throws Exception {
     try (Group group = new Group(root, 3)) {
@@ -198,6 +240,14 @@ class BadDiskTest {
       Files.move(old, folder);
     }
     group.start(member);
+  }
+
+  private static void cutShort(Path folder, String prefix, int bytes) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      Path file =
+          files.filter(each -> each.toFile().getName().startsWith(prefix)).findAny().orElseThrow();
+      Files.write(file, Arrays.copyOf(Files.readAllBytes(file), bytes));
+    }
   }
 
   private static void garble(Path folder) throws IOException {
