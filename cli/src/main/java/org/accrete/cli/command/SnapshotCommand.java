@@ -1,6 +1,7 @@
 package org.accrete.cli.command;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.function.Function;
 import org.accrete.cli.files.OutputFiles;
 import org.accrete.cli.terminal.Reports;
@@ -35,12 +36,11 @@ final class SnapshotCommand extends Subcommand {
     output.defaultToWorkingFolder();
     output.prepare(terminal());
 
-    Snapshot snapshot = client.snapshot(query);
-    Function<String, Pages> rows = relation -> client.rows(query, snapshot, relation);
-    output.write(snapshot.outputs(), OutputFiles.Content.SNAPSHOT, rows, terminal());
-    if (snapshot.complete() && !output.printed()) {
-      output.write(snapshot.outputs(), OutputFiles.Content.ANSWER, rows, terminal());
-    }
+    // Rows that have been printed cannot be replaced by those of another snapshot.
+    Snapshot snapshot =
+        output.printed()
+            ? write(client, client.snapshot(query))
+            : client.snapshot(query, taken -> write(client, taken));
     String label =
         "Snapshot %d of query %s, which is %s:\n%s"
             .formatted(
@@ -53,5 +53,18 @@ final class SnapshotCommand extends Subcommand {
       return DONE;
     }
     return done(snapshot, label);
+  }
+
+  private Snapshot write(Client client, Snapshot snapshot) {
+    Function<String, Pages> rows = relation -> client.rows(query, snapshot, relation);
+    try {
+      output.write(snapshot.outputs(), OutputFiles.Content.SNAPSHOT, rows, terminal());
+      if (snapshot.complete() && !output.printed()) {
+        output.write(snapshot.outputs(), OutputFiles.Content.ANSWER, rows, terminal());
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return snapshot;
   }
 }

@@ -80,7 +80,10 @@ record Inquiry(Desk desk, Question question, String name, String id) {
 
   private Read takeSnapshot(Client client) {
     long begun = Recorder.now();
-    Snapshot taken = client.snapshot(id);
+    return client.snapshot(id, taken -> readSnapshot(client, taken, begun));
+  }
+
+  private Read readSnapshot(Client client, Snapshot taken, long begun) {
     Map<String, Rows> rows = read(taken.outputs(), relation -> client.rows(id, taken, relation));
     return note(new Read(begun, Recorder.now(), name, taken.sequence(), taken.complete(), rows));
   }
