@@ -20,6 +20,11 @@ final class SentCache implements AutoCloseable {
   private static final int TRIAL_ROWS = 1 << 17;
   private static final int WORTHWHILE_ONE_IN = 8;
 
+  /**
+   * While it stands aside it still sifts a few vectors, since rows may begin to pour into a hub.
+   */
+  private static final int VECTORS_PER_GLANCE = 16;
+
   private final Key key;
   private final int keyWidth;
   private final int width;
@@ -38,6 +43,8 @@ final class SentCache implements AutoCloseable {
 
   private boolean placeOfZerosUsed;
   private long restingRows;
+  private boolean standsAside;
+  private long vectorsAside;
   private int tried;
   private int dropped;
 
@@ -68,7 +75,7 @@ final class SentCache implements AutoCloseable {
   /** Whether the next {@code count} rows should be sifted. */
   boolean wants(int count) {
     restingRows -= count;
-    return restingRows < 0;
+    return restingRows < 0 || (standsAside && ++vectorsAside % VECTORS_PER_GLANCE == 0);
   }
 
   /** Puts the rows that are worth sending in {@link #survivors}, as sent, and says how many. */
@@ -134,10 +141,15 @@ final class SentCache implements AutoCloseable {
   }
 
   private void judge(int rows, int hits) {
+    if (restingRows >= 0) {
+      restingRows = hits > hashes.length / 4 ? 0 : restingRows;
+      return;
+    }
     tried += rows;
     dropped += hits;
     if (tried >= TRIAL_ROWS) {
-      restingRows = dropped < tried / WORTHWHILE_ONE_IN ? 8L * TRIAL_ROWS : 0;
+      standsAside = dropped < tried / WORTHWHILE_ONE_IN;
+      restingRows = standsAside ? 8L * TRIAL_ROWS : 0;
       tried = 0;
       dropped = 0;
     }
