@@ -12,14 +12,19 @@ import org.accrete.engine.port.Decisions.Durable;
 import org.accrete.engine.port.Decisions.Written;
 import org.accrete.engine.port.Parts;
 
-/** Builds table files off the workers' threads, and sees them onto two disks. */
-public record Publication(Parts parts, Executor compute) {
+/**
+ * Builds table files off the workers' threads, and sees them onto two disks.
+ *
+ * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
+ */
+public record Publication(Parts parts, Executor compute, int fewRows) {
   /** An empty partition has no file. */
   static final CompletableFuture<Written> NOTHING =
       CompletableFuture.completedFuture(new Written(List.of(), Statistics.EMPTY));
 
-  CompletableFuture<Written> publish(long table, int partition, Supplier<TableImage> build) {
-    return CompletableFuture.supplyAsync(build, compute)
+  CompletableFuture<Written> publish(
+      long table, int partition, int rows, Supplier<TableImage> build) {
+    return CompletableFuture.supplyAsync(build, rows <= fewRows ? Runnable::run : compute)
         .thenCompose(image ->
             parts
                 .publish(image.part(table, partition, 0), image.bytes())

@@ -52,7 +52,8 @@ public final class Sealing {
             () ->
                 facts.size() == 0
                     ? Publication.NOTHING
-                    : publication.publish(table, number, () -> sealer.seal(store, facts, number)));
+                    : publication.publish(
+                        table, number, facts.size(), () -> sealer.seal(store, facts, number)));
       }
     }
     return sealing;
@@ -77,11 +78,13 @@ public final class Sealing {
       if (facts.size() == 0 && before.isEmpty()) {
         sealing.results.put(i, Publication.NOTHING);
       } else {
+        int rows = facts.size() + before.stream().mapToInt(TableFile::rows).sum();
         Rows copy = facts.copy(sealer.memory());
         sealing.results.put(
             i,
             publication
-                .publish(firstTable + i, from.number(), () -> sealer.snapshot(store, copy, before))
+                .publish(
+                    firstTable + i, from.number(), rows, () -> sealer.snapshot(store, copy, before))
                 .whenComplete((_, _) -> copy.close()));
       }
     }

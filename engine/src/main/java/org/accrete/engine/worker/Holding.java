@@ -54,7 +54,9 @@ final class Holding implements AutoCloseable {
     this.partition = partition;
     long stage = assignment.order.id();
     sealer = new Sealer(around.memory(), assignment.symbols);
-    publication = new Publication(around.parts(), around.scheduler()::compute);
+    publication =
+        new Publication(
+            around.parts(), around.scheduler()::compute, around.sizing().stepRows() / 8);
     streamer =
         new Streamer(
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
