@@ -1,0 +1,70 @@
+# Recovering from a lost machine
+
+A query must resume, and not restart, at a cost that does not grow with its age. The design that we started
+with says how: stamp each fired fact with a generation, stream changes to a follower, and after any fault
+fire again whatever was stamped after the least generation that every partition covers.
+[ARCHITECTURE.md](../ARCHITECTURE.md) tells it as a story. This is what we changed, and what it measures.
+
+## Against re-deriving and restarting
+
+Commit `852edde` has the alternatives behind a switch, and the next commit removes them. *Re-derive* takes no
+checkpoints; survivors keep their state and fire all of it again. *Restart* takes none, and drops everything.
+
+Forty copies of shortest paths over 16 million edges (`benchmarks/programs/long-paths.dl`, without its
+`tries`), 4 nodes of 2 threads, a node killed at 70% of the fault-free time. Three seeds, in turn. The machine
+was shared, at a load of 37 to 144 on 32 cores, so trust the joins more than the seconds. Every run of a seed
+gave the same digest.
+
+| | joins, fault-free | joins, with the loss | seconds, fault-free | seconds, with the loss |
+| --- | --- | --- | --- | --- |
+| **rewind** (kept) | 636, 636, 650 M | 653, 643, 657 M | 10.8, 16.3, 13.1 | 11.4, 39.2, 11.1 |
+| re-derive | 638, 636, 645 M | 1,140, (missed), 1,076 M | 12.5, 21.7, 12.1 | 19.7, (missed), 21.8 |
+| restart | 636, 640, 636 M | 1,071, 1,089, 1,121 M | 10.3, 12.9, 11.2 | 19.7, 23.7, 21.6 |
+
+In the missed run the query ended before the kill. The 39.2 s run joined no more than the others; the machine
+was at its busiest then.
+
+A rewind repeats 1 to 3% of the joins. Re-deriving is no better than restarting, which we had not expected it
+to match so closely: survivors' facts are nearly final, but firing them all *is* the work done so far.
+
+## Does the cost grow with the query?
+
+The same program on 4 nodes of one thread, a node stopped silently at a random point. `lost_seconds` runs from
+the fault until everything is redone, and includes 1.5 s of waiting for the silence.
+
+| query | facts | `lost_seconds` | whole query, s |
+| --- | --- | --- | --- |
+| 22.5 s | 22 million | 3.3, 3.5, 3.1 | 26.9, 28.6, 25.5 |
+| 636 s, three losses in one run | 86 million | 3.9, 6.7, 5.9 | not run without them |
+| 31 s, the machine at five times its cores' load | 22 million | 6.7, 2.6, 10.5 | 57.9, 33.0, 50.4 |
+
+The first two had raised priority on a machine at a load of 60 to 200. The long query's digest equals that of a
+fault-free run with one try an edge. The joins repeated do not grow with age, since a generation lasts a second
+at most. Restoring does grow with a partition's state, which is why the second row is the higher.
+
+## Changes to the starting design
+
+**Cuts are not atomic.** Copying a partition's changes at one instant would stall its worker and double its
+memory. A cut is written while merging goes on, and only its `covers` is taken at the start. A fact that is
+caught later has a sound value and its own later stamp. A count could outrun its saved witnesses, so counts are
+always rebuilt from witnesses.
+
+**Any old state is treated alike.** A checkpoint, a survivor that slept through an epoch, and nothing at all
+differ only in which rewinds they missed. `Partition` applies those and claims no more than the earliest.
+
+**Older rows bypass the sent-cache.** A row of generation 4, passing through an exchange, must not be dropped
+because its twin of generation 5 was sent: generation 4 could drain with the twin still on its way.
+
+**Facts fire again only towards the partitions that are behind**, where a cursor knows their stamps: scans and
+sets, not `min` or `max` stores. The first version let those rows into the sent-cache. A narrowed fact that joins
+a *newer* fact yields a row that the other partitions do not have; when the newer fact fired, the cache would
+have dropped it. 600 simulator seeds passed with that bug in; it was found by reading, and is now a planted flaw.
+
+**An index build is not checkpointed for its first 8 seconds.** A profile put saving it at about a quarter of
+its cost, and with narrowing, a loss costs only a rescan and the lost partitions' rows.
+
+**Nobody waits for an index's fsync.** It is on two hosts, and if both lose power its checksums fail and it is
+built again. Loads, sealed strata and answers are fsynced.
+
+**Sealed parts outlive an epoch.** At first, survivors sealed theirs again after a fault: the code meant to
+publish the existing file, but asked for it once, before it was mapped. Found by reading the storage code.
