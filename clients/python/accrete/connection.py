@@ -95,7 +95,7 @@ class Connection:
         finally:
             link.close()
         if response.status != 200:
-            raise _refusal(answer)
+            raise _refusal(response.status, answer)
         self._answered = True
         self._suspect(address, False)
         return answer
@@ -105,9 +105,9 @@ class Connection:
             (self._suspects.add if suspected else self._suspects.discard)(address)
 
 
-def _refusal(body):
+def _refusal(status, body):
     try:
-        return from_problem(json.loads(body))
+        return from_problem(status, json.loads(body))
     except (ValueError, KeyError, AttributeError):
         return Unavailable("its answer is not Accrete's; check the address")
 

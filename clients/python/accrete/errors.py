@@ -40,17 +40,11 @@ class QueryCancelled(QueryFailed):
     """Someone cancelled the query."""
 
 
-_BY_KIND = {
-    "invalid": InputError,
-    "unauthenticated": Forbidden,
-    "forbidden": Forbidden,
-    "not_found": NotFound,
-    "unavailable": Unavailable,
-}
+_BY_STATUS = {400: InputError, 401: Forbidden, 403: Forbidden, 404: NotFound, 503: Unavailable}
 
 
-def from_problem(problem):
+def from_problem(status, problem):
     """The exception for the body of a refusal."""
     if problem.get("diagnostics"):
         return ProgramError(problem["message"], problem["diagnostics"])
-    return _BY_KIND.get(problem["kind"], AccreteError)(problem["message"])
+    return _BY_STATUS.get(status, AccreteError)(problem["message"])

@@ -1,4 +1,4 @@
-"""The client knows one address, and that node is lost."""
+"""The client carries on when nodes do not."""
 
 import os
 import signal
@@ -26,6 +26,29 @@ def test_work_goes_on_without_the_leader(doomed, fault):
     finally:
         if fault == signal.SIGSTOP:
             os.kill(leader["pid"], signal.SIGKILL)
+
+
+def test_a_request_outlasts_a_lost_quorum(doomed, monkeypatch):
+    query = doomed.submit(ENDLESS)
+    eventually(lambda: query.status()["state"] == "running")
+    paused = [node["pid"] for node in doomed.status()["nodes"] if node["coordinator"]][:2]
+
+    def resume():
+        while paused:
+            os.kill(paused.pop(), signal.SIGCONT)
+
+    def resume_at_the_first_refusal(status, problem):
+        resume()
+        return accrete.errors.from_problem(status, problem)
+
+    monkeypatch.setattr(accrete.connection, "from_problem", resume_at_the_first_refusal)
+    for pid in paused:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        eventually(lambda: query.status() and not paused)
+    finally:
+        resume()
+    assert query.cancel()["state"] == "cancelled"
 
 
 def test_a_cluster_that_is_not_there(tmp_path):

@@ -1,6 +1,9 @@
 // The HTTP API. The page outlives the node that served it: a request that gets no answer goes to
 // the next node. The token stays in this tab's session storage, and never enters an address.
 
+export const UNAUTHENTICATED = 401;
+export const UNAVAILABLE = 503;
+
 const SILENCE_MILLIS = 1500;
 const COSTLY_SILENCE_MILLIS = 30_000;
 
@@ -8,9 +11,9 @@ const COSTLY_SILENCE_MILLIS = 30_000;
 const origins = new Set([location.origin]);
 
 export class Refusal extends Error {
-  constructor({ kind, message, diagnostics = [] }) {
+  constructor(status, { message, diagnostics = [] }) {
     super(message);
-    this.kind = kind;
+    this.status = status;
     this.diagnostics = diagnostics;
   }
 }
@@ -46,19 +49,19 @@ async function call(method, path, body, silence) {
       const signal = AbortSignal.timeout(limit);
       return await ask(origin, path, token.get(), { method, body, signal });
     } catch (error) {
-      if (error instanceof Refusal && error.kind !== "unavailable") throw error;
+      if (error instanceof Refusal && error.status !== UNAVAILABLE) throw error;
       if (error instanceof Refusal) reason = error.message;
       origins.delete(origin);
       origins.add(origin);
     }
   }
-  throw new Refusal({ kind: "unavailable", message: `The cluster cannot answer now: ${reason}.` });
+  throw new Refusal(UNAVAILABLE, { message: `The cluster cannot answer now: ${reason}.` });
 }
 
 async function ask(origin, path, bearer, request) {
   const headers = { Authorization: `Bearer ${encodeURI(bearer)}` };
   const response = await fetch(`${origin}/api/v1/${path}`, { ...request, headers });
   const answer = await response.json();
-  if (!response.ok) throw new Refusal(answer);
+  if (!response.ok) throw new Refusal(response.status, answer);
   return answer;
 }

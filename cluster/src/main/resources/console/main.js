@@ -1,7 +1,7 @@
 // Chooses the page that the address names, and keeps it fresh.
 // A page is {element, title, refresh(cluster)}; `refresh` is optional.
 
-import { redeem, survey, token } from "./api.js";
+import { redeem, survey, token, UNAUTHENTICATED, UNAVAILABLE } from "./api.js";
 import { badge, patch } from "./dom.js";
 import { editorPage } from "./editor/page.js";
 import { health, overviewPage } from "./overview.js";
@@ -54,12 +54,12 @@ async function refresh(page) {
     report(null);
   } catch (error) {
     if (current !== page) return;
-    if (error.kind === "unauthenticated") {
+    if (error.status === UNAUTHENTICATED) {
       token.forget();
       patch(summary);
       show(signInPage(route, error.message));
     } else {
-      if (error.kind === "unavailable") patch(summary, badge("down", "no answer"));
+      if (error.status === UNAVAILABLE) patch(summary, badge("down", "no answer"));
       report(error.message);
     }
   }
