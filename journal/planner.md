@@ -75,6 +75,11 @@ was preferred to a new kind of step in the engine for so rare a shape.
 ## Others
 - Non-linear transitive closure joined 31 million tuples where a direct traversal joins 8.6 million.
   `Closure` now makes it linear. A `min` closure keeps its two copies.
+- A closure that was defined for every halo and read for one was derived whole: on 5 million haloes
+  it had joined 530 million tuples when it was stopped at 25 s. `Focus` starts it only from the values
+  that its readers ask for, and it takes 2 s with its index. Full magic sets were not built: they
+  would skip rows whose faults must fail the query. So a closure that can fault, or that is read by
+  the column that it does not hand on, is still derived whole.
 - A chain of 1,000 relations overflowed the stack. The walk now unwinds at depth 48 and resumes.
 
 ## How it is checked

@@ -30,6 +30,7 @@ import org.accrete.language.planner.lowering.Scope;
 import org.accrete.language.planner.lowering.Translation;
 import org.accrete.language.planner.rewrite.Closure;
 import org.accrete.language.planner.rewrite.Filters;
+import org.accrete.language.planner.rewrite.Focus;
 import org.accrete.language.planner.rewrite.JoinIndex;
 import org.accrete.language.program.Fact;
 import org.accrete.language.program.Program;
@@ -104,20 +105,46 @@ final class Strata {
     if (!stratum.recursive() && group.getFirst().merge() == Merge.COUNT) {
       agenda.define(Reducing.spreadCount(unfolded.readThrough(group.getFirst()), agenda));
     } else {
-      defineBest(group.stream().map(unfolded::readThrough).toList());
+      boolean focuses = stratum.recursive() && bodies.stream().noneMatch(Body::canFault);
+      defineBest(
+          group.stream().map(unfolded::readThrough).toList(),
+          focuses ? focusOn(stratum, unfolded.beneath(read))::apply : UnaryOperator.identity());
     }
   }
 
   /** Defines the group in the best way that its shape allows. */
-  private void defineBest(List<Definition> group) {
+  private void defineBest(List<Definition> group, UnaryOperator<List<Definition>> focusing) {
     Optional<Propagation> propagation =
         Propagation.of(group)
             .filter(each -> Symmetry.holds(each.links(), agenda, this::derivations));
     if (propagation.isPresent()) {
       new Components(agenda).define(group.getFirst(), propagation.get());
     } else {
-      JoinIndex.define(Closure.linearise(group, agenda), agenda);
+      JoinIndex.define(focusing.apply(Closure.linearise(group, agenda)), agenda);
     }
+  }
+
+  private Focus focusOn(Stratum stratum, List<String> read) {
+    long largest =
+        read.stream()
+            .flatMap(name -> agenda.known(name).stream())
+            .mapToLong(Extent::rows)
+            .reduce(0, Math::max);
+    List<Translation.Translated> readers =
+        rules.stream()
+            .filter(rule -> !stratum.relations().contains(rule.head().relation()))
+            .map(rule -> Translation.of(rule, name -> name))
+            .filter(rule -> rule.body().relations().anyMatch(stratum.relations()::contains))
+            .toList();
+    return new Focus(agenda, largest, readers, this::underived);
+  }
+
+  private Optional<Extent> underived(String name) {
+    Relation relation = relation(name);
+    boolean derived = rules.stream().anyMatch(rule -> rule.head().relation().equals(name));
+    return derived || relation.mark().improves()
+        ? Optional.empty()
+        : agenda.need(givenName(relation));
   }
 
   /**

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
-import java.util.function.LongFunction;
 import java.util.stream.LongStream;
 import org.accrete.language.Compiler;
 import org.accrete.language.planner.Next;
@@ -18,6 +17,8 @@ import org.accrete.language.planner.Thresholds;
 import org.accrete.language.program.Program;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one query keeps makes the next one cheaper, and never changes how it ends. */
 class PlannedIndexesTest {
@@ -106,10 +107,50 @@ class PlannedIndexesTest {
         before(h) :- start(h).
         before(h) :- before(n), link(h, n).
         """;
-    LongFunction<List<Value>> chainsOfTen = id -> row(id, id % 10 == 9 ? -1 : id + 1);
-    run(given(text, "halo", LongStream.range(0, 2_000).mapToObj(chainsOfTen).toList(), 59), 2);
+    run(given(text, "halo", chainsOfTen(2_000), 59), 2);
     assertEquals(1, query.stages);
     assertEquals(9, query.joined);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "found(a) :- start(g), before(g, a).",
+        "found(a) :- before(59, a). found(a) :- halo(a, 58), g = 39, !before(g, a).",
+      })
+  void aClosureIsDerivedOnlyFromTheValuesThatItsReadersAskFor(String readers) {
+    assertTrue(joinedFor(readers) < 100);
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "found(g) :- start(a), before(g, a - 5).",
+        "found(a) :- before(59, a). found(g) :- before(g, 3).",
+        "found(a) :- before(59, a). found(n) :- n = count : before(_, _).",
+        "found(a) :- start(a), !before(_, a - 1). found(a) :- before(59, a).",
+        "found(a) :- before(59, a). .printsize before"
+      })
+  void aClosureIsDerivedWholeIfAnyReaderMayNeedIt(String readers) {
+    assertTrue(joinedFor(readers) > 500);
+  }
+
+  private long joinedFor(String readers) {
+    String text =
+        """
+        .decl halo(id: number, next: number) .input halo
+        .decl start(id: number) .input start
+        .decl before(later: number, earlier: number)
+        .decl found(id: number) .output found
+        before(n, h) :- halo(h, n), n != -1.
+        before(x, z) :- before(x, y), before(y, z).
+        """;
+    run(given(text + readers, "halo", chainsOfTen(300), 59), 1);
+    return query.joined;
+  }
+
+  private static List<List<Value>> chainsOfTen(int rows) {
+    return LongStream.range(0, rows).mapToObj(id -> row(id, id % 10 == 9 ? -1 : id + 1)).toList();
   }
 
   /**
