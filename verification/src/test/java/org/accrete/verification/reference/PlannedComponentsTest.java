@@ -29,11 +29,14 @@ class PlannedComponentsTest {
       .decl edge(x: TYPE, y: TYPE) .input edge
       .decl seed(x: TYPE, label: TYPE) .input seed
       .decl link(x: TYPE, y: TYPE)
+      .decl road(x: TYPE, y: TYPE, grade: TYPE)
       .decl cc(x: TYPE, MARK label: TYPE) .output cc
       """;
   private static final String BOTH_WAYS =
       "cc(y, c) :- cc(x, c), edge(x, y). cc(x, c) :- edge(x, y), cc(y, c).\n";
   private static final String OVER_LINKS = "cc(y, c) :- cc(x, c), link(x, y).\n";
+  private static final String OVER_GOOD_ROADS =
+      "cc(y, c) :- cc(x, c), road(x, y, g), !seed(g, _).\n";
   private static final String OWN_IDS = "cc(x, x), cc(y, y) :- edge(x, y).\n";
   private static final String SEEDS = "cc(x, c) :- seed(x, c).\n";
 
@@ -41,6 +44,12 @@ class PlannedComponentsTest {
       List.of(
           OWN_IDS + BOTH_WAYS,
           SEEDS + BOTH_WAYS,
+          OWN_IDS
+              + OVER_GOOD_ROADS
+              + "road(x, y, x) :- edge(x, y). road(y, x, g) :- road(x, y, g).",
+          OWN_IDS + OVER_GOOD_ROADS + "road(x, y, g), road(y, x, g) :- edge(x, y), edge(g, x).",
+          OWN_IDS
+              + "link(x, y), link(y, x) :- edge(x, y). cc(y, c) :- cc(x, c), link(x, y), x != y.",
           "cc(x, y) :- edge(x, y).\n" + BOTH_WAYS,
           "cc(x, x) :- edge(x, _).\n" + BOTH_WAYS,
           OWN_IDS + OVER_LINKS + "link(x, y), link(y, x) :- edge(x, y).",
@@ -54,6 +63,12 @@ class PlannedComponentsTest {
   private static final List<String> NOT_SYMMETRIC =
       List.of(
           OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y).",
+          OWN_IDS + OVER_GOOD_ROADS + "road(x, y, x), road(y, x, y) :- edge(x, y).",
+          OWN_IDS
+              + OVER_GOOD_ROADS
+              + "road(x, y, x) :- edge(x, y). road(y, x, y) :- road(x, y, _).",
+          OWN_IDS
+              + "link(x, y), link(y, x) :- edge(x, y). cc(y, c) :- cc(x, c), link(x, y), x < y.",
           OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y), x < y.",
           OWN_IDS + "cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)), !seed(y, _).",
           OWN_IDS + OVER_LINKS + "link(x, y), link(y, x) :- edge(x, y). link(x, y) :- seed(x, y).",

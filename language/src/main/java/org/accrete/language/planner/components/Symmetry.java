@@ -1,6 +1,7 @@
 package org.accrete.language.planner.components;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
@@ -12,12 +13,15 @@ import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.program.Operator;
 
 /** Proves from the shape of clauses that whenever they derive a pair they derive its reverse. */
 public final class Symmetry {
+  private static final List<Integer> ENDS = List.of(0, 1);
+
   private Symmetry() {}
 
   /**
@@ -27,7 +31,11 @@ public final class Symmetry {
    */
   public static boolean holds(
       List<Clause> pairs, Agenda agenda, Function<String, Optional<List<Clause>>> derivations) {
-    if (mirrorEachOther(pairs)) {
+    List<Set<Goal>> shapes = shapes(pairs);
+    if (pairs.stream()
+        .allMatch(clause ->
+            shapes.contains(mirrored(clause, ENDS))
+                || shapes.contains(mirrored(turned(clause, derivations), ENDS)))) {
       return true;
     }
     List<Feed> feeds = new ArrayList<>();
@@ -61,22 +69,67 @@ public final class Symmetry {
       }
     }
     return mirrorEachOther(
-        clauses.stream().map(clause -> clause.deriving("", clause.head().at(ends))).toList());
+        clauses.stream().map(clause -> clause.deriving("", clause.head().at(ends))).toList(), ENDS);
   }
 
-  private static boolean mirrorEachOther(List<Clause> pairs) {
-    List<Set<Goal>> shapes =
-        pairs.stream().map(clause -> shape(clause, clause.head().variables())).toList();
-    return pairs.stream()
-        .allMatch(clause -> shapes.contains(shape(clause, clause.head().variables().reversed())));
+  /** The same clause, with its ends changing places in each atom where that makes no difference. */
+  private static Clause turned(Clause pair, Function<String, Optional<List<Clause>>> derivations) {
+    List<Register> ends = pair.head().variables();
+    List<Goal> body = new ArrayList<>();
+    for (Goal goal : pair.body()) {
+      if (goal instanceof Goal.Match(Atom atom)
+          && atom.variables().containsAll(ends)
+          && derivations
+              .apply(atom.relation())
+              .filter(all -> isReversible(all, atom.columnsOf(ends)))
+              .isPresent()) {
+        body.add(
+            Goal.match(
+                atom.relation(), swapped(atom, atom.columnsOf(ends)).toArray(Register[]::new)));
+      } else {
+        body.add(goal);
+      }
+    }
+    return pair.with(pair.head(), body);
   }
 
-  /** The body with its variables numbered in order of appearance, the ends first. */
-  private static Set<Goal> shape(Clause clause, List<Register> ends) {
-    List<Register> order = new ArrayList<>(ends);
+  /** Whether a row's reverse is there too, with the same values in all its other columns. */
+  private static boolean isReversible(List<Clause> clauses, List<Integer> ends) {
+    return mirrorEachOther(clauses, ends)
+        || clauses.stream()
+            .anyMatch(clause ->
+                clause
+                    .projected()
+                    .equals(
+                        Optional.of(
+                            Atom.of(clause.head().relation(), swapped(clause.head(), ends)))));
+  }
+
+  private static boolean mirrorEachOther(List<Clause> clauses, List<Integer> ends) {
+    List<Set<Goal>> shapes = shapes(clauses);
+    return clauses.stream().allMatch(clause -> shapes.contains(mirrored(clause, ends)));
+  }
+
+  private static List<Set<Goal>> shapes(List<Clause> clauses) {
+    return clauses.stream().map(clause -> shape(clause, clause.head().variables())).toList();
+  }
+
+  private static Set<Goal> mirrored(Clause clause, List<Integer> ends) {
+    return shape(clause, swapped(clause.head(), ends));
+  }
+
+  private static List<Register> swapped(Atom atom, List<Integer> ends) {
+    List<Register> variables = new ArrayList<>(atom.variables());
+    Collections.swap(variables, ends.getFirst(), ends.getLast());
+    return variables;
+  }
+
+  /** The clause with this head, and its variables numbered in order of appearance. */
+  private static Set<Goal> shape(Clause clause, List<Register> head) {
+    List<Register> order = new ArrayList<>(head);
     clause.body().forEach(goal -> order.addAll(goal.variables()));
     Set<Goal> shape = new HashSet<>();
-    for (Goal goal : clause.body()) {
+    for (Goal goal : Lists.plus(clause.body(), new Goal.Match(Atom.of("", head)))) {
       Goal renamed = goal.rename(each -> new Register(order.indexOf(each), each.type()));
       shape.add(renamed);
       if (renamed instanceof Goal.Test(Expression.Apply(var operator, var operands, var type))
