@@ -29,7 +29,7 @@ record Core(
       throws IOException {
     NodeId self = new NodeId(settings.advertise());
     Threads threads = new Threads(settings.threads(), Halt::because);
-    FileDisk disk = new FileDisk(folder.tables());
+    FileDisk disk = new FileDisk(folder.tables(), Halt::withoutDisk);
     BudgetedMemory memory =
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
     Node node =

@@ -1,5 +1,6 @@
 package org.accrete.cluster.process;
 
+import java.io.IOException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 
@@ -26,8 +27,17 @@ public final class Halt {
   }
 
   public static void because(String where, Throwable failure) {
+    halt("a defect in " + where + "; please report this", failure);
+  }
+
+  /** Staying would fail every load and query that gives this node something to keep. */
+  public static void withoutDisk(IOException failure) {
+    halt("the data folder is gone or broken; start the node again on a sound disk", failure);
+  }
+
+  private static void halt(String reason, Throwable failure) {
     try {
-      LOG.log(Level.SEVERE, "stopping: a defect in " + where + "; please report this", failure);
+      LOG.log(Level.SEVERE, "stopping: " + reason, failure);
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }

@@ -15,6 +15,8 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Consumer;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.accrete.base.world.Disk;
 
@@ -33,12 +35,24 @@ public final class FileDisk implements Disk {
 
   private static final int NATIVE_SLICE_BYTES = 8 << 20;
 
+  private static final Pattern BROKEN = Pattern.compile("Input/output error|Read-only file system");
+
   private final Path root;
+  private final Consumer<IOException> onLoss;
   private final FileStore volume;
   private final long reserveBytes;
   private final Unmapper unmapper = new Unmapper();
 
   public FileDisk(Path root) throws IOException {
+    this(root, _ -> {});
+  }
+
+  /**
+   * {@code onLoss} hears, before the writer does, of a failure that means the disk is gone or
+   * broken rather than full.
+   */
+  public FileDisk(Path root, Consumer<IOException> onLoss) throws IOException {
+    this.onLoss = onLoss;
     this.root = Files.createDirectories(root.toAbsolutePath());
     this.volume = Files.getFileStore(this.root);
     this.reserveBytes = Math.min(RESERVE_BYTES, volume.getTotalSpace() / RESERVE_DIVISOR);
@@ -53,14 +67,20 @@ public final class FileDisk implements Disk {
         MemorySegment slice = bytes.asSlice(done, Math.min(sliceBytes, bytes.byteSize() - done));
         done += file.write(slice.asByteBuffer(), position + done);
       }
+    } catch (IOException e) {
+      throw noted(e);
     }
   }
 
   @Override
   public void sync(String name) throws IOException {
     Path file = root.resolve(name);
-    force(file);
-    force(requireNonNull(file.getParent()));
+    try {
+      force(file);
+      force(requireNonNull(file.getParent()));
+    } catch (IOException e) {
+      throw noted(e);
+    }
   }
 
   @Override
@@ -112,7 +132,7 @@ public final class FileDisk implements Disk {
   }
 
   void requireRoom(long bytes) throws IOException {
-    long free = volume.getUsableSpace();
+    long free = usableBytes();
     if (free - bytes < reserveBytes) {
       throw new IOException(
           "the disk under "
@@ -137,6 +157,21 @@ public final class FileDisk implements Disk {
       force(root);
       return FileChannel.open(file, options);
     }
+  }
+
+  private long usableBytes() throws IOException {
+    try {
+      return volume.getUsableSpace();
+    } catch (IOException e) {
+      throw noted(e);
+    }
+  }
+
+  private IOException noted(IOException failure) {
+    if (failure instanceof NoSuchFileException || BROKEN.matcher(failure.toString()).find()) {
+      onLoss.accept(failure);
+    }
+    return failure;
   }
 
   private static void force(Path path) throws IOException {

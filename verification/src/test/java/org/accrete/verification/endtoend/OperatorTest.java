@@ -74,6 +74,19 @@ class OperatorTest {
   }
 
   @Test
+  void aNodeWhoseFolderVanishesWhileItRunsIsTakenOver() throws Exception {
+    JsonNode nodes = shell.json("cluster start --dir cluster --nodes 3" + SMALL).get("nodes");
+    shell.json("generate graph --rows 300k --dataset web");
+    Files.move(Path.of(nodes.get(1).get("data_dir").asText()), shell.path("gone"));
+
+    JsonNode without = shell.json("query shortest-paths --dataset web");
+    assertEquals("down", shell.json("cluster status").at("/nodes/1/state").asText());
+    shell.json("cluster start --dir cluster");
+    assertEquals(
+        without.get("outputs"), shell.json("query shortest-paths --dataset web").get("outputs"));
+  }
+
+  @Test
   void aLoadOnTwoHostsOutlivesTheDiskOfEither() throws Exception {
     shell.json("cluster start --dir cluster --nodes 2" + SMALL);
     loadRoads();
