@@ -58,6 +58,7 @@ class SafetyTest {
     "/health, 200",
     "/openapi.yaml, 200",
     "/api/v1/cluster, 401",
+    "//api/v1/cluster, 401",
     "/metrics, 401",
     "/%61pi/v1/cluster, 404",
     "/../junit-platform.properties, 404"

@@ -45,6 +45,19 @@ final class RunCommand extends Subcommand {
       description = "Use a temporary cluster of N processes, instead of this one.")
   private @Nullable Integer nodes;
 
+  /** Soufflé's flags that change no answer, so that its users' scripts work as they are. */
+  @Option(
+      names = {"-c", "--compile"},
+      hidden = true)
+  @SuppressWarnings("UnusedVariable")
+  private boolean compile;
+
+  @Option(
+      names = {"-w", "--no-warn"},
+      hidden = true)
+  @SuppressWarnings("UnusedVariable")
+  private boolean noWarnings;
+
   @Mixin private InputFiles input;
   @Mixin private OutputFiles output;
   @Mixin private QueryOptions options;

@@ -71,7 +71,9 @@ final class Conversation {
     }
     String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
     String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
-    write(reply(new Handler.Head(request.method().name(), request.uri(), token), (int) length));
+    // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
+    String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
+    write(reply(new Handler.Head(request.method().name(), target, token), (int) length));
     return HttpUtil.isKeepAlive(request);
   }
 

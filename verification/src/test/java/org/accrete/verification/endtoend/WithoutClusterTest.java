@@ -27,7 +27,7 @@ class WithoutClusterTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"-j 2", "--nodes 2 --threads 1 --memory 512M"})
+  @ValueSource(strings = {"-j 2 -c -w", "--nodes 2 --threads 1 --memory 512M"})
   void runWritesTheFixpoint(String where) throws Exception {
     Roads.write(shell);
     assertEquals("", shell.run("run shortest-paths -F roads -D out " + where).expect(0).out());
