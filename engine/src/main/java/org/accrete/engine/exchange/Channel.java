@@ -10,7 +10,7 @@ import org.accrete.language.plan.Store;
  *
  * @param merge how rows combine where they arrive, and so how a sender may thin them out
  * @param level 0 for a store; otherwise how many exchanges, this one too, lie before the last store
- * @param hubsOnly rows that are not a hub's are dropped, having been joined where they were
+ * @param hubsOnly every row is also joined where it is, so only a hub's is sent, and only elsewhere
  */
 public record Channel(
     List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {}

@@ -82,7 +82,9 @@ final class Sender implements AutoCloseable {
     for (int row = 0; row < count; row++) {
       if (targets[row] == Router.ALL) {
         for (int partition = 0; partition < counts.length; partition++) {
-          buffer(partition, columns, row);
+          if (partition != from || !channel.hubsOnly()) {
+            buffer(partition, columns, row);
+          }
         }
       } else if (targets[row] != Router.NOWHERE && wanted[targets[row]]) {
         buffer(targets[row], columns, row);

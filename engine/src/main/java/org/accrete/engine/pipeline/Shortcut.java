@@ -14,7 +14,7 @@ import org.accrete.language.plan.Store;
 /**
  * Joins a fact with a sliced table at once if it is already in the right partition, as all but the
  * hubs may be. In an exchange's queue, facts would lose the order in which they were fired. A hub
- * takes both ways, and so meets one of its slices twice, which merging hides.
+ * meets one slice here, and the others through the exchange.
  */
 final class Shortcut {
   private Shortcut() {}
