@@ -11,11 +11,13 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.simulator.world.SimulatedNetwork.Fate;
 
@@ -143,11 +145,18 @@ final class Damage {
       var _ =
           witness.follow(
               "the end of a drain",
-              drained.thenCompose(_ ->
-                  operator.call(
-                      "the end of a drain",
-                      service -> service.drain(Caller.OPERATOR, victim.id, false))));
+              drained.thenCompose(_ -> takeBack(victim)));
     };
+  }
+
+  /** A drained node that is then lost has left the cluster, and is no longer draining if it returns. */
+  private CompletableFuture<Void> takeBack(Machine drained) {
+    return operator
+        .call("the end of a drain", service -> service.drain(Caller.OPERATOR, drained.id, false))
+        .exceptionallyCompose(failure ->
+            Refusal.of(failure).kind() == Refusal.Kind.NOT_FOUND
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(failure));
   }
 
   private Set<NodeId> someOf(List<Machine> machines, double share) {
