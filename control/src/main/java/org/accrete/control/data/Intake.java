@@ -60,7 +60,7 @@ final class Intake {
       partition = choose(gateway, roster.placement());
       assign(block, partition);
     }
-    return new Reply.Slot(table, partition, highestTicket);
+    return new Reply.Slot(table, partition, highestTicket, roster.holdersMark(partition));
   }
 
   /**

@@ -106,7 +106,9 @@ public final class Loads {
     Part part = request.block().part();
     if (!has(find(request.load()), part.table(), part.ordinal())) {
       journal.put(intake(part.table()).add(request.block()));
-      if (!state.roster().isWherePlaced(part, request.holders())) {
+      // A holder that has restarted since may have come back without the block.
+      if (!state.roster().isWherePlaced(part, request.holders())
+          || state.roster().holdersMark(part.partition()) != request.holdersMark()) {
         journal.put(state.epoch().nextAudit());
       }
     }
@@ -249,8 +251,9 @@ public final class Loads {
     Load load =
         state
             .find(Load.class, id)
-            .orElseThrow(
-                () -> Refusal.notFound("load " + id + " was aborted or left idle; start it again"));
+            .orElseThrow(() ->
+                Refusal.notFound(
+                    "load " + id + " has failed, or was aborted or left idle; start it again"));
     touchedAtMillis.put(id, journal.millis());
     return load;
   }

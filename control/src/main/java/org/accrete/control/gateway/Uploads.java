@@ -66,6 +66,7 @@ public final class Uploads {
     return parts
         .publish(block.part(), image.bytes())
         .whenComplete((_, _) -> image.close())
-        .thenApply(durable -> new Request.RecordBlock(request.load(), block, durable.holders()));
+        .thenApply(durable ->
+            new Request.RecordBlock(request.load(), block, durable.holders(), slot.holdersMark()));
   }
 }

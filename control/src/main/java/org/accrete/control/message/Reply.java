@@ -24,8 +24,9 @@ public sealed interface Reply {
    * Where a block goes.
    *
    * @param highestTicket sampled rows with higher tickets can no longer enter the table's sample
+   * @param holdersMark to be sent back with the block's record
    */
-  record Slot(long table, int partition, long highestTicket) implements Reply {}
+  record Slot(long table, int partition, long highestTicket, long holdersMark) implements Reply {}
 
   record Datasets(List<DatasetStatus> statuses) implements Reply {}
 

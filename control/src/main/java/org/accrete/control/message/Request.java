@@ -22,7 +22,8 @@ public sealed interface Request {
       implements Request {}
 
   /** Says that the block is on disk. */
-  record RecordBlock(long load, Block block, List<NodeId> holders) implements Request {}
+  record RecordBlock(long load, Block block, List<NodeId> holders, long holdersMark)
+      implements Request {}
 
   record CommitLoad(Caller caller, long load, long blocks) implements Request {}
 

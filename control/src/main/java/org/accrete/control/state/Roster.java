@@ -67,6 +67,14 @@ public final class Roster {
     return hosts(storedAt.stream().filter(holders::contains)) >= copies();
   }
 
+  /** A number that changes when one of the partition's holders restarts, or is replaced. */
+  public long holdersMark(int partition) {
+    return placement.get(partition).holders().stream()
+        .flatMap(node -> findLive(node).stream())
+        .mapToLong(member -> member.identity().incarnation())
+        .sum();
+  }
+
   /** On how many hosts a part must be. */
   public int copies() {
     return epoch.redundant() ? 2 : 1;

@@ -170,7 +170,8 @@ final class Court implements Consensus {
       Part part = new Part(slot.table(), slot.partition(), block, rows, 100, 0);
       List<NodeId> holders = state().roster().placement().get(slot.partition()).holders();
       ask(
-          new Request.RecordBlock(load, new Block(part, Statistics.counted(rows)), holders),
+          new Request.RecordBlock(
+              load, new Block(part, Statistics.counted(rows)), holders, slot.holdersMark()),
           Reply.Done.class);
     }
   }

@@ -11,14 +11,18 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.accrete.base.columns.Type;
 import org.accrete.base.rows.Heading;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Statistics;
+import org.accrete.base.world.NodeId;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Reply;
 import org.accrete.control.message.Request;
 import org.accrete.control.state.Block;
+import org.accrete.control.state.Identity;
 import org.accrete.control.state.Load;
 import org.junit.jupiter.api.Test;
 
@@ -35,6 +39,25 @@ class LoadingTest {
     assertEquals(List.of(), datasets());
     assertEquals(111, commit(load, 2).relations().getFirst().rows());
     assertEquals(111, commit(load, 2).relations().getFirst().rows());
+  }
+
+  @Test
+  void aBlockIsCheckedIfAHolderRestartedWhileItWasStored() {
+    long load = court.beginLoad("sky", false);
+    List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
+    Reply.Slot slot =
+        court.ask(new Request.PlaceBlock(ADA, load, "edge", 0, types), Reply.Slot.class);
+    Part part = new Part(slot.table(), slot.partition(), 0, 1, 100, 0);
+    List<NodeId> holders = court.state().roster().placement().get(slot.partition()).holders();
+    Identity was = court.state().roster().findLive(holders.getLast()).orElseThrow().identity();
+    court.start(
+        new Identity(
+            was.id(), was.host(), 1, was.memoryBytes(), 99, was.coordinator(), 99, "data"));
+    court.pass(30_000);
+    assertTrue(court.state().roster().isWherePlaced(part, holders));
+    Block block = new Block(part, Statistics.counted(1));
+    court.ask(new Request.RecordBlock(load, block, holders, slot.holdersMark()), Reply.Done.class);
+    assertEquals(List.of(part), court.state().parts(load));
   }
 
   @Test

@@ -142,14 +142,13 @@ final class Damage {
             .call("a drain", service -> service.drain(Caller.OPERATOR, victim.id, true))
             .handle((_, _) -> true);
     return () -> {
-      var _ =
-          witness.follow(
-              "the end of a drain",
-              drained.thenCompose(_ -> takeBack(victim)));
+      var _ = witness.follow("the end of a drain", drained.thenCompose(_ -> takeBack(victim)));
     };
   }
 
-  /** A drained node that is then lost has left the cluster, and is no longer draining if it returns. */
+  /**
+   * A drained node that is then lost has left the cluster, and is no longer draining if it returns.
+   */
   private CompletableFuture<Void> takeBack(Machine drained) {
     return operator
         .call("the end of a drain", service -> service.drain(Caller.OPERATOR, drained.id, false))

@@ -88,9 +88,13 @@ enum Flaw {
   NARROWED_ROWS_REMEMBERED_AS_SENT(
       engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
 
-  PARTS_ARE_NOT_SYNCED(new Edit("storage/src/main/java/org/accrete/storage/PartFiles.java", "disk.sync(name(part));", "")),
+  PARTS_ARE_NOT_SYNCED(
+      new Edit(
+          "storage/src/main/java/org/accrete/storage/PartFiles.java",
+          "disk.sync(name(part));",
+          "")),
 
-SNAPSHOT_IGNORES_ITS_PREDECESSOR(
+  SNAPSHOT_IGNORES_ITS_PREDECESSOR(
       engine(
           "sealing/Sealer",
           "for (TableFile file : previous)",
