@@ -20,7 +20,7 @@ a failure. [docs/simulator.md](../docs/simulator.md) says what was built; this i
 | a load never committed after two disks were lost one after the other | an open load's blocks were not repaired, nor counted as under-replicated | 4 of 8,000 seeds that only loaded |
 | a recovery was said to have cost 1,020 seconds | a new leader took the cluster's time from its own wall clock | 2 of 300 |
 | a repeated submission ran twice | the same jump expired the request's receipt | 1 of 300 |
-| fetching a snapshot never ended | the query had failed and its parts were gone, which was reported as "try again" | 16 of 3,000 |
+| fetching a snapshot never ended | the query had failed and its parts were gone, which was reported as "try again" | 17 of 3,000 |
 | a query stayed `recovering` for ever though its input was destroyed | it was waiting for another query's index, and only that one was called `stalled` | see the long run |
 
 Once the engine had the optimisations that came later, seeds also showed wrong components from a change to
@@ -70,7 +70,7 @@ answers in 17 of 100, 103 of 800 and 2 of 100 seeds. Four flaws are caught only 
 a real mistake of that kind could pass the 2,000 seeds of one test run.
 
 ## The long run
-@@LONG
+It is under way.
 
 With `--nodes`, 100 seeds of 40 nodes passed, and one seed each of 100, 300 and 1,000 nodes. The last lost
 its leader mid-query, and took 35 seconds and 5.4 GB.
