@@ -7,7 +7,7 @@ after each change, and a lookup crosses it twice for each stage.
 
 The usual design replicates commands ("seal stage 7") and validates each in the state machine. Here
 the leader decides against a working copy, and the log carries only the entries to put and remove
-(`state/Change`). A change applies to the one version that it was decided on (`state/Ledger`), so a
+(`state/Change`). A change applies to the one version that it was decided on (`state/CommittedState`), so a
 repeated entry or a deposed leader's does nothing. Commands were not built for comparison. Edits were
 chosen because:
 
@@ -18,7 +18,7 @@ chosen because:
 - a reign that fails is thrown away whole. There is no code for stepping down.
 
 Every reply waits until the state that it was read from is committed and confirmed by a quorum
-(`leader/Desk`).
+(`leader/OpenRequests`).
 
 ## What a lookup costs
 

@@ -43,7 +43,7 @@ node must not exit on the first `OutOfMemoryError`.
 ## Parquet
 
 Hardwood reads. Of the first 368 damaged files, three made it hang for good, and 13 made it allocate
-over 50 MB; the hang that we looked at was assembling a page from beyond the end of its column. `Audit`
+over 50 MB; the hang that we looked at was assembling a page from beyond the end of its column. `LengthCheck`
 now checks the footer and the page headers first, with Apache's Thrift structures. After that, 5,000
 damaged files gave neither.
 

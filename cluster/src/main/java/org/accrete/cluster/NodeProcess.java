@@ -47,10 +47,10 @@ public final class NodeProcess implements AutoCloseable {
   public static NodeProcess start(NodeSettings settings) throws StartFailure {
     Logs.configure(Level.INFO);
     Halt.whenAnyThreadRunsOutOfMemory();
-    Door door = Door.of(settings);
+    ListeningPort port = ListeningPort.of(settings);
     NodeProcess process = new NodeProcess(settings);
     try {
-      process.serve(door);
+      process.serve(port);
       return process;
     } catch (IOException e) {
       throw process.failure(e);
@@ -91,11 +91,11 @@ public final class NodeProcess implements AutoCloseable {
     closed.countDown();
   }
 
-  private void serve(Door door) throws IOException, StartFailure {
+  private void serve(ListeningPort port) throws IOException, StartFailure {
     AllowedFolders allowed = allowedFolders();
     DataFolder folder = own(new DataFolder(settings.data()));
     NodeId self = new NodeId(settings.advertise());
-    Transport transport = new Transport(self, door.tokens().sign("peer"), door.tls());
+    Transport transport = new Transport(self, port.tokens().sign("peer"), port.tls());
     Optional<RaftConsensus> consensus =
         settings.coordinatorIds().contains(self)
             ? Optional.of(
@@ -107,10 +107,10 @@ public final class NodeProcess implements AutoCloseable {
     Network network = Switchboard.gated(transport, consensus);
     Core core = own(Core.assemble(settings, folder, network, consensus.map(Consensus.class::cast)));
     Supplier<Optional<String>> obstacle = () -> consensus.flatMap(RaftConsensus::obstacle);
-    publish(core, door.tokens(), door.url(self), allowed, obstacle);
+    publish(core, port.tokens(), port.url(self), allowed, obstacle);
     HttpServer http = own(new HttpServer(api.join(), Runtime.getRuntime().maxMemory() / 8));
     Switchboard switchboard = new Switchboard(core.node(), core.reader().calls(), consensus);
-    own(transport).listen(door.address(), switchboard, switchboard, http::accept);
+    own(transport).listen(port.address(), switchboard, switchboard, http::accept);
     consensus.ifPresent(coordinator -> coordinator.start(core.node().stateMachine()));
     core.threads().release();
     LOG.info(
@@ -119,7 +119,7 @@ public final class NodeProcess implements AutoCloseable {
                 consensus.isPresent() ? "coordinator" : "worker",
                 self,
                 settings.hostId(),
-                door.url(self),
+                port.url(self),
                 settings.threads(),
                 folder.root()));
     if (settings.encryption() == NodeSettings.Encryption.INSECURE_PLAINTEXT) {

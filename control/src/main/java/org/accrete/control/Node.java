@@ -22,9 +22,9 @@ import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
-import org.accrete.control.reign.Office;
+import org.accrete.control.reign.LeaderContext;
+import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Identity;
-import org.accrete.control.state.Ledger;
 import org.accrete.control.tree.Relay;
 import org.accrete.control.tree.Watch;
 import org.accrete.engine.Engine;
@@ -32,8 +32,8 @@ import org.accrete.storage.DiskCheckpoints;
 import org.accrete.storage.Storage;
 
 /**
- * One node: an engine, a part store and the control agent, over seams. A real process and the
- * simulator run this same class. Every public method is safe for any thread.
+ * One node: an engine, storage and the control agent, over seams. A real process and the simulator
+ * run this same class. Every public method is safe for any thread.
  *
  * <p>All control work but planning is done by one agent, which never waits for a disk or a worker,
  * so a node that is merely busy still answers heartbeats.
@@ -47,13 +47,13 @@ public final class Node implements Network.Receiver {
   private final Timings timings;
   private final Post post;
   private final Mailbox mailbox = new Mailbox();
-  private final Ledger ledger;
+  private final CommittedState ledger;
   private final Storage storage;
   private final Router router;
   private final Engine engine;
   private final Watch watch;
   private final Relay relay;
-  private final Foreman foreman;
+  private final Dispatcher dispatcher;
   private final Calls calls;
   private final Service service;
   private final Optional<Candidacy> candidacy;
@@ -75,7 +75,7 @@ public final class Node implements Network.Receiver {
     self = settings.identity(consensus.isPresent());
     timings = settings.tuning().timings();
     post = new Post(network);
-    ledger = new Ledger(scheduler);
+    ledger = new CommittedState(scheduler);
     watch = new Watch(self, timings, scheduler, post);
     Network watched =
         (to, traffic, frame) -> {
@@ -105,18 +105,18 @@ public final class Node implements Network.Receiver {
             post,
             watch,
             report -> ifLeading(leader -> leader.report(report)));
-    foreman = new Foreman(self, relay, engine, storage, router);
+    dispatcher = new Dispatcher(self, relay, engine, storage, router);
     calls = new Calls(self.incarnation(), settings.coordinators(), scheduler, network, mailbox);
     service =
         new Gateway(
             calls,
             new Uploads(calls, scheduler, memory, storage),
             storage,
-            foreman::manifest,
-            foreman::wasRunning);
+            dispatcher::manifest,
+            dispatcher::wasRunning);
     candidacy =
         consensus.map(
-            quorum -> new Candidacy(office(settings, scheduler, wallClock, quorum, log), relay));
+            quorum -> new Candidacy(context(settings, scheduler, wallClock, quorum, log), relay));
     mailbox.open(scheduler, "control", new Control());
   }
 
@@ -185,7 +185,7 @@ public final class Node implements Network.Receiver {
     candidacy.flatMap(Candidacy::leader).ifPresent(duty);
   }
 
-  private Office office(
+  private LeaderContext context(
       NodeSettings settings,
       Scheduler scheduler,
       InstantSource wallClock,
@@ -206,7 +206,7 @@ public final class Node implements Network.Receiver {
             return Duration.ofMinutes(1).toNanos();
           }
         });
-    return new Office(
+    return new LeaderContext(
         self,
         settings.coordinators(),
         settings.partitions(),
@@ -229,13 +229,13 @@ public final class Node implements Network.Receiver {
     @Override
     public int step() {
       int done = mailbox.run(TASKS_PER_STEP);
-      foreman.step();
+      dispatcher.step();
       candidacy.ifPresent(Candidacy::step);
       relay.step();
       watch.step();
-      if (foreman.epoch().number() != epoch) {
-        epoch = foreman.epoch().number();
-        calls.follow(foreman.epoch().leader());
+      if (dispatcher.epoch().number() != epoch) {
+        epoch = dispatcher.epoch().number();
+        calls.follow(dispatcher.epoch().leader());
       }
       calls.step();
       return done;
@@ -244,7 +244,7 @@ public final class Node implements Network.Receiver {
     @Override
     public long patienceNanos() {
       long idle = timings.heartbeatNanos() / 2;
-      if (foreman.owesReport() || relay.owesReports()) {
+      if (dispatcher.owesReport() || relay.owesReports()) {
         return Math.min(idle, EAGER_NANOS);
       }
       return candidacy.isPresent() ? Math.min(idle, COORDINATOR_NANOS) : idle;

@@ -1,2 +1,2 @@
-/** One node, put together from the engine, the part store and the control plane. No I/O. */
+/** One node, put together from the engine, storage and the control plane. No I/O. */
 package org.accrete.control;

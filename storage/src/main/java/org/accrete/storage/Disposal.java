@@ -30,27 +30,24 @@ final class Disposal {
   private static final int SWEEPS_PER_ROUND = 3;
 
   private final Surroundings world;
-  private final Ledger ledger;
-  private final PartStore store;
+  private final ManifestView view;
+  private final LocalParts local;
   private final Map<Part, Set<NodeId>> confirmations = new LinkedHashMap<>();
   private long sweptNanos;
   private long sweeps;
   private long round;
 
-  Disposal(Surroundings world, Ledger ledger, PartStore store) {
+  Disposal(Surroundings world, ManifestView view, LocalParts local) {
     this.world = world;
-    this.ledger = ledger;
-    this.store = store;
+    this.view = view;
+    this.local = local;
     this.sweptNanos = world.nanos();
   }
 
   void advance() {
     if (world.nanos() - sweptNanos >= SWEEP_NANOS) {
       sweptNanos = world.nanos();
-      store.olderThan(0).stream()
-          .filter(ledger::isDead)
-          .limit(MAX_PER_SWEEP)
-          .forEach(store::remove);
+      local.olderThan(0).stream().filter(view::isDead).limit(MAX_PER_SWEEP).forEach(local::remove);
       if (++sweeps % SWEEPS_PER_ROUND == 0) {
         askAboutSpares();
       }
@@ -63,10 +60,10 @@ final class Disposal {
   }
 
   void confirm(NodeId from, Message.Confirm request) {
-    if (ledger.manifest().version() >= request.version()) {
+    if (view.manifest().version() >= request.version()) {
       List<Part> kept =
           request.parts().stream()
-              .filter(part -> ledger.placed().contains(part.partition()) && store.isSound(part))
+              .filter(part -> view.placed().contains(part.partition()) && local.isSound(part))
               .toList();
       world.send(from, new Message.Confirmed(request.round(), kept));
     }
@@ -77,9 +74,9 @@ final class Disposal {
       Set<NodeId> confirmers = confirmations.get(part);
       if (confirmers != null && reply.round() == round) {
         confirmers.add(from);
-        List<NodeId> keepers = ledger.keepers(part.partition());
-        if (confirmers.containsAll(keepers) && ledger.spanEnoughHosts(keepers)) {
-          store.remove(part);
+        List<NodeId> keepers = view.keepers(part.partition());
+        if (confirmers.containsAll(keepers) && view.spanEnoughHosts(keepers)) {
+          local.remove(part);
         }
       }
     }
@@ -89,16 +86,16 @@ final class Disposal {
     round = world.nanos();
     confirmations.clear();
     Map<NodeId, List<Part>> questions = new LinkedHashMap<>();
-    for (Part part : store.olderThan(GRACE_SECONDS)) {
-      boolean spare = !ledger.placed().contains(part.partition()) && ledger.isCommitted(part);
+    for (Part part : local.olderThan(GRACE_SECONDS)) {
+      boolean spare = !view.placed().contains(part.partition()) && view.isCommitted(part);
       if (spare && confirmations.size() < MAX_PER_SWEEP) {
         confirmations.put(part, new HashSet<>());
-        for (NodeId keeper : ledger.keepers(part.partition())) {
+        for (NodeId keeper : view.keepers(part.partition())) {
           questions.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(part);
         }
       }
     }
-    long version = ledger.manifest().version();
+    long version = view.manifest().version();
     questions.forEach(
         (keeper, parts) -> world.send(keeper, new Message.Confirm(round, version, parts)));
   }

@@ -37,7 +37,7 @@ final class Download {
   private static final long WINDOW_PATIENCE_NANOS = 4 * SECOND;
 
   private final Surroundings world;
-  private final Ledger ledger;
+  private final ManifestView view;
   private final Part part;
   private final Destination destination;
   private final Map<Integer, MemorySegment> unwritten = new HashMap<>();
@@ -53,13 +53,14 @@ final class Download {
   private boolean ended;
   private long heardNanos;
 
-  Download(Surroundings world, Ledger ledger, Part part, Urgency urgency, Destination destination) {
+  Download(
+      Surroundings world, ManifestView view, Part part, Urgency urgency, Destination destination) {
     this.world = world;
-    this.ledger = ledger;
+    this.view = view;
     this.part = part;
     this.urgency = urgency;
     this.destination = destination;
-    this.search = new Search(world, ledger, part);
+    this.search = new Search(world, view, part);
     this.heardNanos = world.nanos();
   }
 
@@ -118,7 +119,7 @@ final class Download {
 
   /** Other nodes may have the part than last time. */
   void nodesChanged() {
-    if (source == null || !ledger.isUp(source)) {
+    if (source == null || !view.isUp(source)) {
       searchAgain();
       closeWindow();
     }
@@ -227,7 +228,7 @@ final class Download {
 
   private void searchAgain() {
     source = null;
-    search = new Search(world, ledger, part);
+    search = new Search(world, view, part);
   }
 
   /** Lets other downloads use the room that this one cannot. */

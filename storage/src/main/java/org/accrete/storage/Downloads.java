@@ -21,19 +21,19 @@ final class Downloads {
       SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
 
   private final Surroundings world;
-  private final Ledger ledger;
+  private final ManifestView view;
   private final Map<Part, List<Download>> byPart = new LinkedHashMap<>();
   private long repairPaidNanos;
   private int window;
 
-  Downloads(Surroundings world, Ledger ledger) {
+  Downloads(Surroundings world, ManifestView view) {
     this.world = world;
-    this.ledger = ledger;
+    this.view = view;
     this.repairPaidNanos = world.nanos();
   }
 
   Download start(Part part, Urgency urgency, Destination destination) {
-    Download download = new Download(world, ledger, part, urgency, destination);
+    Download download = new Download(world, view, part, urgency, destination);
     byPart.computeIfAbsent(part, _ -> new ArrayList<>()).add(download);
     return download;
   }
@@ -64,7 +64,7 @@ final class Downloads {
         now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
     int repairWindow = REPAIR_WINDOW_CHUNKS;
     for (Download download : all) {
-      if (ledger.isDead(download.part())) {
+      if (view.isDead(download.part())) {
         download.cancel("table " + download.part().table() + " has been dropped");
       }
       if (download.urgency() == Urgency.REPAIR) {

@@ -32,17 +32,22 @@ final class Intake {
   private static final long EAGER_MAPPING_BYTES = 4 << 20;
 
   private final Surroundings world;
-  private final Ledger ledger;
+  private final ManifestView view;
   private final PartFiles files;
-  private final PartStore store;
+  private final LocalParts local;
   private final Downloads downloads;
   private final Map<Part, Wish> wishes = new LinkedHashMap<>();
 
-  Intake(Surroundings world, Ledger ledger, PartFiles files, PartStore store, Downloads downloads) {
+  Intake(
+      Surroundings world,
+      ManifestView view,
+      PartFiles files,
+      LocalParts local,
+      Downloads downloads) {
     this.world = world;
-    this.ledger = ledger;
+    this.view = view;
     this.files = files;
-    this.store = store;
+    this.local = local;
     this.downloads = downloads;
   }
 
@@ -51,7 +56,7 @@ final class Intake {
   }
 
   void offered(NodeId from, Part part, MemorySegment payload) {
-    if (store.isSound(part)) {
+    if (local.isSound(part)) {
       world.send(from, new Message.Stored(part));
     } else if (wishes.size() < MAX_WISHES_FOR_OFFERS || wishes.containsKey(part)) {
       Wish wish = renew(part, Urgency.OFFERED);
@@ -69,9 +74,9 @@ final class Intake {
 
   /** Puts a file that the caller claimed, wrote and fsynced on the shelf. */
   void install(Part part) {
-    store.install(part);
-    if (ledger.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
-      store.map(part);
+    local.install(part);
+    if (view.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
+      local.map(part);
     }
   }
 
@@ -122,19 +127,19 @@ final class Intake {
 
     Wish(Part part) {
       this.part = part;
-      needsFsync = ledger.needsFsync(part);
+      needsFsync = view.needsFsync(part);
     }
 
     /** Says whether the wish is over. */
     boolean advance() {
-      if (store.isSound(part)) {
+      if (local.isSound(part)) {
         offerers.forEach(node -> world.send(node, new Message.Stored(part)));
         offerers.clear();
-        if (urgency != Urgency.DEMANDED || store.mapping(part).isPresent()) {
+        if (urgency != Urgency.DEMANDED || local.mapping(part).isPresent()) {
           return true;
         }
       }
-      if (world.nanos() - renewedNanos > LEASE_NANOS || ledger.isDead(part)) {
+      if (world.nanos() - renewedNanos > LEASE_NANOS || view.isDead(part)) {
         if (download == null) {
           return true;
         }
@@ -149,16 +154,16 @@ final class Intake {
     void pursue() {
       if (download != null) {
         download.hurry(urgency);
-      } else if (store.isVacant(part)) {
+      } else if (local.isVacant(part)) {
         if (fault == null || world.nanos() - faultNanos > FAULT_PAUSE_NANOS) {
-          store.claim(part);
+          local.claim(part);
           lapsed = false;
           download = downloads.start(part, urgency, this);
         }
       } else if (urgency == Urgency.DEMANDED) {
-        store.map(part);
-      } else if (!store.isSound(part)) {
-        store.verify(part);
+        local.map(part);
+      } else if (!local.isSound(part)) {
+        local.verify(part);
       }
     }
 
@@ -184,7 +189,7 @@ final class Intake {
     @Override
     public void failed(IOException cause) {
       download = null;
-      store.abandon(part);
+      local.abandon(part);
       if (!lapsed) {
         String reason = String.valueOf(cause.getMessage());
         fault = reason;

@@ -23,7 +23,7 @@ final class Patrol {
 
   private final Surroundings world;
   private final PartFiles files;
-  private final PartStore store;
+  private final LocalParts local;
   private final Set<Part> suspects = new LinkedHashSet<>();
   private final Queue<Part> rereads = new ArrayDeque<>();
   private long nextListingNanos;
@@ -31,10 +31,10 @@ final class Patrol {
   private boolean listing;
   private boolean listed;
 
-  Patrol(Surroundings world, PartFiles files, PartStore store) {
+  Patrol(Surroundings world, PartFiles files, LocalParts local) {
     this.world = world;
     this.files = files;
-    this.store = store;
+    this.local = local;
     this.nextListingNanos = world.nanos();
     this.nextRereadNanos = world.nanos();
   }
@@ -45,7 +45,7 @@ final class Patrol {
   }
 
   void suspect(Part part) {
-    if (store.has(part)) {
+    if (local.has(part)) {
       suspects.add(part);
     }
   }
@@ -54,14 +54,14 @@ final class Patrol {
     long now = world.nanos();
     if (!listing && now - nextListingNanos >= 0) {
       listing = true;
-      List<Part> believed = store.olderThan(0);
+      List<Part> believed = local.olderThan(0);
       nextListingNanos = now + LISTING_NANOS + believed.size() * LISTING_NANOS_PER_FILE;
       world.fetch(files::list, seen -> compare(believed, seen), _ -> listing = false);
     }
-    suspects.removeIf(part -> !store.has(part) || store.verify(part));
+    suspects.removeIf(part -> !local.has(part) || local.verify(part));
     if (now - nextRereadNanos >= 0) {
       if (rereads.isEmpty()) {
-        rereads.addAll(store.olderThan(REREAD_AFTER_SECONDS));
+        rereads.addAll(local.olderThan(REREAD_AFTER_SECONDS));
       }
       Optional<Part> next = Optional.ofNullable(rereads.poll());
       next.ifPresent(this::suspect);
@@ -74,7 +74,7 @@ final class Patrol {
   private void compare(List<Part> believed, List<Part> seen) {
     listing = false;
     listed = true;
-    seen.forEach(store::found);
+    seen.forEach(local::found);
     Set<Part> present = new HashSet<>(seen);
     believed.stream().filter(part -> !present.contains(part)).forEach(this::suspect);
   }

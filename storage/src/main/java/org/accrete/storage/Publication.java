@@ -30,7 +30,7 @@ final class Publication {
   private static final int INLINE_DIVISOR = 4;
 
   private final Surroundings world;
-  private final Ledger ledger;
+  private final ManifestView view;
   private final Part part;
   private final MemorySegment bytes;
   private final CompletableFuture<Durable> outcome;
@@ -42,12 +42,12 @@ final class Publication {
 
   Publication(
       Surroundings world,
-      Ledger ledger,
+      ManifestView view,
       Part part,
       MemorySegment bytes,
       CompletableFuture<Durable> outcome) {
     this.world = world;
-    this.ledger = ledger;
+    this.view = view;
     this.part = part;
     this.bytes = bytes;
     this.outcome = outcome;
@@ -58,7 +58,7 @@ final class Publication {
   }
 
   boolean needsFsync() {
-    return ledger.needsFsync(part);
+    return view.needsFsync(part);
   }
 
   void storedAt(NodeId node) {
@@ -85,10 +85,10 @@ final class Publication {
   /** Reminds the keepers that have not answered, and says whether the publication is over. */
   boolean advance(Consumer<Publication> keepHere) {
     // A node that left may come back with an empty disk.
-    holders.removeIf(node -> !ledger.isUp(node));
-    List<NodeId> keepers = ledger.keepers(part.partition());
+    holders.removeIf(node -> !view.isUp(node));
+    List<NodeId> keepers = view.keepers(part.partition());
     Optional<String> failure = failure(keepers);
-    boolean durable = holders.containsAll(keepers) && ledger.spanEnoughHosts(keepers);
+    boolean durable = holders.containsAll(keepers) && view.spanEnoughHosts(keepers);
     ending = durable || failure.isPresent();
     if (!ending) {
       for (NodeId keeper : keepers) {
@@ -110,7 +110,7 @@ final class Publication {
   }
 
   private Optional<String> failure(List<NodeId> keepers) {
-    if (ledger.isDead(part)) {
+    if (view.isDead(part)) {
       return Optional.of("table " + part.table() + " is no longer wanted");
     }
     return keepers.stream()

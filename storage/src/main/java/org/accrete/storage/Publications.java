@@ -15,17 +15,17 @@ final class Publications {
 
   private final Surroundings world;
   private final PartFiles files;
-  private final PartStore store;
+  private final LocalParts local;
   private final Intake intake;
   private final List<Publication> underWay = new ArrayList<>();
 
   /** Bounded by the publishers' memory, which holds the bytes of each. */
   private final Queue<Publication> waiting = new ArrayDeque<>();
 
-  Publications(Surroundings world, PartFiles files, PartStore store, Intake intake) {
+  Publications(Surroundings world, PartFiles files, LocalParts local, Intake intake) {
     this.world = world;
     this.files = files;
-    this.store = store;
+    this.local = local;
     this.intake = intake;
   }
 
@@ -53,19 +53,19 @@ final class Publications {
 
   private void keepHere(Publication publication) {
     Part part = publication.part();
-    if (store.isSound(part)) {
+    if (local.isSound(part)) {
       world.post(() -> publication.storedAt(world.self()));
-    } else if (store.isVacant(part)) {
+    } else if (local.isVacant(part)) {
       publication.acquire().ifPresent(bytes -> write(publication, bytes));
     } else {
-      store.verify(part);
+      local.verify(part);
     }
   }
 
   private void write(Publication publication, MemorySegment bytes) {
     Part part = publication.part();
     boolean needsFsync = publication.needsFsync();
-    store.claim(part);
+    local.claim(part);
     world.perform(
         () -> {
           files.write(part, 0, bytes);
@@ -80,7 +80,7 @@ final class Publications {
         },
         failure -> {
           publication.release();
-          store.abandon(part);
+          local.abandon(part);
           publication.refusedAt(world.self(), String.valueOf(failure.getMessage()));
         });
   }

@@ -20,15 +20,15 @@ import org.jspecify.annotations.Nullable;
 final class Reads {
   private static final long PATIENCE_NANOS = 20 * SECOND;
 
-  private final PartStore store;
+  private final LocalParts local;
   private final Downloads downloads;
   private final Memory memory;
 
   /** Bounded by the readers, who each wait for a few parts at a time. */
   private final List<Read> reads = new ArrayList<>();
 
-  Reads(PartStore store, Downloads downloads, Memory memory) {
-    this.store = store;
+  Reads(LocalParts local, Downloads downloads, Memory memory) {
+    this.local = local;
     this.downloads = downloads;
     this.memory = memory;
   }
@@ -63,9 +63,9 @@ final class Reads {
                   + part.table()
                   + "; try again when one of its holders is back");
         }
-      } else if (store.has(part)) {
-        store.map(part);
-        store.mapping(part).ifPresent(bytes -> outcome.complete(new Borrowed(bytes, () -> {})));
+      } else if (local.has(part)) {
+        local.map(part);
+        local.mapping(part).ifPresent(bytes -> outcome.complete(new Borrowed(bytes, () -> {})));
       } else {
         download = downloads.start(part, Download.Urgency.DEMANDED, this);
       }

@@ -19,16 +19,16 @@ final class Repair {
   /** Parts that nobody supplies must not hide the ones behind them, but searches cost messages. */
   private static final int MAX_STUCK = 1024;
 
-  private final Ledger ledger;
-  private final PartStore store;
+  private final ManifestView view;
+  private final LocalParts local;
   private final Intake intake;
 
   private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
   private final Map<Long, Set<Part>> missingByTable = new TreeMap<>(Comparator.reverseOrder());
 
-  Repair(Ledger ledger, PartStore store, Intake intake) {
-    this.ledger = ledger;
-    this.store = store;
+  Repair(ManifestView view, LocalParts local, Intake intake) {
+    this.view = view;
+    this.local = local;
     this.intake = intake;
   }
 
@@ -37,15 +37,15 @@ final class Repair {
     for (long table : tables) {
       missingByTable.getOrDefault(table, Set.of()).forEach(part -> count(part, -1));
       missingByTable.remove(table);
-      for (int partition : ledger.placed()) {
-        ledger.committed(table, partition).forEach(this::reconsider);
+      for (int partition : view.placed()) {
+        view.committed(table, partition).forEach(this::reconsider);
       }
     }
   }
 
   void advance() {
-    for (Part part : store.takeChanges()) {
-      if (ledger.placed().contains(part.partition()) && ledger.isCommitted(part)) {
+    for (Part part : local.takeChanges()) {
+      if (view.placed().contains(part.partition()) && view.isCommitted(part)) {
         reconsider(part);
       }
     }
@@ -67,7 +67,7 @@ final class Repair {
   }
 
   Set<Integer> whole() {
-    Set<Integer> whole = new TreeSet<>(ledger.placed());
+    Set<Integer> whole = new TreeSet<>(view.placed());
     whole.removeIf(missingByPartition::containsKey);
     return Collections.unmodifiableSet(whole);
   }
@@ -78,7 +78,7 @@ final class Repair {
 
   private void reconsider(Part part) {
     Set<Part> missing = missingByTable.computeIfAbsent(part.table(), _ -> new LinkedHashSet<>());
-    boolean sound = store.isSound(part);
+    boolean sound = local.isSound(part);
     if (sound ? missing.remove(part) : missing.add(part)) {
       count(part, sound ? -1 : 1);
     }

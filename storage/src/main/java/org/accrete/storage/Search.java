@@ -21,7 +21,7 @@ final class Search {
   private static final int ROUNDS_FOR_REPLICAS = 6;
 
   private final Surroundings world;
-  private final Ledger ledger;
+  private final ManifestView view;
   private final Part part;
   private final Set<NodeId> awaited = new LinkedHashSet<>();
   private int rounds;
@@ -29,24 +29,23 @@ final class Search {
   private int fruitlessRounds;
   private long nextRoundNanos;
 
-  Search(Surroundings world, Ledger ledger, Part part) {
+  Search(Surroundings world, ManifestView view, Part part) {
     this.world = world;
-    this.ledger = ledger;
+    this.view = view;
     this.part = part;
   }
 
   void advance() {
-    boolean denied = awaited.isEmpty() && !askedAll && ledger.isCommitted(part);
+    boolean denied = awaited.isEmpty() && !askedAll && view.isCommitted(part);
     if (rounds > 0 && !denied && world.nanos() - nextRoundNanos < 0) {
       return;
     }
     askedAll =
         rounds > 0
             && (askedAll || awaited.isEmpty() || rounds >= ROUNDS_FOR_REPLICAS)
-            && ledger.isCommitted(part);
+            && view.isCommitted(part);
     awaited.clear();
-    awaited.addAll(
-        askedAll ? ledger.manifest().hosts().keySet() : ledger.replicas(part.partition()));
+    awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.replicas(part.partition()));
     awaited.remove(world.self());
     awaited.forEach(node -> world.send(node, new Message.Ask(part)));
     nextRoundNanos =

@@ -27,7 +27,7 @@ public final class Storage implements Parts {
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
   private final Surroundings world;
-  private final PartStore store;
+  private final LocalParts local;
   private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
@@ -48,8 +48,8 @@ public final class Storage implements Parts {
       Chunking chunking) {
     PartFiles files = new PartFiles(disk);
     world = new Surroundings(self, scheduler, network, chunking);
-    store = new PartStore(world, files);
-    agent = new StorageAgent(world, files, store, memory);
+    local = new LocalParts(world, files);
+    agent = new StorageAgent(world, files, local, memory);
     world.start(agent);
   }
 
@@ -86,7 +86,7 @@ public final class Storage implements Parts {
 
   @Override
   public Optional<MemorySegment> open(Part part) {
-    Optional<MemorySegment> mapping = store.mapping(part);
+    Optional<MemorySegment> mapping = local.mapping(part);
     if (mapping.isEmpty() && queuedDemands.add(part)) {
       world.post(() -> {
         queuedDemands.remove(part);

@@ -19,7 +19,7 @@ final class StorageAgent implements Agent {
   private static final long IDLE_PATIENCE_NANOS = 500_000_000;
 
   private final Surroundings world;
-  private final Ledger ledger;
+  private final ManifestView view;
   private final Downloads downloads;
   private final Intake intake;
   private final Publications publications;
@@ -31,17 +31,17 @@ final class StorageAgent implements Agent {
   private volatile Holdings holdings =
       new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
-  StorageAgent(Surroundings world, PartFiles files, PartStore store, Memory memory) {
+  StorageAgent(Surroundings world, PartFiles files, LocalParts local, Memory memory) {
     this.world = world;
-    ledger = new Ledger(world.self());
-    downloads = new Downloads(world, ledger);
-    intake = new Intake(world, ledger, files, store, downloads);
-    publications = new Publications(world, files, store, intake);
-    supply = new Supply(world, files, store, publications);
-    reads = new Reads(store, downloads, memory);
-    repair = new Repair(ledger, store, intake);
-    disposal = new Disposal(world, ledger, store);
-    patrol = new Patrol(world, files, store);
+    view = new ManifestView(world.self());
+    downloads = new Downloads(world, view);
+    intake = new Intake(world, view, files, local, downloads);
+    publications = new Publications(world, files, local, intake);
+    supply = new Supply(world, files, local, publications);
+    reads = new Reads(local, downloads, memory);
+    repair = new Repair(view, local, intake);
+    disposal = new Disposal(world, view, local);
+    patrol = new Patrol(world, files, local);
   }
 
   @Override
@@ -58,7 +58,7 @@ final class StorageAgent implements Agent {
       disposal.advance();
       holdings =
           new Holdings(
-              ledger.manifest().version(),
+              view.manifest().version(),
               repair.whole(),
               repair.lacking(),
               intake.unavailable(),
@@ -78,11 +78,11 @@ final class StorageAgent implements Agent {
   }
 
   void update(Manifest next) {
-    Manifest previous = ledger.manifest();
+    Manifest previous = view.manifest();
     if (next.version() < previous.version()) {
       return;
     }
-    repair.takeStock(ledger.update(next));
+    repair.takeStock(view.update(next));
     if (!next.placement().equals(previous.placement())) {
       disposal.placementChanged();
     }
@@ -96,7 +96,7 @@ final class StorageAgent implements Agent {
   }
 
   void publish(Part part, MemorySegment bytes, CompletableFuture<Durable> outcome) {
-    publications.add(new Publication(world, ledger, part, bytes, outcome));
+    publications.add(new Publication(world, view, part, bytes, outcome));
   }
 
   void read(Part part, CompletableFuture<Borrowed> outcome) {

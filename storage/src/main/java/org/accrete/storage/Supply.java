@@ -23,20 +23,20 @@ final class Supply {
 
   private final Surroundings world;
   private final PartFiles files;
-  private final PartStore store;
+  private final LocalParts local;
   private final Publications publications;
   private final LinkedHashSet<Request> waiting = new LinkedHashSet<>();
   private final Set<Request> reading = new HashSet<>();
 
-  Supply(Surroundings world, PartFiles files, PartStore store, Publications publications) {
+  Supply(Surroundings world, PartFiles files, LocalParts local, Publications publications) {
     this.world = world;
     this.files = files;
-    this.store = store;
+    this.local = local;
     this.publications = publications;
   }
 
   void asked(NodeId from, Part part) {
-    boolean present = store.has(part) || !publications.of(part).isEmpty();
+    boolean present = local.has(part) || !publications.of(part).isEmpty();
     world.send(from, present ? new Message.Present(part) : new Message.Absent(part));
   }
 
@@ -67,7 +67,7 @@ final class Supply {
         return;
       }
     }
-    if (store.has(part)) {
+    if (local.has(part)) {
       send(request, into -> files.read(part, start, into), () -> {});
     } else {
       world.send(request.from(), new Message.Absent(part));
@@ -98,7 +98,7 @@ final class Supply {
         finish,
         _ -> {
           finish.run();
-          store.verify(part);
+          local.verify(part);
         });
   }
 }

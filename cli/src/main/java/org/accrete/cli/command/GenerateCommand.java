@@ -10,7 +10,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.rows.RowSource;
 import org.accrete.cli.files.OutputFiles;
 import org.accrete.cli.terminal.Failure;
-import org.accrete.cli.terminal.Grid;
+import org.accrete.cli.terminal.TextGrid;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Meter;
 import org.accrete.client.Parallel;
@@ -86,7 +86,7 @@ final class GenerateCommand extends Subcommand {
     }
     Files.createDirectories(folder);
     Map<String, Long> written = new LinkedHashMap<>();
-    Grid text = new Grid();
+    TextGrid text = new TextGrid();
     for (RowSource source : sources) {
       Path file = folder.resolve(source.heading().relation() + ".facts");
       long count = write(source, file);
@@ -117,7 +117,7 @@ final class GenerateCommand extends Subcommand {
 
   /** Gives the command each generator's options, and lists the generators in its help. */
   static void addKinds(CommandSpec command) {
-    Grid kinds = new Grid();
+    TextGrid kinds = new TextGrid();
     for (Kind kind : Kind.values()) {
       kinds.row("", kind.label(), kind.summary());
       for (org.accrete.workloads.Option option : kind.options()) {

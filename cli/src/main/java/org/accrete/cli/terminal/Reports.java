@@ -23,7 +23,8 @@ public final class Reports {
   }
 
   public static String cluster(ClusterStatus cluster) {
-    Grid nodes = new Grid().row("NODE", "HOST", "PID", "STATE", "ROLE", "THREADS", "PARTITIONS");
+    TextGrid nodes =
+        new TextGrid().row("NODE", "HOST", "PID", "STATE", "ROLE", "THREADS", "PARTITIONS");
     for (ClusterStatus.Member node : cluster.nodes()) {
       nodes.row(
           node.id(),
@@ -73,7 +74,7 @@ public final class Reports {
   }
 
   public static String datasets(List<Dataset> datasets) {
-    Grid grid = new Grid().row("DATA SET", "OWNER", "ROWS", "SIZE", "RELATION");
+    TextGrid grid = new TextGrid().row("DATA SET", "OWNER", "ROWS", "SIZE", "RELATION");
     for (Dataset dataset : datasets) {
       for (Dataset.Stored relation : dataset.relations()) {
         String columns =
@@ -100,7 +101,8 @@ public final class Reports {
   }
 
   public static String queries(List<QueryStatus> queries) {
-    Grid grid = new Grid().row("ID", "STATE", "TIME", "OWNER", "PROGRAM", "DATA SET", "REASON");
+    TextGrid grid =
+        new TextGrid().row("ID", "STATE", "TIME", "OWNER", "PROGRAM", "DATA SET", "REASON");
     for (QueryStatus query : queries) {
       grid.row(
           query.id(),
@@ -145,7 +147,7 @@ public final class Reports {
   }
 
   public static String outputs(Map<String, Output> outputs) {
-    Grid grid = new Grid();
+    TextGrid grid = new TextGrid();
     outputs.forEach((name, output) ->
         grid.row("", name, Units.several(output.rows(), "row"), "digest " + output.digest()));
     return grid.toString();

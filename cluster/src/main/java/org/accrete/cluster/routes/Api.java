@@ -21,7 +21,7 @@ import org.accrete.language.program.ProgramError;
 public final class Api implements Handler {
   private static final Logger LOG = Logger.getLogger(Api.class.getName());
 
-  private final Router router = new Router();
+  private final RouteTable routeTable = new RouteTable();
   private final Invitations invitations = new Invitations();
   private final Tokens tokens;
   private final Site site;
@@ -31,19 +31,19 @@ public final class Api implements Handler {
     this.site = site;
     ClusterRoutes cluster = new ClusterRoutes(service, tokens, site);
     Answers answers = new Answers(service);
-    cluster.addTo(router);
-    ProgramRoutes.addTo(router);
-    new LoadRoutes(service, cluster, site).addTo(router);
-    new QueryRoutes(service, cluster, answers).addTo(router);
-    new PageRoutes(answers, reader, site).addTo(router);
-    new Metrics(service, site.memory()).addTo(router);
+    cluster.addTo(routeTable);
+    ProgramRoutes.addTo(routeTable);
+    new LoadRoutes(service, cluster, site).addTo(routeTable);
+    new QueryRoutes(service, cluster, answers).addTo(routeTable);
+    new PageRoutes(answers, reader, site).addTo(routeTable);
+    new Metrics(service, site.memory()).addTo(routeTable);
   }
 
   @Override
   public Optional<Reply> screen(Head head) {
     if (head.method().equals("OPTIONS")) {
       // A console whose own node is gone asks another, and its browser first asks whether it may.
-      return Optional.of(Reply.json(Router.DONE));
+      return Optional.of(Reply.json(RouteTable.DONE));
     }
     if (isPost(head, "/api/v1/invitations/redeem")) {
       return Optional.of(redeem(head.token()));
@@ -67,7 +67,7 @@ public final class Api implements Handler {
   /** Answers someone who is already known. */
   public Reply answer(Caller caller, String method, String target, byte[] body) {
     try {
-      return router.answer(caller, method, target, body);
+      return routeTable.answer(caller, method, target, body);
     } catch (Refusal refusal) {
       return refused(refusal);
     } catch (ProgramError error) {

@@ -30,14 +30,14 @@ final class ClusterRoutes {
     formed = site.expectedNodes() <= 1;
   }
 
-  void addTo(Router router) {
-    router.add("GET", "/api/v1/cluster", _ -> status());
-    router.add("POST", "/api/v1/nodes/{node}/drain", request -> drain(request, true));
-    router.add("DELETE", "/api/v1/nodes/{node}/drain", request -> drain(request, false));
-    router.add("POST", "/api/v1/tokens", this::mint);
-    router.add("GET", "/api/v1/datasets", _ -> new Dataset.Listing(datasets()));
-    router.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
-    router.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
+  void addTo(RouteTable routeTable) {
+    routeTable.add("GET", "/api/v1/cluster", _ -> status());
+    routeTable.add("POST", "/api/v1/nodes/{node}/drain", request -> drain(request, true));
+    routeTable.add("DELETE", "/api/v1/nodes/{node}/drain", request -> drain(request, false));
+    routeTable.add("POST", "/api/v1/tokens", this::mint);
+    routeTable.add("GET", "/api/v1/datasets", _ -> new Dataset.Listing(datasets()));
+    routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
+    routeTable.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
   }
 
   /** The first table fixes the number of partitions, so it waits for the expected nodes. */
@@ -85,6 +85,6 @@ final class ClusterRoutes {
   private Object drop(Request request) {
     String requestId = request.optional("request_id").orElseGet(() -> UUID.randomUUID().toString());
     await(service.drop(request.caller(), requestId, request.text("dataset")));
-    return Router.DONE;
+    return RouteTable.DONE;
   }
 }

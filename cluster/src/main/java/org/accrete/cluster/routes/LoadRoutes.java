@@ -33,18 +33,19 @@ final class LoadRoutes {
     slots = new Slots(site.blocksAtOnce());
   }
 
-  void addTo(Router router) {
-    router.add("POST", "/api/v1/loads", this::begin);
-    router.add(
+  void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/loads", this::begin);
+    routeTable.add(
         "POST",
         "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
         request -> slots.run(() -> put(request)));
-    router.add("POST", "/api/v1/loads/{load}/tasks", request -> slots.run(() -> runTask(request)));
-    router.add("POST", "/api/v1/loads/{load}/commit", this::commit);
-    router.add("DELETE", "/api/v1/loads/{load}", this::abort);
-    router.add(
+    routeTable.add(
+        "POST", "/api/v1/loads/{load}/tasks", request -> slots.run(() -> runTask(request)));
+    routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
+    routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
+    routeTable.add(
         "POST", "/api/v1/sources/generated", request -> sources.cut(request.json(Recipe.class)));
-    router.add(
+    routeTable.add(
         "POST",
         "/api/v1/sources/files",
         request -> sources.cut(request.json(Load.ServerFiles.class)));
@@ -93,6 +94,6 @@ final class LoadRoutes {
 
   private Object abort(Request request) {
     await(service.abortLoad(request.caller(), request.id("load")));
-    return Router.DONE;
+    return RouteTable.DONE;
   }
 }

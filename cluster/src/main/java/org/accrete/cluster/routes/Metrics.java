@@ -26,8 +26,8 @@ final class Metrics {
     this.service = service;
   }
 
-  void addTo(Router router) {
-    router.add("GET", "/metrics", _ -> scrape());
+  void addTo(RouteTable routeTable) {
+    routeTable.add("GET", "/metrics", _ -> scrape());
   }
 
   private Reply scrape() {

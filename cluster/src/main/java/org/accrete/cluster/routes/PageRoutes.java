@@ -26,8 +26,8 @@ final class PageRoutes {
     slots = new Slots(4 * site.blocksAtOnce());
   }
 
-  void addTo(Router router) {
-    router.add(
+  void addTo(RouteTable routeTable) {
+    routeTable.add(
         "GET",
         "/api/v1/queries/{query}/outputs/{relation}",
         request -> slots.run(() -> page(request)));

@@ -14,10 +14,10 @@ import org.accrete.language.program.Relation;
 final class ProgramRoutes {
   private ProgramRoutes() {}
 
-  static void addTo(Router router) {
-    router.add("POST", "/api/v1/check", ProgramRoutes::check);
-    router.add("GET", "/api/v1/rules", _ -> RuleLibrary.listing());
-    router.add("GET", "/api/v1/rules/{name}", request -> find(request.text("name")));
+  static void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/check", ProgramRoutes::check);
+    routeTable.add("GET", "/api/v1/rules", _ -> RuleLibrary.listing());
+    routeTable.add("GET", "/api/v1/rules/{name}", request -> find(request.text("name")));
   }
 
   private static Signature check(Request request) {

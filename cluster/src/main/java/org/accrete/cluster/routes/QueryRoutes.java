@@ -41,15 +41,15 @@ final class QueryRoutes {
     this.answers = answers;
   }
 
-  void addTo(Router router) {
-    router.add("POST", "/api/v1/explain", this::explain);
-    router.add("POST", "/api/v1/queries", this::submit);
-    router.add("GET", "/api/v1/queries", _ -> list());
-    router.add("GET", "/api/v1/queries/{query}", this::status);
-    router.add("DELETE", "/api/v1/queries/{query}", this::forget);
-    router.add("POST", "/api/v1/queries/{query}/cancel", this::cancel);
-    router.add("GET", "/api/v1/queries/{query}/program", this::program);
-    router.add("POST", "/api/v1/queries/{query}/snapshots", this::snapshot);
+  void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/explain", this::explain);
+    routeTable.add("POST", "/api/v1/queries", this::submit);
+    routeTable.add("GET", "/api/v1/queries", _ -> list());
+    routeTable.add("GET", "/api/v1/queries/{query}", this::status);
+    routeTable.add("DELETE", "/api/v1/queries/{query}", this::forget);
+    routeTable.add("POST", "/api/v1/queries/{query}/cancel", this::cancel);
+    routeTable.add("GET", "/api/v1/queries/{query}/program", this::program);
+    routeTable.add("POST", "/api/v1/queries/{query}/snapshots", this::snapshot);
   }
 
   private Submission.Explanation explain(Request request) {
@@ -83,7 +83,7 @@ final class QueryRoutes {
 
   private Object forget(Request request) {
     await(service.forget(request.caller(), request.id("query")));
-    return Router.DONE;
+    return RouteTable.DONE;
   }
 
   private ProgramText program(Request request) {

@@ -17,8 +17,8 @@ import org.accrete.control.membership.Seating;
 import org.accrete.control.message.Reply;
 import org.accrete.control.message.Request;
 import org.accrete.control.reign.Census;
+import org.accrete.control.reign.DeferredReply;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Pending;
 import org.accrete.control.state.Block;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Contents;
@@ -58,13 +58,14 @@ public final class Loads {
     state.all(Load.class).forEach(load -> touchedAtMillis.put(load.id(), journal.millis()));
   }
 
-  public Pending begin(Caller caller, LoadRequest request) {
+  public DeferredReply begin(Caller caller, LoadRequest request) {
     List<Heading> relations = request.relations();
     if (relations.isEmpty()
         || relations.stream().map(Heading::relation).distinct().count() < relations.size()) {
       throw Refusal.badRequest("a load needs at least one relation, and each only once");
     }
-    Pending begun = () -> seating.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
+    DeferredReply begun =
+        () -> seating.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
     return begun.within(
         journal, PATIENCE_MILLIS, () -> unavailable("the cluster is still forming"));
   }
@@ -114,12 +115,12 @@ public final class Loads {
     }
   }
 
-  public Pending commit(Caller caller, long id, long blocks) {
+  public DeferredReply commit(Caller caller, long id, long blocks) {
     Load load = owned(caller, id);
     if (load.phase() == Load.Phase.OPEN) {
       close(load, blocks);
     }
-    Pending safe = () -> acknowledge(find(id));
+    DeferredReply safe = () -> acknowledge(find(id));
     return safe.within(journal, PATIENCE_MILLIS, () -> whyUnsafe(find(id)));
   }
 

@@ -27,7 +27,7 @@ import org.accrete.storage.Borrowed;
 import org.accrete.storage.Manifest;
 import org.accrete.storage.Storage;
 
-/** The {@link Service} of one node: rows go to and from the part store, the rest to the leader. */
+/** The {@link Service} of one node: rows go to and from storage, the rest to the leader. */
 public final class Gateway implements Service {
   private static final Duration READ_PATIENCE = Duration.ofSeconds(60);
 

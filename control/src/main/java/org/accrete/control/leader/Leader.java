@@ -13,15 +13,15 @@ import org.accrete.control.data.Loads;
 import org.accrete.control.data.Sweeper;
 import org.accrete.control.membership.Membership;
 import org.accrete.control.membership.Seating;
+import org.accrete.control.message.FileReport;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Reply;
-import org.accrete.control.message.Report;
 import org.accrete.control.message.Request;
 import org.accrete.control.query.Queries;
 import org.accrete.control.reign.Census;
+import org.accrete.control.reign.DeferredReply;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Office;
-import org.accrete.control.reign.Pending;
+import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
@@ -36,7 +36,7 @@ public final class Leader {
   /** How long a commit is held back for a plan that could join it. */
   private static final long PLANNING_GRACE_NANOS = 5_000_000;
 
-  private final Office office;
+  private final LeaderContext context;
   private final Journal journal;
   private final Census census;
   private final Seating seating;
@@ -46,7 +46,7 @@ public final class Leader {
   private final Queries queries;
   private final Sweeper sweeper;
   private final Decisions decisions;
-  private final Desk desk;
+  private final OpenRequests requests;
   private long flushBy = Long.MAX_VALUE;
 
   /**
@@ -56,23 +56,23 @@ public final class Leader {
    * @param leaderSilentNanos for how long this node has not heard the last leader, if it ever did
    */
   public Leader(
-      Office office,
+      LeaderContext context,
       long author,
       OptionalLong leaderSilentNanos,
       Consumer<Message.Update> publisher) {
-    this.office = office;
-    journal = new Journal(office, author, publisher);
+    this.context = context;
+    journal = new Journal(context, author, publisher);
     census = new Census(journal.state());
-    seating = new Seating(office, journal, census);
+    seating = new Seating(context, journal, census);
     datasets = new Datasets(journal);
     loads = new Loads(journal, census, seating, datasets);
-    queries = new Queries(office, journal, census, seating, datasets);
+    queries = new Queries(context, journal, census, seating, datasets);
     sweeper = new Sweeper(journal);
     membership =
-        new Membership(office, journal, census, seating, queries::setBack, leaderSilentNanos);
+        new Membership(context, journal, census, seating, queries::setBack, leaderSilentNanos);
     decisions =
         queries.decisions(_ -> membership.startEpoch("a message was lost", journal.millis()));
-    desk = new Desk(journal, office.post());
+    requests = new OpenRequests(journal, context.post());
   }
 
   public boolean isDeposed() {
@@ -83,7 +83,7 @@ public final class Leader {
     return membership;
   }
 
-  public void report(Report report) {
+  public void report(FileReport report) {
     census.record(report);
   }
 
@@ -95,9 +95,9 @@ public final class Leader {
 
   public void ask(NodeId from, Message.Ask ask) {
     if (membership.reigns()) {
-      desk.accept(from, ask.id(), () -> begin(from, ask.request()));
+      requests.accept(from, ask.id(), () -> begin(from, ask.request()));
     } else {
-      office.post().send(from, new Message.Tell(ask.id(), new Reply.Working()));
+      context.post().send(from, new Message.Tell(ask.id(), new Reply.Working()));
     }
   }
 
@@ -107,12 +107,12 @@ public final class Leader {
       return;
     }
     seating.step();
-    desk.step();
+    requests.step();
     queries.step();
-    desk.step();
+    requests.step();
     loads.step();
     sweeper.step();
-    long now = office.scheduler().nanos();
+    long now = context.scheduler().nanos();
     flushBy = Math.min(flushBy, now + PLANNING_GRACE_NANOS);
     if (!queries.arePlanning() || now >= flushBy) {
       flushBy = Long.MAX_VALUE;
@@ -120,34 +120,34 @@ public final class Leader {
     }
   }
 
-  private Pending begin(NodeId from, Request request) {
+  private DeferredReply begin(NodeId from, Request request) {
     return switch (request) {
-      case Request.DescribeCluster _ -> Pending.of(new Reply.Cluster(describe()));
+      case Request.DescribeCluster _ -> DeferredReply.of(new Reply.Cluster(describe()));
       case Request.Drain r -> done(() -> seating.drain(r.caller(), r.node(), r.draining()));
       case Request.BeginLoad r -> loads.begin(r.caller(), r.load());
-      case Request.PlaceBlock r -> Pending.of(loads.place(from, r));
+      case Request.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
       case Request.RecordBlock r -> done(() -> loads.record(r));
       case Request.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case Request.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
-      case Request.ListDatasets _ -> Pending.of(new Reply.Datasets(datasets.statuses()));
+      case Request.ListDatasets _ -> DeferredReply.of(new Reply.Datasets(datasets.statuses()));
       case Request.Drop r -> done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset()));
       case Request.Submit r -> queries.submit(r.caller(), r.query());
       case Request.Explain r -> queries.explain(r.query());
       case Request.Await r -> queries.await(r.query(), r.patienceNanos());
-      case Request.FindProgram r -> Pending.of(queries.program(r.query()));
-      case Request.ListQueries _ -> Pending.of(queries.list());
-      case Request.Cancel r -> Pending.of(queries.cancel(r.caller(), r.query()));
+      case Request.FindProgram r -> DeferredReply.of(queries.program(r.query()));
+      case Request.ListQueries _ -> DeferredReply.of(queries.list());
+      case Request.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
       case Request.Forget r ->
           done(() -> queries.toForget(r.caller(), r.query()).ifPresent(sweeper::forget));
       case Request.TakeSnapshot r -> queries.snapshot(r.query());
-      case Request.FindSnapshot r -> Pending.of(queries.snapshot(r.query(), r.sequence()));
-      case Request.FindResult r -> Pending.of(queries.result(r.query()));
+      case Request.FindSnapshot r -> DeferredReply.of(queries.snapshot(r.query(), r.sequence()));
+      case Request.FindResult r -> DeferredReply.of(queries.result(r.query()));
     };
   }
 
-  private static Pending done(Runnable action) {
+  private static DeferredReply done(Runnable action) {
     action.run();
-    return Pending.of(new Reply.Done());
+    return DeferredReply.of(new Reply.Done());
   }
 
   private ClusterStatus describe() {

@@ -11,7 +11,7 @@ import org.accrete.base.world.NodeId;
 import org.accrete.control.message.Message;
 import org.accrete.control.reign.Census;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Office;
+import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Identity;
@@ -43,14 +43,14 @@ public final class Membership {
 
   private record BrokenLink(NodeId from, NodeId to, long epoch, long atMillis) {}
 
-  private final Office office;
+  private final LeaderContext context;
   private final Journal journal;
   private final Catalogue state;
   private final Census census;
   private final Seating seating;
   private final Faults faults;
   private final Detector detector;
-  private final Door door;
+  private final Applicants applicants;
   private final NodeId predecessor;
   private final long takeoverFaultMillis;
   private final long musterUntilMillis;
@@ -64,33 +64,33 @@ public final class Membership {
    * @param leaderSilentNanos for how long this node has not heard the last leader, if it ever did
    */
   public Membership(
-      Office office,
+      LeaderContext context,
       Journal journal,
       Census census,
       Seating seating,
       Faults faults,
       OptionalLong leaderSilentNanos) {
-    this.office = office;
+    this.context = context;
     this.journal = journal;
     this.state = journal.state();
     this.census = census;
     this.seating = seating;
     this.faults = faults;
     this.detector =
-        new Detector(state::roster, office.timings(), office.scheduler(), office.post());
-    this.door = new Door(office.post());
+        new Detector(state::roster, context.timings(), context.scheduler(), context.post());
+    this.applicants = new Applicants(context.post());
     Epoch last = state.epoch();
     predecessor = last.leader();
-    journal.put(new Epoch(last.number(), office.self().id(), last.audit(), last.redundant()));
-    long silentNanos = predecessor.equals(office.self().id()) ? 0 : leaderSilentNanos.orElse(0);
-    boolean restarted = !isMember(office.self());
+    journal.put(new Epoch(last.number(), context.self().id(), last.audit(), last.redundant()));
+    long silentNanos = predecessor.equals(context.self().id()) ? 0 : leaderSilentNanos.orElse(0);
+    boolean restarted = !isMember(context.self());
     takeoverFaultMillis =
         leaderSilentNanos.isPresent()
             ? journal.millis() - silentNanos / 1_000_000
             : journal.inheritedMillis();
     musterUntilMillis =
         journal.millis()
-            + (restarted ? SILENCES_TO_MUSTER * office.timings().silenceNanos() / 1_000_000 : 0);
+            + (restarted ? SILENCES_TO_MUSTER * context.timings().silenceNanos() / 1_000_000 : 0);
     detector.accuse(predecessor, silentNanos);
     if (restarted) {
       state.roster().liveIds().forEach(detector::probe);
@@ -103,8 +103,8 @@ public final class Membership {
   }
 
   public void hello(Identity identity) {
-    if (!isMember(identity) && !identity.id().equals(office.self().id())) {
-      door.knock(identity);
+    if (!isMember(identity) && !identity.id().equals(context.self().id())) {
+      applicants.knock(identity);
     }
   }
 
@@ -112,7 +112,7 @@ public final class Membership {
     if (state.roster().isLive(from, incarnation)) {
       detector.heard(from);
     } else {
-      door.echo(from, incarnation, journal.millis());
+      applicants.echo(from, incarnation, journal.millis());
     }
   }
 
@@ -141,7 +141,7 @@ public final class Membership {
   }
 
   public boolean isJoining(NodeId node) {
-    return state.roster().isLive(node) ? !census.knows(node) : door.isWaiting(node);
+    return state.roster().isLive(node) ? !census.knows(node) : applicants.isWaiting(node);
   }
 
   public void step() {
@@ -152,7 +152,7 @@ public final class Membership {
     }
     List<Identity> joiners = List.of();
     if (journal.millis() >= admitAtMillis || !losses.isEmpty()) {
-      joiners = door.open(journal.millis());
+      joiners = applicants.open(journal.millis());
     }
     if (!losses.isEmpty() || !joiners.isEmpty()) {
       change(losses, joiners);
@@ -169,15 +169,15 @@ public final class Membership {
   private void muster(List<Detector.Loss> losses) {
     if (journal.millis() < musterUntilMillis
         && state.roster().liveIds().stream()
-            .anyMatch(node -> detector.doubts(node) && !door.isWaiting(node))) {
+            .anyMatch(node -> detector.doubts(node) && !applicants.isWaiting(node))) {
       return;
     }
     if (state.epoch().number() > 0) {
       fault("leader " + predecessor + " was replaced", takeoverFaultMillis);
     }
-    List<Identity> joiners = new ArrayList<>(door.open(journal.millis()));
-    if (!isMember(office.self())) {
-      joiners.add(office.self());
+    List<Identity> joiners = new ArrayList<>(applicants.open(journal.millis()));
+    if (!isMember(context.self())) {
+      joiners.add(context.self());
     }
     change(losses, joiners);
     mustering = false;
@@ -205,10 +205,10 @@ public final class Membership {
 
   private void admit(Identity joiner) {
     Optional<Member> earlier = state.find(Member.class, joiner.id().address());
-    long outMillis = door.millisOut(joiner.id(), journal.millis()).orElse(Long.MAX_VALUE);
+    long outMillis = applicants.millisOut(joiner.id(), journal.millis()).orElse(Long.MAX_VALUE);
     if (outMillis < MISJUDGED_WITHIN_MILLIS
         && earlier.map(Member::identity).equals(Optional.of(joiner))) {
-      detector.misjudged(office.timings().silenceNanos() + outMillis * 1_000_000);
+      detector.misjudged(context.timings().silenceNanos() + outMillis * 1_000_000);
     }
     journal.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
     journal.announce("node " + joiner.id() + " joined");
@@ -226,7 +226,7 @@ public final class Membership {
     }
     detector.forget(loss.node());
     census.forget(loss.node());
-    door.evicted(loss, journal.millis());
+    applicants.evicted(loss, journal.millis());
     fault(loss.cause(), journal.millis() - loss.agoNanos() / 1_000_000);
   }
 

@@ -11,7 +11,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.placement.Placement;
 import org.accrete.control.reign.Census;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Office;
+import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Contents;
 import org.accrete.control.state.Load;
@@ -35,7 +35,7 @@ public final class Seating {
   /** On a cluster that is never idle, handovers wait no longer than this. */
   private static final long LONGEST_DELAY_MILLIS = 60_000;
 
-  private final Office office;
+  private final LeaderContext context;
   private final Journal journal;
   private final Catalogue state;
   private final Census census;
@@ -46,8 +46,8 @@ public final class Seating {
   private long aimedAtMillis;
   private List<Member> placedFor = List.of();
 
-  public Seating(Office office, Journal journal, Census census) {
-    this.office = office;
+  public Seating(LeaderContext context, Journal journal, Census census) {
+    this.context = context;
     this.journal = journal;
     this.state = journal.state();
     this.census = census;
@@ -61,13 +61,13 @@ public final class Seating {
     Roster roster = state.roster();
     if (roster.placement().isEmpty()
         && 2 * roster.live().stream().filter(node -> node.identity().coordinator()).count()
-            <= office.coordinators().size()) {
+            <= context.coordinators().size()) {
       return false;
     }
     if (holdsNothing() && !placedFor.equals(roster.live())) {
       placedFor = roster.live();
       int partitions =
-          office.partitions() > 0 ? office.partitions() : Placement.partitionsFor(placedFor);
+          context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(placedFor);
       roster.placement().stream().skip(partitions).forEach(journal::remove);
       moving = List.of();
       seat(Placement.fresh(partitions, placedFor), true);

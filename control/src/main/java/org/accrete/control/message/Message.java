@@ -27,7 +27,7 @@ public sealed interface Message {
       boolean behind,
       long audit,
       long sequence,
-      List<Report> reports)
+      List<FileReport> reports)
       implements Message {}
 
   /** Committed edits that take the shared state from one version to a later one. */

@@ -29,7 +29,7 @@ public final class Placement {
    * among the surviving nodes, so all workers still have equal shares after a loss.
    */
   public static int partitionsFor(List<Member> live) {
-    List<Member> nodes = Tally.willing(live);
+    List<Member> nodes = SeatCounts.willing(live);
     int workers = nodes.stream().mapToInt(node -> node.identity().workers()).sum();
     int step = nodes.size() <= MOST_NODES_FOR_EVEN_LOSS ? Math.max(1, nodes.size() - 1) : 1;
     int each = Math.max(PARTITIONS_PER_WORKER, Math.ceilDiv(FEWEST_PARTITIONS, workers));
@@ -38,12 +38,12 @@ public final class Placement {
 
   /** A placement for a cluster that holds nothing. */
   public static List<Seats> fresh(int partitions, List<Member> live) {
-    Tally tally = new Tally(live);
+    SeatCounts counts = new SeatCounts(live);
     List<Seats> placement = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {
-      placement.add(new Seats(partition, tally.takeOwner(), List.of(), List.of()));
+      placement.add(new Seats(partition, counts.takeOwner(), List.of(), List.of()));
     }
-    return tally.withBackups(placement);
+    return counts.withBackups(placement);
   }
 
   /**
@@ -57,17 +57,17 @@ public final class Placement {
       List<Member> live,
       Set<NodeId> restarted,
       BiPredicate<NodeId, Integer> whole) {
-    Tally tally = new Tally(live);
+    SeatCounts counts = new SeatCounts(live);
     List<List<NodeId>> survivors = new ArrayList<>();
     for (Seats seats : placement) {
       List<NodeId> holders = seats.holders();
-      holders.removeIf(node -> !tally.isLive(node));
-      if (!tally.isLive(seats.owner()) || restarted.contains(seats.owner())) {
+      holders.removeIf(node -> !counts.isLive(node));
+      if (!counts.isLive(seats.owner()) || restarted.contains(seats.owner())) {
         holders.sort(
             Comparator.comparing((NodeId node) -> node.equals(seats.owner()))
                 .thenComparing(node -> !whole.test(node, seats.partition())));
       }
-      holders.stream().limit(1).forEach(tally::countOwner);
+      holders.stream().limit(1).forEach(counts::countOwner);
       survivors.add(holders);
     }
     List<Seats> repaired = new ArrayList<>();
@@ -76,39 +76,39 @@ public final class Placement {
       repaired.add(
           Seats.of(
               seats.partition(),
-              holders.isEmpty() ? List.of(tally.takeOwner()) : holders,
+              holders.isEmpty() ? List.of(counts.takeOwner()) : holders,
               Stream.concat(seats.holders().stream(), seats.formers().stream()).toList()));
     }
-    return tally.withBackups(repaired);
+    return counts.withBackups(repaired);
   }
 
   /** An even placement, one backup each, that keeps as much of the given one as it can. */
   public static List<Seats> balanced(List<Seats> placement, List<Member> live) {
-    List<NodeId> owners = new Shares(placement, Tally.willing(live)).owners();
-    Tally tally = new Tally(live);
-    owners.forEach(tally::countOwner);
+    List<NodeId> owners = new Shares(placement, SeatCounts.willing(live)).owners();
+    SeatCounts counts = new SeatCounts(live);
+    owners.forEach(counts::countOwner);
     List<Seats> balanced = new ArrayList<>();
     for (Seats seats : placement) {
       NodeId owner = owners.get(seats.partition());
       List<NodeId> holders = new ArrayList<>(List.of(owner));
       Stream.concat(seats.formers().stream(), seats.holders().stream())
-          .filter(node -> tally.hasRoom(owner, node))
+          .filter(node -> counts.hasRoom(owner, node))
           .findFirst()
           .ifPresent(backup -> {
-            tally.countBackup(owner, backup);
+            counts.countBackup(owner, backup);
             holders.add(backup);
           });
       balanced.add(Seats.of(seats.partition(), holders, seats.formers()));
     }
-    Tally fresh = new Tally(live);
+    SeatCounts fresh = new SeatCounts(live);
     owners.forEach(fresh::countOwner);
     return fresh.withBackups(balanced);
   }
 
   /** The most partitions that any worker has, which is what a stage waits for. */
   public static int busiestWorker(List<Seats> placement, List<Member> live) {
-    Tally tally = new Tally(live);
-    placement.forEach(seats -> tally.countOwner(seats.owner()));
-    return tally.busiestWorker();
+    SeatCounts counts = new SeatCounts(live);
+    placement.forEach(seats -> counts.countOwner(seats.owner()));
+    return counts.busiestWorker();
   }
 }

@@ -7,7 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Office;
+import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.History;
 import org.accrete.control.state.Stage;
@@ -23,12 +23,12 @@ final class Histories {
   private static final int LONGEST_CAUSE = 200;
   private static final int MOST_SETBACKS = 1_000;
 
-  private final Office office;
+  private final LeaderContext context;
   private final Journal journal;
   private final Catalogue state;
 
-  Histories(Office office, Journal journal) {
-    this.office = office;
+  Histories(LeaderContext context, Journal journal) {
+    this.context = context;
     this.journal = journal;
     this.state = journal.state();
   }
@@ -121,7 +121,7 @@ final class Histories {
   }
 
   private Optional<Progress> progress(Stage stage) {
-    return office.progress().apply(stage.id());
+    return context.progress().apply(stage.id());
   }
 
   private static List<QueryStatus.Count> counts(Map<String, Long> counts) {

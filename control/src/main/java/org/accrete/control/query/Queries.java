@@ -15,9 +15,9 @@ import org.accrete.control.data.Datasets;
 import org.accrete.control.membership.Seating;
 import org.accrete.control.message.Reply;
 import org.accrete.control.reign.Census;
+import org.accrete.control.reign.DeferredReply;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Office;
-import org.accrete.control.reign.Pending;
+import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Ending;
 import org.accrete.control.state.History;
@@ -34,7 +34,7 @@ public final class Queries {
   private static final int MOST_UNFINISHED = 1_000;
   private static final long LONGEST_WAIT_MILLIS = 60_000;
 
-  private final Office office;
+  private final LeaderContext context;
   private final Journal journal;
   private final Catalogue state;
   private final Datasets datasets;
@@ -46,15 +46,15 @@ public final class Queries {
   private final Statuses statuses;
 
   public Queries(
-      Office office, Journal journal, Census census, Seating seating, Datasets datasets) {
-    this.office = office;
+      LeaderContext context, Journal journal, Census census, Seating seating, Datasets datasets) {
+    this.context = context;
     this.journal = journal;
     this.state = journal.state();
     this.datasets = datasets;
-    histories = new Histories(office, journal);
+    histories = new Histories(context, journal);
     stages = new Stages(journal, histories);
     Endings endings = new Endings(journal, datasets, stages, histories);
-    runs = new Runs(office, journal, census, seating, stages, histories, endings);
+    runs = new Runs(context, journal, census, seating, stages, histories, endings);
     losses = new Losses(journal, census, stages, histories);
     snapshots = new Snapshots(journal, census, stages);
     statuses = new Statuses(journal, runs, histories, losses);
@@ -80,11 +80,11 @@ public final class Queries {
     }
   }
 
-  public Pending submit(Caller caller, QueryRequest request) {
+  public DeferredReply submit(Caller caller, QueryRequest request) {
     long atMillis = journal.millis();
     String name = Receipt.name("submit", caller, request.requestId());
-    return Pending.after(
-        office.plan(() -> Compiled.of(request)),
+    return DeferredReply.after(
+        context.plan(() -> Compiled.of(request)),
         compiled -> {
           if (state.find(Receipt.class, name).isEmpty()) {
             journal.put(new Receipt(name, accept(caller, request, compiled, atMillis), atMillis));
@@ -93,9 +93,9 @@ public final class Queries {
         });
   }
 
-  public Pending explain(QueryRequest request) {
-    return Pending.after(
-        office
+  public DeferredReply explain(QueryRequest request) {
+    return DeferredReply.after(
+        context
             .plan(() -> Compiled.of(request))
             .thenCompose(compiled -> {
               Situation situation =
@@ -103,13 +103,13 @@ public final class Queries {
                       compiled,
                       inputsToExplain(request, compiled),
                       new Work(0, Map.of(), Set.of()));
-              return office.plan(() -> Planner.explain(compiled.program(), situation));
+              return context.plan(() -> Planner.explain(compiled.program(), situation));
             }),
         Reply.Text::new);
   }
 
-  public Pending await(long query, long patienceNanos) {
-    Pending ended =
+  public DeferredReply await(long query, long patienceNanos) {
+    DeferredReply ended =
         () -> runs.find(query).isPresent() ? Optional.empty() : Optional.of(status(query));
     long millis = Math.min(LONGEST_WAIT_MILLIS, patienceNanos / 1_000_000);
     return ended.within(journal, millis, () -> status(query));
@@ -143,7 +143,7 @@ public final class Queries {
     return new Reply.Text(submission(query).request().program());
   }
 
-  public Pending snapshot(long query) {
+  public DeferredReply snapshot(long query) {
     return snapshots.take(submission(query), () -> runs.find(query).flatMap(losses::stall));
   }
 
@@ -175,7 +175,7 @@ public final class Queries {
             caller,
             request,
             atMillis,
-            office.wallClock().millis(),
+            context.wallClock().millis(),
             stored,
             compiled.outputs()),
         compiled);

@@ -14,7 +14,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.membership.Seating;
 import org.accrete.control.reign.Census;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Office;
+import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.History;
 import org.accrete.control.state.Kept;
@@ -36,7 +36,7 @@ import org.accrete.language.planner.Situation;
  * planner says so and two live hosts have every part of its answer.
  */
 final class Runs {
-  private final Office office;
+  private final LeaderContext context;
   private final Journal journal;
   private final Catalogue state;
   private final Census census;
@@ -47,14 +47,14 @@ final class Runs {
   private final NavigableMap<Long, Run> runs = new TreeMap<>();
 
   Runs(
-      Office office,
+      LeaderContext context,
       Journal journal,
       Census census,
       Seating seating,
       Stages stages,
       Histories histories,
       Endings endings) {
-    this.office = office;
+    this.context = context;
     this.journal = journal;
     this.state = journal.state();
     this.census = census;
@@ -64,7 +64,7 @@ final class Runs {
     this.endings = endings;
     for (Work work : state.all(Work.class)) {
       Submission submission = state.get(Submission.class, work.query());
-      Run run = new Run(submission, office.plan(() -> Compiled.of(submission.request())));
+      Run run = new Run(submission, context.plan(() -> Compiled.of(submission.request())));
       run.admitted = state.find(Stage.class, run.id()).isPresent();
       runs.put(run.id(), run);
     }
@@ -138,7 +138,7 @@ final class Runs {
         compiled.supplied(),
         sealed,
         work.faults(),
-        office.thresholds());
+        context.thresholds());
   }
 
   /** Comes last in a step, so that a place that is freed goes to the first in line. */
@@ -167,7 +167,7 @@ final class Runs {
           situation(compiled, run.submission.stored(), state.get(Work.class, run.id()));
       run.planning =
           new Run.Planning(
-              situation, office.plan(() -> Planner.next(compiled.program(), situation)));
+              situation, context.plan(() -> Planner.next(compiled.program(), situation)));
     } else if (awaited.isDone() && planning != null) {
       switch (planning.next().resultNow()) {
         case Next.Run next -> start(run, next);

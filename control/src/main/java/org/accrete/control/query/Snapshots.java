@@ -15,8 +15,8 @@ import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Reply;
 import org.accrete.control.reign.Census;
+import org.accrete.control.reign.DeferredReply;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Pending;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Ending;
 import org.accrete.control.state.Showing;
@@ -54,7 +54,7 @@ final class Snapshots {
   }
 
   /** Has the running stage write its outputs, if it has any, and then serves them. */
-  Pending take(Submission submission, Supplier<Optional<String>> stall) {
+  DeferredReply take(Submission submission, Supplier<Optional<String>> stall) {
     long query = submission.query();
     Optional<Long> ordered = state.find(Stage.class, query).flatMap(this::order);
     long orderedAtMillis = journal.millis();

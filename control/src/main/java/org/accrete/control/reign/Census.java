@@ -9,7 +9,7 @@ import java.util.TreeSet;
 import java.util.function.Predicate;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
-import org.accrete.control.message.Report;
+import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
@@ -21,7 +21,7 @@ import org.accrete.control.state.Seats;
  */
 public final class Census {
   private final Catalogue state;
-  private final Map<NodeId, Report> reports = new TreeMap<>();
+  private final Map<NodeId, FileReport> reports = new TreeMap<>();
   private final Map<NodeId, Set<Long>> wanting = new TreeMap<>();
   private long audit;
 
@@ -29,7 +29,7 @@ public final class Census {
     this.state = state;
   }
 
-  public void record(Report report) {
+  public void record(FileReport report) {
     reports.put(report.node(), report);
     if (!isCurrent(report) || report.unavailable().isEmpty()) {
       wanting.remove(report.node());
@@ -50,7 +50,7 @@ public final class Census {
 
   /** Whether the node had the whole partition when it last reported, however long ago. */
   public boolean wasWhole(NodeId node, int partition) {
-    Report report = reports.get(node);
+    FileReport report = reports.get(node);
     return report != null && !report.partial().contains(partition);
   }
 
@@ -115,18 +115,18 @@ public final class Census {
     return down.isEmpty() ? "no node is down" : "down: " + named + (down.size() > 8 ? ", ..." : "");
   }
 
-  private boolean enoughSay(Seats seats, Predicate<Report> claim) {
+  private boolean enoughSay(Seats seats, Predicate<FileReport> claim) {
     Roster roster = state.roster();
     return roster.hosts(seats.holders().stream().filter(node -> says(node, claim)))
         >= roster.copies();
   }
 
-  private boolean says(NodeId node, Predicate<Report> claim) {
-    Report report = reports.get(node);
+  private boolean says(NodeId node, Predicate<FileReport> claim) {
+    FileReport report = reports.get(node);
     return report != null && isCurrent(report) && claim.test(report);
   }
 
-  private boolean isCurrent(Report report) {
+  private boolean isCurrent(FileReport report) {
     followAudit();
     return report.audit() == audit;
   }

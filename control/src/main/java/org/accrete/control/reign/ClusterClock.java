@@ -12,27 +12,27 @@ import org.accrete.control.state.Moment;
 final class ClusterClock {
   private static final long LONGEST_OUTAGE_MILLIS = 30_000;
 
-  private final Office office;
+  private final LeaderContext context;
   private final long startMillis;
   private final long startNanos;
 
-  /** Goes on from the ledger's last change, which a restarted node has only replayed. */
-  ClusterClock(Office office, Moment last, boolean restarted) {
-    this.office = office;
-    startNanos = office.scheduler().nanos();
-    long outageMillis = restarted ? office.wallClock().millis() - last.wallMillis() : 0;
+  /** Goes on from the last committed change, which a restarted node has only replayed. */
+  ClusterClock(LeaderContext context, Moment last, boolean restarted) {
+    this.context = context;
+    startNanos = context.scheduler().nanos();
+    long outageMillis = restarted ? context.wallClock().millis() - last.wallMillis() : 0;
     startMillis =
         last.millis()
             + Math.max(
-                office.ledger().idleNanos() / 1_000_000,
+                context.ledger().idleNanos() / 1_000_000,
                 Math.min(outageMillis, LONGEST_OUTAGE_MILLIS));
   }
 
   long millis() {
-    return startMillis + (office.scheduler().nanos() - startNanos) / 1_000_000;
+    return startMillis + (context.scheduler().nanos() - startNanos) / 1_000_000;
   }
 
   Moment now() {
-    return new Moment(millis(), office.wallClock().millis());
+    return new Moment(millis(), context.wallClock().millis());
   }
 }

@@ -17,13 +17,13 @@ import org.accrete.control.message.Message;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Change;
+import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Contents;
 import org.accrete.control.state.Counters;
 import org.accrete.control.state.Description;
 import org.accrete.control.state.Edits;
 import org.accrete.control.state.Entry;
 import org.accrete.control.state.Key;
-import org.accrete.control.state.Ledger;
 import org.accrete.language.plan.Table;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +41,7 @@ public final class Journal {
   /** One trip to a quorum, which settles the first so many of the waiting actions. */
   private record Round(boolean commits, long began, Edits shared, int actions) {}
 
-  private final Ledger ledger;
+  private final CommittedState ledger;
   private final Consensus consensus;
   private final Scheduler clock;
   private final Executor controlThread;
@@ -59,21 +59,21 @@ public final class Journal {
   private @Nullable Round round;
   private boolean failed;
 
-  /** Starts from what the ledger holds now. Committed updates go to {@code publisher}. */
-  public Journal(Office office, long author, Consumer<Message.Update> publisher) {
-    this.ledger = office.ledger();
-    this.consensus = office.consensus();
-    this.clock = office.scheduler();
-    this.controlThread = office.controlThread();
+  /** Starts from what is committed now. Committed updates go to {@code publisher}. */
+  public Journal(LeaderContext context, long author, Consumer<Message.Update> publisher) {
+    this.ledger = context.ledger();
+    this.consensus = context.consensus();
+    this.clock = context.scheduler();
+    this.controlThread = context.controlThread();
     this.publisher = publisher;
-    this.log = office.log();
+    this.log = context.log();
     this.author = author;
     Change whole = ledger.whole();
     state.apply(whole.edits());
     version = whole.version();
     inheritedMillis = whole.moment().millis();
-    boolean restarted = !state.roster().isLive(office.self().id(), office.self().incarnation());
-    time = new ClusterClock(office, whole.moment(), restarted);
+    boolean restarted = !state.roster().isLive(context.self().id(), context.self().incarnation());
+    time = new ClusterClock(context, whole.moment(), restarted);
   }
 
   /** To be read only. */

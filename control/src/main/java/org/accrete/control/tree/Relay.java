@@ -8,9 +8,9 @@ import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.accrete.base.world.NodeId;
 import org.accrete.base.world.Scheduler;
+import org.accrete.control.message.FileReport;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
-import org.accrete.control.message.Report;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Roster;
@@ -37,7 +37,7 @@ public final class Relay {
   private final Scheduler clock;
   private final Post post;
   private final Watch watch;
-  private final Consumer<Report> reported;
+  private final Consumer<FileReport> reported;
   private final Replica replica = new Replica();
   private final Map<NodeId, Child> children = new LinkedHashMap<>();
   private Optional<NodeId> parent = Optional.empty();
@@ -55,7 +55,7 @@ public final class Relay {
       Scheduler clock,
       Post post,
       Watch watch,
-      Consumer<Report> reported) {
+      Consumer<FileReport> reported) {
     this.self = self;
     this.coordinators = coordinators;
     this.timings = timings;
@@ -136,7 +136,7 @@ public final class Relay {
 
   private void pong(NodeId to, boolean behind) {
     boolean toParent = parent.equals(Optional.of(to));
-    List<Report> reports = toParent ? uplink.takeUnacknowledged() : List.of();
+    List<FileReport> reports = toParent ? uplink.takeUnacknowledged() : List.of();
     long sequence = toParent ? uplink.sequence() : 0;
     post.send(
         to,
@@ -144,7 +144,7 @@ public final class Relay {
   }
 
   /** Passes a report towards the leader, unless it belongs to another audit. */
-  public void report(Report report) {
+  public void report(FileReport report) {
     if (report.audit() == audit && uplink.add(report)) {
       reported.accept(report);
     }

@@ -4,14 +4,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.accrete.base.world.NodeId;
-import org.accrete.control.message.Report;
+import org.accrete.control.message.FileReport;
 
 /**
  * The reports of one subtree in one audit. The tree cannot change within an audit, so a report that
  * the parent has acknowledged need never be sent again.
  */
 final class Uplink {
-  private record Held(Report report, long sequence) {}
+  private record Held(FileReport report, long sequence) {}
 
   private final Map<NodeId, Held> latest = new TreeMap<>();
   private long sequence;
@@ -19,7 +19,7 @@ final class Uplink {
   private long sent;
 
   /** Returns whether the report is news. */
-  boolean add(Report report) {
+  boolean add(FileReport report) {
     Held known = latest.get(report.node());
     if (known != null && known.report.serial() >= report.serial()) {
       return false;
@@ -40,7 +40,7 @@ final class Uplink {
     return sequence;
   }
 
-  List<Report> takeUnacknowledged() {
+  List<FileReport> takeUnacknowledged() {
     sent = sequence;
     if (acknowledged >= sequence) {
       return List.of();

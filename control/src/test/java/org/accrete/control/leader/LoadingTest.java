@@ -1,7 +1,7 @@
 package org.accrete.control.leader;
 
-import static org.accrete.control.leader.Court.ADA;
-import static org.accrete.control.leader.Court.BOB;
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
@@ -27,7 +27,7 @@ import org.accrete.control.state.Load;
 import org.junit.jupiter.api.Test;
 
 class LoadingTest {
-  private final Court court = new Court();
+  private final LeaderFixture court = new LeaderFixture();
 
   @Test
   void aBlockSentAgainToANewLeaderCountsOnce() {
@@ -133,7 +133,7 @@ class LoadingTest {
   @Test
   void onlyAnAppendAddsToARelationAndItsTypesMustAgree() {
     court.load("sky", 100);
-    LoadRequest again = new LoadRequest("again", "sky", List.of(Court.EDGE), false);
+    LoadRequest again = new LoadRequest("again", "sky", List.of(LeaderFixture.EDGE), false);
     assertTrue(court.refusal(new Request.BeginLoad(ADA, again)).message().contains("--append"));
     LoadRequest narrow =
         new LoadRequest("narrow", "sky", List.of(Heading.ofNumbers("edge", "x")), true);

@@ -1,7 +1,7 @@
 package org.accrete.control.leader;
 
-import static org.accrete.control.leader.Court.ADA;
-import static org.accrete.control.leader.Court.BOB;
+import static org.accrete.control.leader.LeaderFixture.ADA;
+import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
@@ -39,7 +39,7 @@ class QueryingTest {
       reach(y) :- reach(x), edge(x, y).
       """;
 
-  private final Court court = new Court();
+  private final LeaderFixture court = new LeaderFixture();
   private final long edges = court.load("sky", 10_000_000);
   private int requests;
 

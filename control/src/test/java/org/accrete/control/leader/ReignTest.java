@@ -18,7 +18,7 @@ import org.accrete.control.state.Moment;
 import org.junit.jupiter.api.Test;
 
 class ReignTest {
-  private final Court court = new Court();
+  private final LeaderFixture court = new LeaderFixture();
 
   @Test
   void aLeaderWithoutAQuorumAnswersNothing() {
@@ -45,7 +45,7 @@ class ReignTest {
     court.lacking.add(1L);
     court.kill(3);
     assertEquals(epoch + 2, court.state().epoch().number());
-    Identity old = Court.NODES.get(2);
+    Identity old = LeaderFixture.NODES.get(2);
     court.start(new Identity(old.id(), old.host(), 1, old.memoryBytes(), 99, true, 99, "data"));
     assertEquals(epoch + 3, court.state().epoch().number());
     assertTrue(court.state().roster().isLive(old.id(), 99));
@@ -57,7 +57,7 @@ class ReignTest {
     long table = court.load("sky", 1);
     court.kill(3);
     court.lacking.add(table);
-    court.start(Court.NODES.get(3));
+    court.start(LeaderFixture.NODES.get(3));
     assertEquals(0, node(3).owned().size());
     assertTrue(node(3).held() > 0);
     assertEquals(4, cluster().underReplicated());
@@ -72,7 +72,7 @@ class ReignTest {
     court.load("sky", 1);
     assertEquals(
         Refusal.Kind.FORBIDDEN,
-        court.refusal(new Request.Drain(Court.ADA, Members.id(3), true)).kind());
+        court.refusal(new Request.Drain(LeaderFixture.ADA, Members.id(3), true)).kind());
     court.ask(new Request.Drain(Caller.OPERATOR, Members.id(3), true), Reply.Done.class);
     assertEquals(0, node(3).held());
     court.kill(3);

@@ -21,7 +21,7 @@ final class Sender implements AutoCloseable {
   private final int number;
   private final Channel channel;
   private final Shipper shipper;
-  private final Router router;
+  private final Partitioner partitioner;
   private final @Nullable SentCache cache;
   private final int width;
   private final int batchRows;
@@ -37,7 +37,7 @@ final class Sender implements AutoCloseable {
     this.channel = channel;
     this.shipper = shipper;
     int vectorRows = sizing.vectorRows();
-    router = new Router(channel, partitions, vectorRows);
+    partitioner = new Partitioner(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
     cache =
         channel.route() instanceof Route.Anywhere
@@ -78,15 +78,15 @@ final class Sender implements AutoCloseable {
 
   private void sort(long[][] columns, int count, int from, boolean[] wanted) {
     holdsRows |= count > 0;
-    router.route(columns, count, from, targets);
+    partitioner.route(columns, count, from, targets);
     for (int row = 0; row < count; row++) {
-      if (targets[row] == Router.ALL) {
+      if (targets[row] == Partitioner.ALL) {
         for (int partition = 0; partition < counts.length; partition++) {
           if (partition != from || !channel.hubsOnly()) {
             buffer(partition, columns, row);
           }
         }
-      } else if (targets[row] != Router.NOWHERE && wanted[targets[row]]) {
+      } else if (targets[row] != Partitioner.NOWHERE && wanted[targets[row]]) {
         buffer(targets[row], columns, row);
       }
     }

@@ -5,16 +5,17 @@ import org.accrete.language.plan.Expression;
 
 /** Computes one expression for many rows at once. It reuses buffers, so it is for one thread. */
 public final class Evaluator {
-  private final Vector vector;
+  private final CompiledExpression vector;
   private final RowFaults faults;
 
-  private Evaluator(Vector vector, RowFaults faults) {
+  private Evaluator(CompiledExpression vector, RowFaults faults) {
     this.vector = vector;
     this.faults = faults;
   }
 
   public static Evaluator of(Expression expression, Symbols symbols, int maxRows) {
-    return new Evaluator(new Vectors(symbols, maxRows).of(expression, 0), new RowFaults(maxRows));
+    return new Evaluator(
+        new ExpressionCompiler(symbols, maxRows).of(expression, 0), new RowFaults(maxRows));
   }
 
   /**

@@ -25,23 +25,23 @@ public final class Sealing {
 
   private final List<Store> stores;
   private final int partition;
-  private final Publication publication;
+  private final Publisher publisher;
   private final Map<Integer, Supplier<CompletableFuture<Written>>> recipes = new TreeMap<>();
   private final Map<Integer, CompletableFuture<Written>> results = new TreeMap<>();
   private final Set<Integer> doubted = new TreeSet<>();
   private long doubtedNanos;
 
-  private Sealing(List<Store> stores, int partition, Publication publication) {
+  private Sealing(List<Store> stores, int partition, Publisher publisher) {
     this.stores = stores;
     this.partition = partition;
-    this.publication = publication;
+    this.publisher = publisher;
   }
 
   /** Seals a finished partition. It must stay open until this has {@link #settled}. */
   public static Sealing ofFinal(
-      List<Store> stores, Partition from, long firstTable, Sealer sealer, Publication publication) {
+      List<Store> stores, Partition from, long firstTable, Sealer sealer, Publisher publisher) {
     int number = from.number();
-    Sealing sealing = new Sealing(stores, number, publication);
+    Sealing sealing = new Sealing(stores, number, publisher);
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
       Rows facts = from.stores().get(i).facts();
@@ -51,8 +51,8 @@ public final class Sealing {
             i,
             () ->
                 facts.size() == 0
-                    ? Publication.NOTHING
-                    : publication.publish(
+                    ? Publisher.NOTHING
+                    : publisher.publish(
                         table, number, facts.size(), () -> sealer.seal(store, facts, number)));
       }
     }
@@ -66,8 +66,8 @@ public final class Sealing {
       long firstTable,
       Map<Integer, List<TableFile>> previous,
       Sealer sealer,
-      Publication publication) {
-    Sealing sealing = new Sealing(stores, from.number(), publication);
+      Publisher publisher) {
+    Sealing sealing = new Sealing(stores, from.number(), publisher);
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
       if (store.seal().filter(Sealing::isShown).isEmpty()) {
@@ -76,13 +76,13 @@ public final class Sealing {
       Rows facts = from.stores().get(i).facts();
       List<TableFile> before = previous.getOrDefault(i, List.of());
       if (facts.size() == 0 && before.isEmpty()) {
-        sealing.results.put(i, Publication.NOTHING);
+        sealing.results.put(i, Publisher.NOTHING);
       } else {
         int rows = facts.size() + before.stream().mapToInt(TableFile::rows).sum();
         Rows copy = facts.copy(sealer.memory());
         sealing.results.put(
             i,
-            publication
+            publisher
                 .publish(
                     firstTable + i, from.number(), rows, () -> sealer.snapshot(store, copy, before))
                 .whenComplete((_, _) -> copy.close()));
@@ -119,7 +119,7 @@ public final class Sealing {
       }
       boolean rebuild =
           result.isCompletedExceptionally() || nowNanos - doubtedNanos > COPY_WAIT_NANOS;
-      (rebuild ? Optional.of(recipe.get()) : publication.renew(result.resultNow()))
+      (rebuild ? Optional.of(recipe.get()) : publisher.renew(result.resultNow()))
           .ifPresent(renewed -> {
             results.put(store, renewed);
             doubted.remove(store);

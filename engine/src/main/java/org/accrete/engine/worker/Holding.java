@@ -18,7 +18,7 @@ import org.accrete.engine.checkpoint.Streamer;
 import org.accrete.engine.partition.Generation;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.port.StageOrder;
-import org.accrete.engine.sealing.Publication;
+import org.accrete.engine.sealing.Publisher;
 import org.accrete.engine.sealing.Sealer;
 import org.accrete.engine.sealing.Sealing;
 import org.accrete.engine.store.Scratch;
@@ -41,7 +41,7 @@ final class Holding implements AutoCloseable {
   final Streamer streamer;
   private final Surroundings around;
   private final Sealer sealer;
-  private final Publication publication;
+  private final Publisher publisher;
   private Assignment assignment;
   private @Nullable Restorer restorer;
   private @Nullable Sealing sealing;
@@ -54,9 +54,8 @@ final class Holding implements AutoCloseable {
     this.partition = partition;
     long stage = assignment.order.id();
     sealer = new Sealer(around.memory(), assignment.symbols);
-    publication =
-        new Publication(
-            around.parts(), around.scheduler()::compute, around.sizing().stepRows() / 8);
+    publisher =
+        new Publisher(around.parts(), around.scheduler()::compute, around.sizing().stepRows() / 8);
     streamer =
         new Streamer(
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
@@ -130,8 +129,7 @@ final class Holding implements AutoCloseable {
       partition.drained(Generation.EVERYTHING);
       holdOffCheckpoints(SEALING_GRACE);
       sealing =
-          Sealing.ofFinal(
-              order.plan().stores(), partition, order.firstTable(), sealer, publication);
+          Sealing.ofFinal(order.plan().stores(), partition, order.firstTable(), sealer, publisher);
     }
     sealing.renew(around.scheduler().nanos());
     return sealing;
@@ -150,7 +148,7 @@ final class Holding implements AutoCloseable {
                       request.firstTable(),
                       previous,
                       sealer,
-                      publication))
+                      publisher))
               .orElse(null);
     }
     return Optional.ofNullable(snapshot);

@@ -55,7 +55,7 @@ public final class ParquetSplits {
   }
 
   private List<Run> runs() throws IOException {
-    Audit.footer(library.file());
+    LengthCheck.footer(library.file());
     try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
         ParquetFileReader file = ParquetFileReader.open(InputFile.of(library.file()), context)) {
       long blockRows =
@@ -92,7 +92,8 @@ public final class ParquetSplits {
       List<ParquetColumn> columns = columns(file);
       for (RowGroup group : run.groups) {
         for (ParquetColumn column : columns) {
-          Audit.pages(library.file(), group.columns().get(column.position()), group.numRows());
+          LengthCheck.pages(
+              library.file(), group.columns().get(column.position()), group.numRows());
         }
       }
       String[] names = columns.stream().map(ParquetColumn::name).distinct().toArray(String[]::new);
@@ -152,6 +153,7 @@ public final class ParquetSplits {
   }
 
   private static void expectRows(long found, long promised) throws IOException {
-    Audit.require(found == promised, "it has " + found + " rows where its footer says " + promised);
+    LengthCheck.require(
+        found == promised, "it has " + found + " rows where its footer says " + promised);
   }
 }

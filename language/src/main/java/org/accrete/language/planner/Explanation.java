@@ -11,7 +11,7 @@ import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store;
 import org.accrete.language.plan.Table;
-import org.accrete.language.planner.stage.Stage;
+import org.accrete.language.planner.stage.StageBuilder;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Relation;
 
@@ -65,7 +65,7 @@ final class Explanation {
             Set.of(),
             real.thresholds());
     for (int number = 1; number <= MOST_STAGES + program.rules().size() * 4; number++) {
-      Optional<Stage> stage = Planner.stage(program, imagined);
+      Optional<StageBuilder> stage = Planner.stage(program, imagined);
       if (stage.isEmpty()) {
         return text.toString();
       }
@@ -76,7 +76,7 @@ final class Explanation {
     return text.append("\nand so on.\n").toString();
   }
 
-  private void seal(Stage stage) {
+  private void seal(StageBuilder stage) {
     List<Store> stores = stage.plan().stores();
     for (int index = 0; index < stores.size(); index++) {
       Store store = stores.get(index);

@@ -6,11 +6,11 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.language.plan.Fault;
 import org.accrete.language.plan.Table;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.lowering.Audit;
 import org.accrete.language.planner.lowering.Lowering;
-import org.accrete.language.planner.stage.Stage;
+import org.accrete.language.planner.stage.StageBuilder;
+import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Relation;
 import org.accrete.language.program.Rule;
@@ -33,17 +33,17 @@ public final class Planner {
   }
 
   private static Next decide(Program program, Situation situation) {
-    Agenda agenda = agenda(program, situation);
-    Optional<Next> auditing = audit(suspects(program, situation), agenda);
+    Worklist worklist = worklist(program, situation);
+    Optional<Next> auditing = audit(suspects(program, situation), worklist);
     if (auditing.isPresent()) {
       return auditing.get();
     }
-    if (!agenda.needAll(answers(program))) {
-      return new Next.Run(agenda.stage().plan(), agenda.spent());
+    if (!worklist.needAll(answers(program))) {
+      return new Next.Run(worklist.stage().plan(), worklist.spent());
     }
     Map<String, Table> tables = new LinkedHashMap<>();
     answers(program).forEach(name -> tables.put(name, situation.table(name)));
-    return audit(Audit.alwaysSuspect(program, answers(program)), agenda)
+    return audit(Audit.alwaysSuspect(program, answers(program)), worklist)
         .orElse(new Next.Done(tables));
   }
 
@@ -62,29 +62,31 @@ public final class Planner {
   }
 
   /** The next stage of a query that has met no fault, unless it is complete. */
-  static Optional<Stage> stage(Program program, Situation situation) {
-    Agenda agenda = agenda(program, situation);
-    return agenda.needAll(answers(program)) ? Optional.empty() : Optional.of(agenda.stage());
+  static Optional<StageBuilder> stage(Program program, Situation situation) {
+    Worklist worklist = worklist(program, situation);
+    return worklist.needAll(answers(program)) ? Optional.empty() : Optional.of(worklist.stage());
   }
 
-  private static Agenda agenda(Program program, Situation situation) {
-    Agenda agenda = new Agenda(situation);
-    Strata.enter(program, agenda);
-    return agenda;
+  private static Worklist worklist(Program program, Situation situation) {
+    Worklist worklist = new Worklist(situation);
+    Strata.enter(program, worklist);
+    return worklist;
   }
 
   /** What to do about these rules, unless all are cleared. */
-  private static Optional<Next> audit(List<Rule> rules, Agenda agenda) {
+  private static Optional<Next> audit(List<Rule> rules, Worklist worklist) {
     boolean audited = true;
     for (Rule rule : rules) {
-      Optional<Extent> audit = agenda.need(Audit.define(rule, agenda));
+      Optional<Extent> audit = worklist.need(Audit.define(rule, worklist));
       Optional<String> verdict = audit.flatMap(extent -> Audit.verdict(rule, extent));
       if (verdict.isPresent()) {
         return Optional.of(new Next.Fail(verdict.get()));
       }
       audited &= audit.isPresent();
     }
-    return audited ? Optional.empty() : Optional.of(new Next.Run(agenda.stage().plan(), List.of()));
+    return audited
+        ? Optional.empty()
+        : Optional.of(new Next.Run(worklist.stage().plan(), List.of()));
   }
 
   private static List<Rule> suspects(Program program, Situation situation) {

@@ -22,7 +22,7 @@ import org.accrete.language.plan.Step;
 import org.accrete.language.plan.Store;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Lists;
-import org.accrete.language.planner.stage.Stage;
+import org.accrete.language.planner.stage.StageBuilder;
 import org.accrete.language.program.Operator;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Rule;
@@ -53,11 +53,11 @@ final class StageText {
           ">=");
 
   private final Program program;
-  private final Stage stage;
+  private final StageBuilder stage;
   private final StagePlan plan;
   private List<String> names = List.of();
 
-  StageText(Program program, Stage stage) {
+  StageText(Program program, StageBuilder stage) {
     this.program = program;
     this.stage = stage;
     this.plan = stage.plan();

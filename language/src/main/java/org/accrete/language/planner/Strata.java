@@ -14,8 +14,6 @@ import org.accrete.base.columns.Symbols;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.plan.Table;
-import org.accrete.language.planner.agenda.Agenda;
-import org.accrete.language.planner.agenda.Simplifier;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.components.Components;
@@ -32,6 +30,8 @@ import org.accrete.language.planner.rewrite.Closure;
 import org.accrete.language.planner.rewrite.Filters;
 import org.accrete.language.planner.rewrite.Focus;
 import org.accrete.language.planner.rewrite.JoinIndex;
+import org.accrete.language.planner.worklist.Simplifier;
+import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Fact;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Relation;
@@ -39,18 +39,19 @@ import org.accrete.language.program.Rule;
 import org.accrete.language.program.Stratum;
 
 /**
- * Tells the agenda how the program's relations are derived. A stratum's rules are lowered only when
- * it is needed and all that it reads is finished, so that every choice is made on real statistics.
+ * Tells the worklist how the program's relations are derived. A stratum's rules are lowered only
+ * when it is needed and all that it reads is finished, so that every choice is made on real
+ * statistics.
  */
 final class Strata {
-  private final Agenda agenda;
+  private final Worklist worklist;
   private final List<Rule> rules;
   private final Set<String> recursive = new HashSet<>();
   private final Map<String, Relation> relations = new HashMap<>();
   private final Map<String, List<Fact>> facts = new HashMap<>();
 
-  private Strata(Program program, Agenda agenda) {
-    this.agenda = agenda;
+  private Strata(Program program, Worklist worklist) {
+    this.worklist = worklist;
     rules = program.rules();
     program.strata().stream()
         .filter(Stratum::recursive)
@@ -61,13 +62,13 @@ final class Strata {
     }
   }
 
-  static void enter(Program program, Agenda agenda) {
-    Strata strata = new Strata(program, agenda);
+  static void enter(Program program, Worklist worklist) {
+    Strata strata = new Strata(program, worklist);
     for (Relation relation : program.relations()) {
-      agenda.defineLater(givenName(relation), () -> agenda.give(strata.given(relation)));
+      worklist.defineLater(givenName(relation), () -> worklist.give(strata.given(relation)));
     }
     for (Stratum stratum : program.strata()) {
-      stratum.relations().forEach(name -> agenda.defineLater(name, () -> strata.define(stratum)));
+      stratum.relations().forEach(name -> worklist.defineLater(name, () -> strata.define(stratum)));
     }
   }
 
@@ -87,23 +88,23 @@ final class Strata {
     boolean aggregates = bodies.stream().anyMatch(body -> !body.aggregates().isEmpty());
     List<String> simple =
         read.stream().filter(name -> !aggregates && !recursive.contains(name)).toList();
-    Filters filters = Filters.among(simple, agenda, this::derivations);
-    if (!agenda.needAll(filters.beneath(read))) {
+    Filters filters = Filters.among(simple, worklist, this::derivations);
+    if (!worklist.needAll(filters.beneath(read))) {
       return;
     }
     Filters unfolded = filters.selective(read);
-    if (!agenda.needAll(unfolded.beneath(read))) {
+    if (!worklist.needAll(unfolded.beneath(read))) {
       return;
     }
 
-    Scope scope = new Scope(agenda, stratum.relations().getFirst(), stratum.relations(), 0);
+    Scope scope = new Scope(worklist, stratum.relations().getFirst(), stratum.relations(), 0);
     List<Definition> group = lower(stratum, scope, name -> name);
     if (!scope.demands().isEmpty()) {
       defineByRounds(stratum, scope.demands(), group);
       return;
     }
     if (!stratum.recursive() && group.getFirst().merge() == Merge.COUNT) {
-      agenda.define(Reducing.spreadCount(unfolded.readThrough(group.getFirst()), agenda));
+      worklist.define(Reducing.spreadCount(unfolded.readThrough(group.getFirst()), worklist));
     } else {
       boolean focuses = stratum.recursive() && bodies.stream().noneMatch(Body::canFault);
       defineBest(
@@ -116,18 +117,18 @@ final class Strata {
   private void defineBest(List<Definition> group, UnaryOperator<List<Definition>> focusing) {
     Optional<Propagation> propagation =
         Propagation.of(group)
-            .filter(each -> Symmetry.holds(each.links(), agenda, this::derivations));
+            .filter(each -> Symmetry.holds(each.links(), worklist, this::derivations));
     if (propagation.isPresent()) {
-      new Components(agenda).define(group.getFirst(), propagation.get());
+      new Components(worklist).define(group.getFirst(), propagation.get());
     } else {
-      JoinIndex.define(focusing.apply(Closure.linearise(group, agenda)), agenda);
+      JoinIndex.define(focusing.apply(Closure.linearise(group, worklist)), worklist);
     }
   }
 
   private Focus focusOn(Stratum stratum, List<String> read) {
     long largest =
         read.stream()
-            .flatMap(name -> agenda.known(name).stream())
+            .flatMap(name -> worklist.known(name).stream())
             .mapToLong(Extent::rows)
             .reduce(0, Math::max);
     List<Translation.Translated> readers =
@@ -136,7 +137,7 @@ final class Strata {
             .map(rule -> Translation.of(rule, name -> name))
             .filter(rule -> rule.body().relations().anyMatch(stratum.relations()::contains))
             .toList();
-    return new Focus(agenda, largest, readers, this::underived);
+    return new Focus(worklist, largest, readers, this::underived);
   }
 
   private Optional<Extent> underived(String name) {
@@ -144,7 +145,7 @@ final class Strata {
     boolean derived = rules.stream().anyMatch(rule -> rule.head().relation().equals(name));
     return derived || relation.mark().improves()
         ? Optional.empty()
-        : agenda.need(givenName(relation));
+        : worklist.need(givenName(relation));
   }
 
   /**
@@ -184,19 +185,19 @@ final class Strata {
       UnaryOperator<String> names =
           name -> stratum.relations().contains(name) ? Scope.inRound(name, next) : name;
       List<String> growing = stratum.relations().stream().map(names).toList();
-      Scope scope = new Scope(agenda, stratum.relations().getFirst(), growing, round);
-      agenda.define(
+      Scope scope = new Scope(worklist, stratum.relations().getFirst(), growing, round);
+      worklist.define(
           lower(stratum, scope, names).stream()
               .map(each -> each.as(new Definition.Free()))
               .toList());
-      if (!agenda.needAll(demands.stream().map(name -> Scope.inRound(name, next)).toList())) {
+      if (!worklist.needAll(demands.stream().map(name -> Scope.inRound(name, next)).toList())) {
         return;
       }
       if (groupsAskedFor(demands, next) == groupsAskedFor(demands, round)) {
         for (Definition relation : group) {
           Clause copy =
               Clause.copying(relation.name(), names.apply(relation.name()), relation.sealedTypes());
-          agenda.define(Definition.of(Merge.SET, List.of(copy)).as(relation.form()));
+          worklist.define(Definition.of(Merge.SET, List.of(copy)).as(relation.form()));
         }
         return;
       }
@@ -205,7 +206,7 @@ final class Strata {
 
   private long groupsAskedFor(List<String> demands, int round) {
     return demands.stream()
-        .flatMap(name -> agenda.known(Scope.inRound(name, round)).stream())
+        .flatMap(name -> worklist.known(Scope.inRound(name, round)).stream())
         .mapToLong(Extent::rows)
         .sum();
   }
@@ -230,7 +231,7 @@ final class Strata {
 
   /** The rows that the relation has before any rule is applied. */
   private Extent given(Relation relation) {
-    Situation situation = agenda.situation();
+    Situation situation = worklist.situation();
     List<Feed> feeds = new ArrayList<>();
     if (relation.isInput()) {
       for (Table table : situation.stored().getOrDefault(relation.name(), List.of())) {

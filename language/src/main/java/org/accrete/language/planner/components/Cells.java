@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Expressions;
 import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /**
@@ -20,11 +20,11 @@ import org.accrete.language.program.Operator;
  * <p>Which cell a vertex joins depends on the schedule. The answer does not: a cell lies within one
  * component, and a component with a centre is covered by cells.
  */
-record Cells(Agenda agenda, Labelling problem, String cells) {
+record Cells(Worklist worklist, Labelling problem, String cells) {
   private static final long ONE_IN = 32;
 
   /** Empty until the cells have been grown. Each level has centres of its own. */
-  static Optional<Cells> grow(Agenda agenda, Labelling problem, int level) {
+  static Optional<Cells> grow(Worklist worklist, Labelling problem, int level) {
     String cells = problem.name("cells");
     Register vertex = problem.vertex("vertex");
     Register cell = problem.vertex("cell");
@@ -34,13 +34,13 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
             Atom.of(cells, vertex, vertex),
             Goal.match(problem.links(), vertex),
             Goal.oneIn(ONE_IN, List.of(vertex, Expressions.number(level))));
-    agenda.define(
+    worklist.define(
         Definition.of(Merge.FIRST, List.of(centres, problem.passing(cells, cell))).stored());
     // Cells that are lost will grow differently, so nothing made from the old ones may be reused.
-    return agenda
+    return worklist
         .need(cells)
-        .map(_ -> Long.toString(agenda.situation().table(cells).id()))
-        .map(version -> new Cells(agenda, problem.named(version), cells));
+        .map(_ -> Long.toString(worklist.situation().table(cells).id()))
+        .map(version -> new Cells(worklist, problem.named(version), cells));
   }
 
   /** Defines the labels in terms of those of the problem that it returns. */
@@ -51,7 +51,7 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
     Clause seeding =
         problem.seedsIn(
             Atom.of(cells, vertex, cell), Atom.of(problem.name("cell_seeds"), cell, label));
-    Labelling smaller = problem.smaller(agenda, linksBetweenCells(), List.of(seeding));
+    Labelling smaller = problem.smaller(worklist, linksBetweenCells(), List.of(seeding));
     Definition labels = problem.labels();
     Clause inheriting =
         problem.clause(
@@ -59,7 +59,7 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
             Goal.match(cells, vertex, cell),
             Goal.match(smaller.labels().name(), cell, label));
     Clause others = Clause.copying(labels.name(), defineOutside(), labels.types());
-    problem.conclude(agenda, inheriting, others);
+    problem.conclude(worklist, inheriting, others);
     return smaller;
   }
 
@@ -76,7 +76,7 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
             Goal.match(cells, from, here),
             Goal.match(cells, to, there),
             new Goal.Test(Expressions.numeric(Operator.NOT_EQUAL, here, there)));
-    String borders = agenda.define(Definition.of(Merge.SET, List.of(crossing)));
+    String borders = worklist.define(Definition.of(Merge.SET, List.of(crossing)));
     Goal border = Goal.match(borders, here, there);
     String links = problem.name("cell_links");
     return List.of(
@@ -92,7 +92,7 @@ record Cells(Agenda agenda, Labelling problem, String cells) {
     Clause seeding =
         problem.seedsWhere(
             problem.links(), Atom.of(outside, vertex, label), Goal.absent(cells, vertex));
-    return agenda.define(
+    return worklist.define(
         Definition.of(problem.labels().merge(), List.of(seeding, problem.passing(outside, label))));
   }
 }

@@ -3,12 +3,12 @@ package org.accrete.language.planner.components;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Feed;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * Plans the propagation of labels over symmetric links as the search for connected components that
@@ -27,30 +27,30 @@ public final class Components {
   /** A level keeps at most half of the vertices, and usually a 32nd or far fewer. */
   private static final int MOST_LEVELS = 16;
 
-  private final Agenda agenda;
+  private final Worklist worklist;
 
-  public Components(Agenda agenda) {
-    this.agenda = agenda;
+  public Components(Worklist worklist) {
+    this.worklist = worklist;
   }
 
   /** Defines the labels, or needs what deciding how must wait for. */
   public void define(Definition labels, Propagation propagation) {
     Definition links = Definition.of(Merge.SET, propagation.links());
     Extent seeds =
-        agenda.need(agenda.define(Definition.of(Merge.SET, propagation.seeds()))).orElse(null);
+        worklist.need(worklist.define(Definition.of(Merge.SET, propagation.seeds()))).orElse(null);
     if (seeds == null) {
       return;
     }
-    long limit = agenda.situation().thresholds().propagatedEdges();
+    long limit = worklist.situation().thresholds().propagatedEdges();
     long largest =
-        agenda.largest(
+        worklist.largest(
             links.clauses().stream().flatMap(each -> each.relationsRead().stream()).toList());
     if (seeds.rows() * LINKS_PER_SEED < largest) {
-      agenda.define(labels);
+      worklist.define(labels);
       return;
     }
-    agenda
-        .need(agenda.define(links))
+    worklist
+        .need(worklist.define(links))
         .ifPresent(graph ->
             solve(new Labelling(labels, links.name(), merged(seeds, graph, labels)), limit, 0));
   }
@@ -67,7 +67,7 @@ public final class Components {
     Clause copy = Clause.copying(seeds.name() + ".best", seeds.name(), labels.types());
     return Optional.of(
         seeds.rows() > 2 * seeds.distinct(List.of(0))
-            ? agenda.define(Definition.of(labels.merge(), List.of(copy)))
+            ? worklist.define(Definition.of(labels.merge(), List.of(copy)))
             : seeds.name());
   }
 
@@ -75,27 +75,27 @@ public final class Components {
   private void solve(Labelling problem, long limit, int level) {
     Runnable definer =
         () -> {
-          problem.seeds().ifPresent(agenda::need);
-          agenda.need(problem.links()).ifPresent(links -> reduce(problem, links, limit, level));
+          problem.seeds().ifPresent(worklist::need);
+          worklist.need(problem.links()).ifPresent(links -> reduce(problem, links, limit, level));
         };
-    agenda.defineLater(problem.labels().name(), definer);
-    if (agenda.known(problem.links()).isPresent()) {
+    worklist.defineLater(problem.labels().name(), definer);
+    if (worklist.known(problem.links()).isPresent()) {
       definer.run();
     }
   }
 
   private void reduce(Labelling problem, Extent links, long limit, int level) {
     if (links.rows() <= limit || level == MOST_LEVELS) {
-      problem.propagate(agenda);
+      problem.propagate(worklist);
       return;
     }
-    Optional<Giant> giant = Giant.suspected(agenda, problem, links);
+    Optional<Giant> giant = Giant.suspected(worklist, problem, links);
     Optional<Boolean> isLarge = giant.isPresent() ? giant.get().isLarge() : Optional.of(false);
     if (isLarge.isPresent() && isLarge.get()) {
       solve(giant.orElseThrow().setAside(), limit, level + 1);
     } else if (isLarge.isPresent()) {
-      long further = agenda.situation().thresholds().propagatedEdges() / MARGIN;
-      Cells.grow(agenda, problem, level)
+      long further = worklist.situation().thresholds().propagatedEdges() / MARGIN;
+      Cells.grow(worklist, problem, level)
           .ifPresent(cells -> solve(cells.contract(), further, level + 1));
     }
   }

@@ -7,13 +7,13 @@ import java.util.Optional;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Expressions;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /**
@@ -37,15 +37,15 @@ final class Giant {
   /** Setting fewer vertices aside than one in this many would copy most of the graph. */
   private static final int WORTHWHILE = 2;
 
-  private final Agenda agenda;
+  private final Worklist worklist;
   private final Labelling problem;
   private final Extent links;
   private final Expression pivot;
   private final String least;
   private final String reached;
 
-  private Giant(Agenda agenda, Labelling problem, Extent links, Expression.Constant pivot) {
-    this.agenda = agenda;
+  private Giant(Worklist worklist, Labelling problem, Extent links, Expression.Constant pivot) {
+    this.worklist = worklist;
     this.links = links;
     this.pivot = pivot;
     // Links that were lost and derived again may show another pivot, and so another giant.
@@ -54,21 +54,21 @@ final class Giant {
     reached = defineReached(List.of(least, defineNeighbour(Merge.MAX)));
   }
 
-  static Optional<Giant> suspected(Agenda agenda, Labelling problem, Extent links) {
+  static Optional<Giant> suspected(Worklist worklist, Labelling problem, Extent links) {
     List<Integer> from = List.of(0);
     double byChance = links.rows() / CHANCE_MEETINGS;
     boolean skewed = links.rowsBesideARow(from) > Math.max(HUB_DEGREE, byChance);
     return skewed || links.rows() >= DENSE * links.distinct(from)
-        ? links.commonest(0).map(pivot -> new Giant(agenda, problem, links, pivot))
+        ? links.commonest(0).map(pivot -> new Giant(worklist, problem, links, pivot))
         : Optional.empty();
   }
 
   /** Empty until the search has run. The index is built first, to pick the neighbours from. */
   Optional<Boolean> isLarge() {
-    if (!agenda.needIndex(links, List.of(0))) {
+    if (!worklist.needIndex(links, List.of(0))) {
       return Optional.empty();
     }
-    return agenda
+    return worklist
         .need(reached)
         .map(giant -> giant.rows() * WORTHWHILE > links.distinct(List.of(0)));
   }
@@ -82,7 +82,7 @@ final class Giant {
     String seeds = problem.name("seeds_left");
     Labelling rest =
         problem.smaller(
-            agenda,
+            worklist,
             linksLeft(),
             List.of(
                 problem.seedsIn(Atom.of(reached, vertex), Atom.of(seeds, giant, label), isPivot),
@@ -98,9 +98,9 @@ final class Giant {
         problem.clause(
             Atom.of(labels.name(), vertex, label),
             Goal.match(reached, vertex),
-            Goal.match(agenda.define(Definition.of(Merge.SET, List.of(labelling))), label));
+            Goal.match(worklist.define(Definition.of(Merge.SET, List.of(labelling))), label));
     Clause others = Clause.copying(labels.name(), rest.labels().name(), labels.types());
-    problem.conclude(agenda, inheriting, others);
+    problem.conclude(worklist, inheriting, others);
     return rest;
   }
 
@@ -110,7 +110,7 @@ final class Giant {
     String name = links.isShared() ? links.identity() + "." + purpose : problem.name(purpose);
     Definition neighbour =
         Definition.of(merge, List.of(Clause.copying(name, links.name(), links.types())));
-    return agenda.define(links.isShared() ? neighbour.kept(links.sources()) : neighbour);
+    return worklist.define(links.isShared() ? neighbour.kept(links.sources()) : neighbour);
   }
 
   private String defineReached(List<String> neighbours) {
@@ -124,7 +124,7 @@ final class Giant {
       bothWays.add(problem.clause(Atom.of(sparse, from, to), Goal.match(neighbour, from, to)));
       bothWays.add(problem.clause(Atom.of(sparse, to, from), Goal.match(neighbour, from, to)));
     }
-    agenda.define(Definition.of(Merge.SET, bothWays));
+    worklist.define(Definition.of(Merge.SET, bothWays));
     Atom head = Atom.of(problem.name("giant"), to, more);
     Clause start =
         problem.clause(
@@ -136,7 +136,7 @@ final class Giant {
             new Goal.Test(Expressions.numeric(Operator.LESS, hops, MOST_HOPS)),
             Goal.match(sparse, from, to),
             new Goal.Define(more, Expressions.numeric(Operator.ADD, hops, 1)));
-    return agenda.define(Definition.of(Merge.MIN, List.of(start, step)));
+    return worklist.define(Definition.of(Merge.MIN, List.of(start, step)));
   }
 
   private List<Clause> linksLeft() {
@@ -148,7 +148,7 @@ final class Giant {
             Atom.of(problem.name("missed"), from),
             Goal.match(least, from),
             Goal.absent(reached, from));
-    Goal outside = Goal.match(agenda.define(Definition.of(Merge.SET, List.of(missed))), from);
+    Goal outside = Goal.match(worklist.define(Definition.of(Merge.SET, List.of(missed))), from);
     Goal link = Goal.match(problem.links(), from, to);
     Goal intoGiant = Goal.match(reached, to);
     Goal isPivot = new Goal.Define(giant, pivot);

@@ -5,14 +5,14 @@ import java.util.Optional;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.clause.Variables;
-import org.accrete.language.planner.stage.Stage;
+import org.accrete.language.planner.stage.StageBuilder;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * The problem of giving each vertex the best label among the seeds of its connected component, with
@@ -31,7 +31,7 @@ record Labelling(
 
   /** The same problem, with names that are made up for it marked as of this version. */
   Labelling named(String version) {
-    return new Labelling(prefix + Stage.VERSION + version, labels, links, seeds, variables);
+    return new Labelling(prefix + StageBuilder.VERSION + version, labels, links, seeds, variables);
   }
 
   /** Names a relation that is made up for this problem. */
@@ -80,14 +80,14 @@ record Labelling(
   }
 
   /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
-  void conclude(Agenda agenda, Clause... clauses) {
-    agenda.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
+  void conclude(Worklist worklist, Clause... clauses) {
+    worklist.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
   }
 
   /** Defines the labels by passing them along the links, as the program does. */
-  void propagate(Agenda agenda) {
+  void propagate(Worklist worklist) {
     Atom head = Atom.of(labels.name(), vertex("vertex"), label());
-    agenda.define(
+    worklist.define(
         labels.with(List.of(seedsWhere(links, head), passing(labels.name(), head.at(1)))));
   }
 
@@ -102,14 +102,14 @@ record Labelling(
   }
 
   /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
-  Labelling smaller(Agenda agenda, List<Clause> newLinks, List<Clause> newSeeds) {
+  Labelling smaller(Worklist worklist, List<Clause> newLinks, List<Clause> newSeeds) {
     Definition seeded = Definition.of(labels.merge(), newSeeds);
     Definition shell =
         new Definition(
             name("reduced"), seeded.types(), labels.merge(), new Definition.Free(), List.of());
     return new Labelling(
         shell,
-        agenda.define(Definition.of(Merge.SET, newLinks)),
-        Optional.of(agenda.define(seeded)));
+        worklist.define(Definition.of(Merge.SET, newLinks)),
+        Optional.of(worklist.define(seeded)));
   }
 }

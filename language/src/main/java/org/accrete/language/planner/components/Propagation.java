@@ -5,12 +5,12 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Simplifier;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.worklist.Simplifier;
 
 /**
  * A recursion that only passes a least or greatest label, unchanged, along links that do not depend

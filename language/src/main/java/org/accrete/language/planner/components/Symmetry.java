@@ -9,13 +9,13 @@ import java.util.Set;
 import java.util.function.Function;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Feed;
+import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /** Proves from the shape of clauses that whenever they derive a pair they derive its reverse. */
@@ -30,7 +30,7 @@ public final class Symmetry {
    * @param derivations all the clauses of a relation, if they are known
    */
   public static boolean holds(
-      List<Clause> pairs, Agenda agenda, Function<String, Optional<List<Clause>>> derivations) {
+      List<Clause> pairs, Worklist worklist, Function<String, Optional<List<Clause>>> derivations) {
     List<Set<Goal>> shapes = shapes(pairs);
     if (pairs.stream()
         .allMatch(clause ->
@@ -41,7 +41,7 @@ public final class Symmetry {
     List<Feed> feeds = new ArrayList<>();
     for (Clause clause : pairs) {
       Atom atom = clause.projected().orElse(null);
-      Extent extent = atom == null ? null : agenda.known(atom.relation()).orElse(null);
+      Extent extent = atom == null ? null : worklist.known(atom.relation()).orElse(null);
       if (atom == null || extent == null) {
         return false;
       }

@@ -167,7 +167,8 @@ final class Aggregation {
     if (merged) {
       return scope.define(Definition.of(Merge.valueOf(function), clauses));
     }
-    return new Reducing(Definition.of(Merge.SET, clauses), aggregate.group().size(), scope.agenda())
+    return new Reducing(
+            Definition.of(Merge.SET, clauses), aggregate.group().size(), scope.worklist())
         .define(
             Reduction.Function.valueOf(function),
             aggregate.value().map(Register::type).orElse(Type.NUMBER));
@@ -197,12 +198,12 @@ final class Aggregation {
           fewest =
               Math.min(
                   fewest,
-                  scope.agenda().known(atom.relation()).map(Extent::rows).orElse(Long.MAX_VALUE));
+                  scope.worklist().known(atom.relation()).map(Extent::rows).orElse(Long.MAX_VALUE));
         } else if (goal.reads().isEmpty()) {
           fewest = 1;
         }
       }
     }
-    return fewest * SELECTIVE < scope.agenda().largest(aggregate.body().relations().toList());
+    return fewest * SELECTIVE < scope.worklist().largest(aggregate.body().relations().toList());
   }
 }

@@ -9,10 +9,10 @@ import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Fault;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.Rule;
 import org.accrete.language.program.Stratum;
@@ -26,19 +26,19 @@ public final class Audit {
   private Audit() {}
 
   /** Defines the relation that holds the code of the rule's fault, if it has one, and names it. */
-  public static String define(Rule rule, Agenda agenda) {
+  public static String define(Rule rule, Worklist worklist) {
     String name = "rule" + rule.number() + ".audit";
-    agenda.defineLater(
+    worklist.defineLater(
         name,
         () -> {
           Translation.Translated translated = Translation.of(rule, relation -> relation);
-          if (agenda.needAll(translated.body().relations().toList())) {
+          if (worklist.needAll(translated.body().relations().toList())) {
             Lowering lowering =
-                new Lowering(translated, new Scope(agenda, name, List.of(), 0), true);
+                new Lowering(translated, new Scope(worklist, name, List.of(), 0), true);
             List<Clause> clauses =
                 lowering.faults(name, List.of(), lowering.branches(translated.body()));
             Definition.Form stored = new Definition.Stored(new Seal.Working());
-            agenda.define(new Definition(name, List.of(Type.NUMBER), Merge.MAX, stored, clauses));
+            worklist.define(new Definition(name, List.of(Type.NUMBER), Merge.MAX, stored, clauses));
           }
         });
     return name;

@@ -10,11 +10,11 @@ import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * Defines counts and sums over the distinct rows of a relation that share its leading columns. They
@@ -22,16 +22,16 @@ import org.accrete.language.planner.clause.Lists;
  *
  * @param rows a set, whose name the results take
  */
-public record Reducing(Definition rows, int groupColumns, Agenda agenda) {
+public record Reducing(Definition rows, int groupColumns, Worklist worklist) {
   /** A {@code count} column keeps a key's witnesses in one partition, which a large key fills. */
-  public static Definition spreadCount(Definition counted, Agenda agenda) {
+  public static Definition spreadCount(Definition counted, Worklist worklist) {
     String name = counted.name() + ".count";
     List<Clause> witnesses =
         counted.clauses().stream()
             .map(each -> each.deriving(name, each.head().variables()))
             .toList();
     Reducing reducing =
-        new Reducing(Definition.of(Merge.SET, witnesses), counted.keyColumns().size(), agenda);
+        new Reducing(Definition.of(Merge.SET, witnesses), counted.keyColumns().size(), worklist);
     if (reducing.fitsWhole()) {
       return counted;
     }
@@ -58,23 +58,23 @@ public record Reducing(Definition rows, int groupColumns, Agenda agenda) {
   }
 
   private String define(Definition input, Reduction reduction, Route route) {
-    return agenda.define(
+    return worklist.define(
         input.as(
             new Definition.Keyed(new Seal.Working(), groupColumns, route, Optional.of(reduction))));
   }
 
   private boolean fitsWhole() {
-    long few = agenda.situation().thresholds().wholeRows();
+    long few = worklist.situation().thresholds().wholeRows();
     return rows.clauses().stream()
-        .allMatch(clause -> agenda.largest(clause.relationsRead()) <= few || isEven(clause));
+        .allMatch(clause -> worklist.largest(clause.relationsRead()) <= few || isEven(clause));
   }
 
   /** Whether its largest relation, or one that is not far smaller, shows many groups and no hub. */
   private boolean isEven(Clause clause) {
-    long largest = agenda.largest(clause.relationsRead());
+    long largest = worklist.largest(clause.relationsRead());
     for (Atom atom : clause.atoms()) {
       List<Integer> columns = atom.only(groupOf(clause)::contains).columns();
-      if (agenda
+      if (worklist
           .known(atom.relation())
           .filter(extent -> extent.rows() * 2 > largest && extent.spreadsEvenly(columns))
           .isPresent()) {
@@ -91,7 +91,7 @@ public record Reducing(Definition rows, int groupColumns, Agenda agenda) {
       List<Register> group = groupOf(clause);
       for (Atom atom : clause.atoms()) {
         if (!group.isEmpty() && atom.variables().containsAll(group)) {
-          agenda
+          worklist
               .known(atom.relation())
               .ifPresent(extent -> hubs.addAll(extent.hubs(atom.columnsOf(group))));
         }

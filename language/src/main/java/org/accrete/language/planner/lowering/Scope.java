@@ -5,10 +5,10 @@ import java.util.List;
 import java.util.function.Function;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * Where the relations that are made up for one stratum, or one audit, are named and defined.
@@ -17,7 +17,7 @@ import org.accrete.language.planner.clause.Goal;
  * it, the stratum is evaluated in rounds, each knowing the groups that the last one asked for.
  */
 public final class Scope {
-  private final Agenda agenda;
+  private final Worklist worklist;
   private final String prefix;
   private final List<String> recursive;
   private final int round;
@@ -25,15 +25,15 @@ public final class Scope {
   private int names;
 
   /** The recursive relations are those whose rows are not known while the rules are lowered. */
-  public Scope(Agenda agenda, String prefix, List<String> recursive, int round) {
-    this.agenda = agenda;
+  public Scope(Worklist worklist, String prefix, List<String> recursive, int round) {
+    this.worklist = worklist;
     this.prefix = prefix;
     this.recursive = recursive;
     this.round = round;
   }
 
-  public Agenda agenda() {
-    return agenda;
+  public Worklist worklist() {
+    return worklist;
   }
 
   public String name(String purpose) {
@@ -41,7 +41,7 @@ public final class Scope {
   }
 
   public String define(Definition definition) {
-    return agenda.define(definition);
+    return worklist.define(definition);
   }
 
   boolean isRecursive(Goal goal) {

@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Set;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * Rewrites a transitive closure that joins itself with itself as one that adds a step at a time.
@@ -20,7 +20,7 @@ public final class Closure {
   private Closure() {}
 
   /** Returns any other group as it is. */
-  public static List<Definition> linearise(List<Definition> group, Agenda agenda) {
+  public static List<Definition> linearise(List<Definition> group, Worklist worklist) {
     Definition closure = group.getFirst();
     String name = closure.name();
     List<Clause> recursive =
@@ -34,7 +34,7 @@ public final class Closure {
     }
     Clause composing = recursive.getFirst();
     String steps = name + ".steps";
-    agenda.define(
+    worklist.define(
         Definition.of(
             Merge.SET,
             Lists.minus(closure.clauses(), composing).stream()

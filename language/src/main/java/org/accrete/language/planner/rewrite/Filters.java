@@ -10,20 +10,20 @@ import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.language.plan.Expression.Register;
-import org.accrete.language.planner.agenda.Agenda;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.clause.Variables;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * Relations that only filter the rows of others, such as the links that are not null. A stratum
  * that starts from a few rows reads through them, by the stored relations' kept indexes, where
  * deriving them first would scan everything for each query.
  */
-public record Filters(Agenda agenda, Map<String, List<Clause>> clauses) {
+public record Filters(Worklist worklist, Map<String, List<Clause>> clauses) {
   private static final int SELECTIVE = 4096;
   private static final int MOST_CLAUSES = 16;
 
@@ -32,7 +32,9 @@ public record Filters(Agenda agenda, Map<String, List<Clause>> clauses) {
    * known.
    */
   public static Filters among(
-      List<String> relations, Agenda agenda, Function<String, Optional<List<Clause>>> derivations) {
+      List<String> relations,
+      Worklist worklist,
+      Function<String, Optional<List<Clause>>> derivations) {
     Map<String, List<Clause>> filters = new LinkedHashMap<>();
     for (String name : relations) {
       derivations
@@ -41,7 +43,7 @@ public record Filters(Agenda agenda, Map<String, List<Clause>> clauses) {
           .filter(all -> all.stream().anyMatch(clause -> clause.projected().isEmpty()))
           .ifPresent(all -> filters.put(name, all));
     }
-    return new Filters(agenda, filters);
+    return new Filters(worklist, filters);
   }
 
   private static boolean filters(Clause clause) {
@@ -62,18 +64,18 @@ public record Filters(Agenda agenda, Map<String, List<Clause>> clauses) {
     long fewest =
         relations.stream()
             .filter(name -> !clauses.containsKey(name))
-            .mapToLong(name -> agenda.known(name).orElseThrow().rows())
+            .mapToLong(name -> worklist.known(name).orElseThrow().rows())
             .min()
             .orElse(Integer.MAX_VALUE);
-    long large = Math.min(SELECTIVE, agenda.situation().thresholds().hoistedRows());
+    long large = Math.min(SELECTIVE, worklist.situation().thresholds().hoistedRows());
     Map<String, List<Clause>> chosen = new LinkedHashMap<>(clauses);
     chosen
         .keySet()
         .removeIf(name ->
             !filtered(name).stream()
-                .map(each -> agenda.known(each).orElseThrow())
+                .map(each -> worklist.known(each).orElseThrow())
                 .allMatch(extent -> extent.isShared() && extent.rows() > fewest * large));
-    return new Filters(agenda, chosen);
+    return new Filters(worklist, chosen);
   }
 
   public Definition readThrough(Definition definition) {

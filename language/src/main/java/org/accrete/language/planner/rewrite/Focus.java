@@ -6,8 +6,6 @@ import java.util.Optional;
 import java.util.function.Function;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.agenda.Agenda;
-import org.accrete.language.planner.agenda.Simplifier;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
@@ -15,6 +13,8 @@ import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.lowering.Translation.Translated;
+import org.accrete.language.planner.worklist.Simplifier;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * Derives only the part of a recursion that is asked for, as when the ancestors of every halo are
@@ -26,7 +26,7 @@ import org.accrete.language.planner.lowering.Translation.Translated;
  * @param given a relation's rows, if no rule derives any
  */
 public record Focus(
-    Agenda agenda,
+    Worklist worklist,
     long largest,
     List<Translated> readers,
     Function<String, Optional<Extent>> given) {
@@ -62,7 +62,7 @@ public record Focus(
   }
 
   private Definition start(Definition relation, int column, List<Clause> wanted) {
-    String values = agenda.define(Definition.of(Merge.SET, wanted));
+    String values = worklist.define(Definition.of(Merge.SET, wanted));
     List<Clause> clauses = new ArrayList<>();
     for (Clause clause : relation.clauses()) {
       Goal isWanted = Goal.match(values, clause.head().at(column));

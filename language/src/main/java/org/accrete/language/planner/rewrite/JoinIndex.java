@@ -14,8 +14,6 @@ import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.planner.Situation;
-import org.accrete.language.planner.agenda.Agenda;
-import org.accrete.language.planner.agenda.Simplifier;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
@@ -24,6 +22,8 @@ import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Indexes;
 import org.accrete.language.planner.stage.Moves;
+import org.accrete.language.planner.worklist.Simplifier;
+import org.accrete.language.planner.worklist.Worklist;
 
 /**
  * Keeps the join of a recursive clause's large stored relations as one index, where that pays: each
@@ -40,7 +40,7 @@ public final class JoinIndex {
   private static final double MOST_GROWTH = 1.5;
   private static final long TRY_ONE_IN = 1024;
 
-  private final Agenda agenda;
+  private final Worklist worklist;
   private final Clause clause;
   private final Map<String, Extent> extents = new LinkedHashMap<>();
   private final Goal.Match fired;
@@ -50,15 +50,15 @@ public final class JoinIndex {
   private final List<Register> key;
 
   private JoinIndex(
-      Agenda agenda, Clause clause, Goal.Match fired, long seeds, List<Definition> samples) {
+      Worklist worklist, Clause clause, Goal.Match fired, long seeds, List<Definition> samples) {
     this.seeds = seeds;
     this.fired = fired;
     this.samples = samples;
-    this.agenda = agenda;
+    this.worklist = worklist;
     this.clause = clause;
-    long large = agenda.situation().thresholds().hoistedRows();
+    long large = worklist.situation().thresholds().hoistedRows();
     for (String name : clause.relationsRead()) {
-      agenda
+      worklist
           .known(name)
           .filter(extent -> extent.isShared() && extent.rows() > large)
           .ifPresent(extent -> extents.put(name, extent));
@@ -79,7 +79,7 @@ public final class JoinIndex {
   }
 
   /** Defines the group with join indexes wherever they pay, or needs what will tell if they do. */
-  public static void define(List<Definition> group, Agenda agenda) {
+  public static void define(List<Definition> group, Worklist worklist) {
     List<String> growing = group.stream().map(Definition::name).toList();
     List<Definition> rewritten = new ArrayList<>();
     long seeds =
@@ -87,7 +87,7 @@ public final class JoinIndex {
             .flatMap(definition -> definition.clauses().stream())
             .filter(clause -> clause.matches(growing).isEmpty())
             .flatMap(clause -> clause.relationsRead().stream())
-            .flatMap(name -> agenda.known(name).stream())
+            .flatMap(name -> worklist.known(name).stream())
             .mapToLong(Extent::rows)
             .sum();
     List<Definition> samples = new ArrayList<>();
@@ -99,7 +99,7 @@ public final class JoinIndex {
         List<Goal.Match> fired = clause.matches(growing);
         Optional<Clause> best =
             fired.size() == 1
-                ? new JoinIndex(agenda, clause, fired.getFirst(), seeds, samples).rewrite(written)
+                ? new JoinIndex(worklist, clause, fired.getFirst(), seeds, samples).rewrite(written)
                 : Optional.of(written);
         best.ifPresent(clauses::add);
         decided &= best.isPresent();
@@ -107,8 +107,8 @@ public final class JoinIndex {
       rewritten.add(definition.with(clauses));
     }
     if (decided) {
-      agenda.define(Lists.concat(rewritten, samples));
-      agenda.needAll(samples.stream().map(Definition::name).toList());
+      worklist.define(Lists.concat(rewritten, samples));
+      worklist.needAll(samples.stream().map(Definition::name).toList());
     }
   }
 
@@ -128,9 +128,10 @@ public final class JoinIndex {
     if (!isInDemand(row, first.distinct(entry.columnsOf(key)))) {
       return Optional.of(otherwise);
     }
-    Optional<Extent> faults = agenda.need(keep(row.relation() + ".faults", List.of(), risks.get()));
+    Optional<Extent> faults =
+        worklist.need(keep(row.relation() + ".faults", List.of(), risks.get()));
     long oneIn = Math.min(TRY_ONE_IN, Long.highestOneBit(first.rows() / TRY_ONE_IN + 1));
-    Optional<Extent> trial = agenda.need(defineTrial(row, entry, oneIn));
+    Optional<Extent> trial = worklist.need(defineTrial(row, entry, oneIn));
     if (faults.isEmpty() || trial.isEmpty()) {
       return Optional.empty();
     }
@@ -143,7 +144,7 @@ public final class JoinIndex {
         hubs.isEmpty()
             ? new Route.Hashed(keyColumns)
             : new Route.Sliced(keyColumns, hubs, row.columns());
-    agenda.define(
+    worklist.define(
         Definition.of(Merge.SET, List.of(clause.with(row, joined)))
             .as(
                 new Definition.Keyed(
@@ -153,8 +154,8 @@ public final class JoinIndex {
 
   /** If it is not, has this query's demand sampled. */
   private boolean isInDemand(Atom row, double keys) {
-    Demand demand = new Demand(agenda.situation(), row.relation(), keys);
-    if (agenda.situation().sealed().containsKey(row.relation()) || demand.isHeavy()) {
+    Demand demand = new Demand(worklist.situation(), row.relation(), keys);
+    if (worklist.situation().sealed().containsKey(row.relation()) || demand.isHeavy()) {
       return true;
     }
     demand
@@ -194,7 +195,7 @@ public final class JoinIndex {
   }
 
   private double estimate(Atom row) {
-    Situation situation = agenda.situation();
+    Situation situation = worklist.situation();
     Situation bare = Situation.withoutData(situation.partitions(), situation.nodes());
     Clause join = Simplifier.withoutUnusedColumns(clause.with(row, joined));
     return Simplifier.simplify(join, extents)
@@ -227,7 +228,7 @@ public final class JoinIndex {
   }
 
   private String keep(String name, List<Type> types, List<Clause> clauses) {
-    return agenda.define(
+    return worklist.define(
         new Definition(name, types, Merge.SET, new Definition.Free(), clauses).kept(sources()));
   }
 

@@ -43,7 +43,7 @@ final class Draft {
   private final List<Step> steps;
   private final List<Index> indexes;
   private final List<List<Goal>> cuts;
-  private Function<Stage, List<Source>> sources = _ -> List.of();
+  private Function<StageBuilder, List<Source>> sources = _ -> List.of();
   private @Nullable List<Register> location;
   private Flow flow;
 
@@ -129,7 +129,7 @@ final class Draft {
   void startFrom(
       Goal.Match match,
       Optional<List<Integer>> route,
-      BiFunction<Stage, List<Binding>, List<Source>> reading) {
+      BiFunction<StageBuilder, List<Binding>, List<Source>> reading) {
     Atom atom = match.atom();
     location = route.filter(atom.columns()::containsAll).map(atom::at).orElse(null);
     read(match, List.of(), bindings -> sources = stage -> reading.apply(stage, bindings));
@@ -183,7 +183,7 @@ final class Draft {
   }
 
   /** Computes what was put off, and adds the pipelines, which end by emitting the head. */
-  void finish(Stage stage, int store) {
+  void finish(StageBuilder stage, int store) {
     while (!pending.isEmpty()) {
       evaluate(pending.stream().filter(this::isReady).findFirst().orElseThrow());
     }

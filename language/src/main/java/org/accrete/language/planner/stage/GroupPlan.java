@@ -25,8 +25,8 @@ public final class GroupPlan {
   private final Moves moves;
   private final Indexes indexes;
   private final Map<String, Definition> relations;
-  private final List<Firing> firings;
-  private final Placement placement;
+  private final List<Trigger> firings;
+  private final StoreRoutes placement;
   private final List<Copy> copies = new ArrayList<>();
   private final List<Draft> drafts = new ArrayList<>();
   private final int firstStore;
@@ -40,13 +40,13 @@ public final class GroupPlan {
     Splitting splitting = new Splitting(group, moves);
     relations = splitting.relations();
     firings = splitting.firings();
-    placement = new Placement(relations, firings, moves);
+    placement = new StoreRoutes(relations, firings, moves);
     for (String name : relations.keySet()) {
       placement.routes(name).forEach(route -> copies.add(new Copy(name, route)));
     }
     // Recursive clauses choose their indexes first, and the others make do with those if they can.
     firings.stream()
-        .sorted(Comparator.comparing(firing -> firing instanceof Firing.Once))
+        .sorted(Comparator.comparing(trigger -> trigger instanceof Trigger.Once))
         .forEach(this::draft);
   }
 
@@ -55,31 +55,35 @@ public final class GroupPlan {
    * has to wait for.
    */
   public static void plan(
-      List<Definition> group, Set<String> wanted, Moves moves, Indexes indexes, Stage stage) {
+      List<Definition> group,
+      Set<String> wanted,
+      Moves moves,
+      Indexes indexes,
+      StageBuilder stage) {
     GroupPlan plan = new GroupPlan(group, moves, indexes, stage.nextStore());
     if (plan.drafts.stream().flatMap(draft -> draft.indexes().stream()).allMatch(Index::isBuilt)) {
       plan.addTo(stage, wanted);
     }
   }
 
-  private void draft(Firing firing) {
-    switch (firing) {
-      case Firing.Once(Clause clause) -> keep(moves.best(clause));
-      case Firing.Linear(Clause clause, Goal.Match match) ->
+  private void draft(Trigger trigger) {
+    switch (trigger) {
+      case Trigger.Once(Clause clause) -> keep(moves.best(clause));
+      case Trigger.Linear(Clause clause, Goal.Match match) ->
           keep(
               JoinOrder.cheapest(
                   placement.routes(match.atom().relation()).stream()
                       .map(route -> moves.fired(clause, match, store(match, route), route))
                       .toList(),
                   moves));
-      case Firing.Symmetric join -> {
+      case Trigger.Symmetric join -> {
         keep(side(join, join.left(), join.right()));
         keep(side(join, join.right(), join.left()));
       }
     }
   }
 
-  private Draft side(Firing.Symmetric join, Goal.Match fired, Goal.Match other) {
+  private Draft side(Trigger.Symmetric join, Goal.Match fired, Goal.Match other) {
     List<Integer> route = join.key(fired);
     Draft draft = moves.fired(join.clause(), fired, store(fired, route), route);
     draft.meet(other, store(other, join.key(other)), join.key(other));
@@ -99,7 +103,7 @@ public final class GroupPlan {
     return firstStore + copies.indexOf(new Copy(relation, placement.routes(relation).getFirst()));
   }
 
-  private void addTo(Stage stage, Set<String> wanted) {
+  private void addTo(StageBuilder stage, Set<String> wanted) {
     for (Definition relation : relations.values()) {
       List<List<Integer>> routes = placement.routes(relation.name());
       int first = addFirstCopy(stage, relation, wanted.contains(relation.name()));
@@ -108,7 +112,7 @@ public final class GroupPlan {
     drafts.forEach(draft -> draft.finish(stage, firstStoreOf(draft.clause().head().relation())));
   }
 
-  private int addFirstCopy(Stage stage, Definition relation, boolean wanted) {
+  private int addFirstCopy(StageBuilder stage, Definition relation, boolean wanted) {
     String name = relation.name();
     List<Integer> columns = placement.routes(name).getFirst();
     Route route = new Route.Hashed(columns);
@@ -119,7 +123,7 @@ public final class GroupPlan {
       seal = new Seal(name, Lists.upTo(keyed.keyColumns()), keyed.role(), keyed.reduction());
     }
     boolean fires =
-        firings.stream().anyMatch(firing -> firing.clause().relationsRead().contains(name));
+        firings.stream().anyMatch(trigger -> trigger.clause().relationsRead().contains(name));
     double derived = 0;
     double possible = 0;
     for (Draft draft : drafts) {
@@ -135,7 +139,7 @@ public final class GroupPlan {
         relation.merge() == Merge.SET && !fires && (fewRepeats || seal.reduction().isPresent());
     return stage.add(
         new Store(
-            Stage.shown(name),
+            StageBuilder.shown(name),
             relation.types(),
             collects ? Merge.COLLECT : relation.merge(),
             route,
@@ -145,11 +149,12 @@ public final class GroupPlan {
   }
 
   /** It is fed by the first, which has already removed the repeats and counted the witnesses. */
-  private void addOtherCopy(Stage stage, Definition relation, int first, List<Integer> route) {
+  private void addOtherCopy(
+      StageBuilder stage, Definition relation, int first, List<Integer> route) {
     List<Type> types = relation.sealedTypes();
     Store store =
         new Store(
-            Stage.shown(relation.name()),
+            StageBuilder.shown(relation.name()),
             types,
             relation.merge() == Merge.COUNT ? Merge.MAX : relation.merge(),
             new Route.Hashed(route),

@@ -20,7 +20,7 @@ import org.accrete.language.planner.clause.Lists;
 final class Splitting {
   private final Moves moves;
   private final Map<String, Definition> relations = new LinkedHashMap<>();
-  private final List<Firing> firings = new ArrayList<>();
+  private final List<Trigger> firings = new ArrayList<>();
 
   Splitting(List<Definition> group, Moves moves) {
     this.moves = moves;
@@ -33,7 +33,7 @@ final class Splitting {
     return relations;
   }
 
-  List<Firing> firings() {
+  List<Trigger> firings() {
     return firings;
   }
 
@@ -42,8 +42,8 @@ final class Splitting {
     if (growing.size() <= 1) {
       firings.add(
           growing.isEmpty()
-              ? new Firing.Once(clause)
-              : new Firing.Linear(clause, growing.getFirst()));
+              ? new Trigger.Once(clause)
+              : new Trigger.Linear(clause, growing.getFirst()));
       return;
     }
     List<Draft> starts =
@@ -53,7 +53,7 @@ final class Splitting {
     Goal.Match left = growing.stream().filter(done::contains).findFirst().orElseThrow();
     if (!joinsDirectly(left, done, (Goal.Match) cuts.getFirst().getFirst())) {
       Clause first = clause.with(supplement(clause, done, cuts.getFirst()), done);
-      firings.add(new Firing.Linear(first, left));
+      firings.add(new Trigger.Linear(first, left));
       left = new Goal.Match(first.head());
       done = List.of(left);
     }
@@ -63,7 +63,7 @@ final class Splitting {
       List<Goal> body = Lists.concat(done, Lists.without(cuts.get(cut), later));
       Atom head = last ? clause.head() : supplement(clause, body, later);
       Goal.Match right = (Goal.Match) cuts.get(cut).getFirst();
-      firings.add(new Firing.Symmetric(clause.with(head, body), left, right));
+      firings.add(new Trigger.Symmetric(clause.with(head, body), left, right));
       left = new Goal.Match(head);
       done = List.of(left);
     }

@@ -18,14 +18,14 @@ import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.StageOrder;
 import org.accrete.storage.Manifest;
 
-/** Turns the shared state into what the engine and the part store are told. */
-final class Briefing {
+/** Turns the shared state into what the engine and storage are told. */
+final class Instructions {
   private final Roster roster;
   private final List<Orders.Replicas> placement;
   private final Map<NodeId, String> hosts = new LinkedHashMap<>();
 
   /** Good for as long as the state has this roster. */
-  Briefing(Roster roster) {
+  Instructions(Roster roster) {
     this.roster = roster;
     this.placement =
         roster.placement().stream()

@@ -10,7 +10,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
 
 /** Finds the route for a method and a path. Paths are written as in the OpenAPI description. */
-final class Router {
+final class RouteTable {
   /** Returns a {@link Reply}, or a value to be sent as JSON. */
   interface Action {
     Object run(Request request);

@@ -11,7 +11,7 @@ import org.accrete.control.port.Consensus;
  * from a leader that was deposed without knowing, changes nothing, and every decision that takes
  * effect was made knowing all those before it.
  */
-public final class Ledger implements Consensus.StateMachine {
+public final class CommittedState implements Consensus.StateMachine {
   private final Scheduler clock;
   private Catalogue catalogue = new Catalogue();
   private long version;
@@ -19,7 +19,7 @@ public final class Ledger implements Consensus.StateMachine {
   private Moment moment = Moment.ORIGIN;
   private long changedAt;
 
-  public Ledger(Scheduler clock) {
+  public CommittedState(Scheduler clock) {
     this.clock = clock;
     this.changedAt = clock.nanos();
   }

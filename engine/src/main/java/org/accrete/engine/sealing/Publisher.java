@@ -17,7 +17,7 @@ import org.accrete.engine.port.Parts;
  *
  * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
  */
-public record Publication(Parts parts, Executor compute, int fewRows) {
+public record Publisher(Parts parts, Executor compute, int fewRows) {
   /** An empty partition has no file. */
   static final CompletableFuture<Written> NOTHING =
       CompletableFuture.completedFuture(new Written(List.of(), Statistics.EMPTY));

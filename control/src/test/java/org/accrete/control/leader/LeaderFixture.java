@@ -25,19 +25,19 @@ import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryStatus;
+import org.accrete.control.message.FileReport;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
 import org.accrete.control.message.Reply;
-import org.accrete.control.message.Report;
 import org.accrete.control.message.Request;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
+import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.reign.ManualClock;
-import org.accrete.control.reign.Office;
 import org.accrete.control.state.Block;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Identity;
-import org.accrete.control.state.Ledger;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.Stage;
@@ -49,7 +49,7 @@ import org.accrete.language.planner.Thresholds;
  * A real {@link Leader}, with the test playing the log, the engine and four nodes on four hosts.
  * Nothing happens unless the test lets time pass.
  */
-final class Court implements Consensus {
+final class LeaderFixture implements Consensus {
   static final Caller ADA = new Caller("ada", false);
   static final Caller BOB = new Caller("bob", false);
   static final Heading EDGE = Heading.ofNumbers("edge", "from", "to");
@@ -67,18 +67,18 @@ final class Court implements Consensus {
   long wallErrorMillis;
 
   private final ManualClock clock = new ManualClock();
-  final Ledger ledger = new Ledger(clock);
+  final CommittedState ledger = new CommittedState(clock);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> rounds = new ArrayDeque<>();
   private final Map<Long, Reply> replies = new HashMap<>();
   private final Map<NodeId, Identity> up = new TreeMap<>();
-  private final Office office;
+  private final LeaderContext context;
   private Leader leader;
   private long serial;
 
-  Court() {
-    office =
-        new Office(
+  LeaderFixture() {
+    context =
+        new LeaderContext(
             NODES.getFirst(),
             NODES.stream().limit(3).map(Identity::id).toList(),
             4,
@@ -221,7 +221,7 @@ final class Court implements Consensus {
   }
 
   private Leader nextLeader() {
-    return new Leader(office, ++serial, OptionalLong.empty(), _ -> {});
+    return new Leader(context, ++serial, OptionalLong.empty(), _ -> {});
   }
 
   private void deliver(NodeId to, Message message) {
@@ -241,7 +241,7 @@ final class Court implements Consensus {
     all.addAll(unavailable);
     for (NodeId node : up.keySet()) {
       leader.report(
-          new Report(
+          new FileReport(
               node,
               audit,
               ++serial,

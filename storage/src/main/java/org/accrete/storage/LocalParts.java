@@ -18,11 +18,12 @@ import org.accrete.base.table.Part;
  * The state of each part's file on this node.
  *
  * <p>Invariant: a part is {@linkplain #isSound sound} only if this process has both seen its bytes
- * match its name and fsynced it (but see {@link Ledger#needsFsync}), and is handed to the engine
- * only through a mapping that matched too. At most one errand changes or checks a file at a time.
+ * match its name and fsynced it (but see {@link ManifestView#needsFsync}), and is handed to the
+ * engine only through a mapping that matched too. At most one errand changes or checks a file at a
+ * time.
  */
-final class PartStore {
-  private static final System.Logger LOG = System.getLogger(PartStore.class.getName());
+final class LocalParts {
+  private static final System.Logger LOG = System.getLogger(LocalParts.class.getName());
   private static final int MAX_CHECKS = 8;
 
   /** Well below the 65,530 mappings that Linux allows a process. */
@@ -55,7 +56,7 @@ final class PartStore {
   private final List<Part> changes = new ArrayList<>();
   private int checks;
 
-  PartStore(Surroundings world, PartFiles files) {
+  LocalParts(Surroundings world, PartFiles files) {
     this.world = world;
     this.files = files;
   }

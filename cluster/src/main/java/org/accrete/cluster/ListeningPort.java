@@ -14,10 +14,10 @@ import org.accrete.cluster.security.Tls;
 import org.accrete.cluster.security.Tokens;
 
 /** Where a node listens and what guards it, checked before anything is started. */
-record Door(InetSocketAddress address, Tokens tokens, Optional<NodeTls> tls) {
+record ListeningPort(InetSocketAddress address, Tokens tokens, Optional<NodeTls> tls) {
   private static final Pattern ADDRESS = Pattern.compile("(.+):([0-9]{1,5})");
 
-  static Door of(NodeSettings settings) throws StartFailure {
+  static ListeningPort of(NodeSettings settings) throws StartFailure {
     InetSocketAddress listen = resolved(settings.listen());
     checkNames(settings);
     boolean loopback = listen.getAddress().isLoopbackAddress();
@@ -40,7 +40,7 @@ record Door(InetSocketAddress address, Tokens tokens, Optional<NodeTls> tls) {
             """
                 .formatted(settings.listen(), credentials.folder()));
       }
-      return new Door(
+      return new ListeningPort(
           listen,
           credentials.tokens(),
           encrypted ? Optional.of(Tls.forNode(credentials)) : Optional.empty());

@@ -9,16 +9,16 @@ import org.accrete.control.state.Identity;
 import org.accrete.control.state.Members;
 import org.junit.jupiter.api.Test;
 
-class DoorTest {
+class ApplicantsTest {
   private final Identity node = Members.of(1, 1, 1).getFirst().identity();
-  private final Door door = new Door(new Post((_, _, _) -> {}));
+  private final Applicants applicants = new Applicants(new Post((_, _, _) -> {}));
 
   @Test
   void aNodeThatCanSendButNotReceiveStaysOut() {
-    door.knock(node);
-    assertEquals(List.of(), door.open(0));
-    door.echo(node.id(), node.incarnation() + 1, 0);
-    assertEquals(List.of(), door.open(0));
+    applicants.knock(node);
+    assertEquals(List.of(), applicants.open(0));
+    applicants.echo(node.id(), node.incarnation() + 1, 0);
+    assertEquals(List.of(), applicants.open(0));
   }
 
   @Test
@@ -34,11 +34,11 @@ class DoorTest {
   }
 
   private long waitAfterEviction(long evictedAt) {
-    door.evicted(new Detector.Loss(node.id(), "flapped", 0, false), evictedAt);
+    applicants.evicted(new Detector.Loss(node.id(), "flapped", 0, false), evictedAt);
     for (long now = evictedAt; ; now += 100) {
-      door.knock(node);
-      door.echo(node.id(), node.incarnation(), now);
-      if (!door.open(now).isEmpty()) {
+      applicants.knock(node);
+      applicants.echo(node.id(), node.incarnation(), now);
+      if (!applicants.open(now).isEmpty()) {
         return now - evictedAt;
       }
     }

@@ -13,8 +13,8 @@ import org.accrete.base.world.Scheduler;
 import org.accrete.control.message.Post;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
+import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Identity;
-import org.accrete.control.state.Ledger;
 import org.accrete.engine.port.Progress;
 import org.accrete.language.planner.Thresholds;
 
@@ -26,7 +26,7 @@ import org.accrete.language.planner.Thresholds;
  * @param planningThread for compiling and planning, which must not hold up heartbeats
  * @param progress by stage, what this node's engine knows
  */
-public record Office(
+public record LeaderContext(
     Identity self,
     List<NodeId> coordinators,
     int partitions,
@@ -36,7 +36,7 @@ public record Office(
     InstantSource wallClock,
     Post post,
     Consensus consensus,
-    Ledger ledger,
+    CommittedState ledger,
     Executor controlThread,
     Executor planningThread,
     LongFunction<Optional<Progress>> progress,

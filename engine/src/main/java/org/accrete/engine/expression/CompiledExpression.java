@@ -4,7 +4,7 @@ package org.accrete.engine.expression;
  * A compiled expression. A row that faults still gets some harmless value of the right type, so
  * that operators never need to skip rows.
  */
-interface Vector {
+interface CompiledExpression {
   /** Returns the values: in {@code buffer}, or wherever they already are. */
   long[] compute(long[][] registers, int rows, long[] buffer, RowFaults faults);
 

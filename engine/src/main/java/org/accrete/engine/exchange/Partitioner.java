@@ -7,7 +7,7 @@ import org.accrete.base.table.Key;
 import org.accrete.language.plan.Route;
 
 /** Works out which partition each row of a channel is for. */
-final class Router {
+final class Partitioner {
   /** The row is for every partition. */
   static final int ALL = -1;
 
@@ -25,7 +25,7 @@ final class Router {
   /** Rules most keys out as hubs with one test. */
   private final boolean[] mayBeHub = new boolean[1 << 12];
 
-  Router(Channel channel, int partitions, int vectorRows) {
+  Partitioner(Channel channel, int partitions, int vectorRows) {
     this.route = channel.route();
     this.hubsOnly = channel.hubsOnly();
     this.partitions = partitions;

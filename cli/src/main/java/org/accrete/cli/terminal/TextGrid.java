@@ -5,10 +5,10 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Text in aligned columns. */
-public final class Grid {
+public final class TextGrid {
   private final List<List<String>> rows = new ArrayList<>();
 
-  public Grid row(Object... cells) {
+  public TextGrid row(Object... cells) {
     rows.add(Arrays.stream(cells).map(String::valueOf).toList());
     return this;
   }

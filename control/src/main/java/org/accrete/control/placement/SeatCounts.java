@@ -15,7 +15,7 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.Seats;
 
 /** Counts the seats that each live node has, and gives new ones to those that have fewest. */
-final class Tally {
+final class SeatCounts {
   private static final double ROUNDING_ERROR = 1e-6;
 
   private static final class Holder {
@@ -43,7 +43,7 @@ final class Tally {
   private final Map<String, Integer> ownedByHost = new LinkedHashMap<>();
   private final int workers;
 
-  Tally(List<Member> members) {
+  SeatCounts(List<Member> members) {
     members.forEach(member -> live.put(member.id(), new Holder(member)));
     willing = willing(members).stream().map(member -> holder(member.id())).toList();
     willing.forEach(node -> workersByHost.merge(node.member.host(), node.workers, Integer::sum));

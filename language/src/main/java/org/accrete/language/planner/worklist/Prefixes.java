@@ -1,4 +1,4 @@
-package org.accrete.language.planner.agenda;
+package org.accrete.language.planner.worklist;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,7 +13,7 @@ import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.stage.Moves;
-import org.accrete.language.planner.stage.Stage;
+import org.accrete.language.planner.stage.StageBuilder;
 
 /**
  * Cuts a clause where it would otherwise build an index only to read a large part of it. What has
@@ -23,7 +23,7 @@ final class Prefixes {
   private Prefixes() {}
 
   /** Defines the part that it cuts off, if it does. The clause reads only finished relations. */
-  static Clause cut(Clause clause, Moves moves, Agenda agenda) {
+  static Clause cut(Clause clause, Moves moves, Worklist worklist) {
     Optional<List<Goal>> cut = clause.joins() > 2 ? moves.cut(clause) : Optional.empty();
     if (cut.isEmpty()) {
       return clause;
@@ -33,8 +33,9 @@ final class Prefixes {
     List<Register> passed = clause.passed(done, later);
     // Another query's index can move the cut, so the name depends on what the table holds.
     UUID version = UUID.nameUUIDFromBytes(("" + done + passed).getBytes(UTF_8));
-    Atom prefix = Atom.of(clause.head().relation() + Stage.VERSION + version + ".prefix", passed);
-    agenda.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
+    Atom prefix =
+        Atom.of(clause.head().relation() + StageBuilder.VERSION + version + ".prefix", passed);
+    worklist.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
     return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));
   }
 }

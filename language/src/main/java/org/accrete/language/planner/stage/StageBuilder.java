@@ -26,7 +26,7 @@ import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Index;
 
 /** A {@link StagePlan} being put together, with what is needed besides to explain it. */
-public final class Stage {
+public final class StageBuilder {
   /** Begins a part of a relation's name that is only there to tell versions apart. */
   public static final String VERSION = "~";
 

@@ -8,16 +8,16 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Reply;
 
 /** A request that the leader has begun on. It is asked for its reply at each step. */
-public interface Pending {
+public interface DeferredReply {
   /** The reply, or nothing yet. May throw a {@link Refusal}. */
   Optional<Reply> poll();
 
-  static Pending of(Reply reply) {
+  static DeferredReply of(Reply reply) {
     return () -> Optional.of(reply);
   }
 
   /** Replies once the computation is done, and refuses if it fails. */
-  static <T> Pending after(CompletableFuture<T> computation, Function<T, Reply> reply) {
+  static <T> DeferredReply after(CompletableFuture<T> computation, Function<T, Reply> reply) {
     return () -> {
       if (computation.isCompletedExceptionally()) {
         throw Refusal.of(computation.exceptionNow());
@@ -29,7 +29,7 @@ public interface Pending {
   }
 
   /** Waits no longer than this, and then gives the other reply. */
-  default Pending within(Journal journal, long millis, Supplier<Reply> otherwise) {
+  default DeferredReply within(Journal journal, long millis, Supplier<Reply> otherwise) {
     long deadline = journal.millis() + millis;
     return () ->
         poll()

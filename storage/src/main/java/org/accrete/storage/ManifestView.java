@@ -14,7 +14,7 @@ import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Orders.Replicas;
 
 /** Answers questions about the latest manifest. */
-final class Ledger {
+final class ManifestView {
   private final NodeId self;
 
   /** By table and partition, for only the partitions that this node has asked about. */
@@ -23,7 +23,7 @@ final class Ledger {
   private Manifest manifest = Manifest.UNKNOWN;
   private Set<Integer> placed = Set.of();
 
-  Ledger(NodeId self) {
+  ManifestView(NodeId self) {
     this.self = self;
   }
 

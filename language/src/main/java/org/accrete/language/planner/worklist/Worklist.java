@@ -1,4 +1,4 @@
-package org.accrete.language.planner.agenda;
+package org.accrete.language.planner.worklist;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,14 +28,14 @@ import org.accrete.language.planner.extent.Index;
 import org.accrete.language.planner.extent.Indexes;
 import org.accrete.language.planner.stage.GroupPlan;
 import org.accrete.language.planner.stage.Moves;
-import org.accrete.language.planner.stage.Stage;
+import org.accrete.language.planner.stage.StageBuilder;
 
 /**
  * Works out what can be derived next, as {@code make} does: a relation that is needed and has no
  * table needs those that its clauses read, and once they all have one it goes into the stage.
  * Nothing is remembered between stages, so a table that was lost is simply derived again.
  */
-public final class Agenda {
+public final class Worklist {
   private static final int MOST_DEPTH = 48;
 
   private final Situation situation;
@@ -61,7 +61,7 @@ public final class Agenda {
   /** A group whose inputs are all there, and those of its relations that are needed. */
   private record Job(List<Definition> group, Map<String, Extent> inputs, Set<String> wanted) {}
 
-  public Agenda(Situation situation) {
+  public Worklist(Situation situation) {
     this.situation = situation;
     indexes = new Indexes(situation);
   }
@@ -156,8 +156,8 @@ public final class Agenda {
         .toList();
   }
 
-  public Stage stage() {
-    Stage stage = new Stage();
+  public StageBuilder stage() {
+    StageBuilder stage = new StageBuilder();
     for (Job job : jobs.values()) {
       Moves moves = new Moves(job.inputs(), indexes, situation.partitions());
       GroupPlan.plan(job.group(), job.wanted(), moves, indexes, stage);

@@ -11,8 +11,8 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
 import org.accrete.control.message.Reply;
+import org.accrete.control.reign.DeferredReply;
 import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.Pending;
 
 /**
  * Requests that the leader has not answered yet.
@@ -20,7 +20,7 @@ import org.accrete.control.reign.Pending;
  * <p>Every reply, a refusal too, waits until the state that it was read from is committed and known
  * to be the latest. So clients never hear from a deposed leader, or of an edit that then fails.
  */
-final class Desk {
+final class OpenRequests {
   /** More are refused as unavailable. */
   private static final int MOST_REQUESTS = 10_000;
 
@@ -28,15 +28,15 @@ final class Desk {
 
   private final Journal journal;
   private final Post post;
-  private final Map<Ticket, Pending> waiting = new LinkedHashMap<>();
+  private final Map<Ticket, DeferredReply> waiting = new LinkedHashMap<>();
   private final Set<Ticket> unanswered = new HashSet<>();
 
-  Desk(Journal journal, Post post) {
+  OpenRequests(Journal journal, Post post) {
     this.journal = journal;
     this.post = post;
   }
 
-  void accept(NodeId gateway, long id, Supplier<Pending> begin) {
+  void accept(NodeId gateway, long id, Supplier<DeferredReply> begin) {
     Ticket ticket = new Ticket(gateway, id);
     if (unanswered.contains(ticket)) {
       tell(ticket, new Reply.Working());
@@ -62,9 +62,9 @@ final class Desk {
         });
   }
 
-  private static Optional<Reply> poll(Pending pending) {
+  private static Optional<Reply> poll(DeferredReply deferred) {
     try {
-      return pending.poll();
+      return deferred.poll();
     } catch (Refusal refusal) {
       return Optional.of(refused(refusal));
     }

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import org.accrete.base.routing.Router;
-import org.accrete.control.message.Report;
+import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Identity;
@@ -21,28 +21,28 @@ import org.accrete.storage.Storage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes the shared state to this node's engine and part store, and reports what the store holds.
+ * Passes the shared state to this node's engine and storage, and reports what storage holds.
  *
  * <p>They are told nothing until a version names this very process as a member. So they never see a
  * state from before it started, whatever was on its disk and whoever sends it one.
  */
-final class Foreman {
+final class Dispatcher {
   private final Identity self;
   private final Relay relay;
   private final Engine engine;
   private final Storage storage;
   private final Router router;
-  private Briefing briefing = new Briefing(new Catalogue().roster());
-  private Roster roster = briefing.roster();
+  private Instructions instructions = new Instructions(new Catalogue().roster());
+  private Roster roster = instructions.roster();
   private volatile Manifest manifest = Manifest.UNKNOWN;
   private volatile List<Long> running = List.of();
   private List<Seats> seats = List.of();
   private boolean admitted;
   private long briefedVersion;
   private long auditedFromVersion;
-  private @Nullable Report reported;
+  private @Nullable FileReport reported;
 
-  Foreman(Identity self, Relay relay, Engine engine, Storage storage, Router router) {
+  Dispatcher(Identity self, Relay relay, Engine engine, Storage storage, Router router) {
     this.self = self;
     this.relay = relay;
     this.engine = engine;
@@ -95,15 +95,15 @@ final class Foreman {
         auditedFromVersion = briefedVersion;
       }
       roster = next;
-      briefing = new Briefing(next);
+      instructions = new Instructions(next);
       router.update(state.all(Member.class).stream().map(Member::id).toList(), next.liveIds());
       seats = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
     }
     running = state.all(Stage.class).stream().map(Stage::query).toList();
-    manifest = briefing.manifest(state, briefedVersion);
+    manifest = instructions.manifest(state, briefedVersion);
     storage.update(manifest);
     if (!next.placement().isEmpty()) {
-      engine.update(briefing.orders(state));
+      engine.update(instructions.orders(state));
     }
   }
 
@@ -121,8 +121,8 @@ final class Foreman {
     Set<Long> unavailable = new TreeSet<>();
     holdings.unavailable().forEach(part -> unavailable.add(part.table()));
     long serial = reported == null ? 0 : reported.serial();
-    Report report =
-        new Report(
+    FileReport report =
+        new FileReport(
             self.id(),
             roster.epoch().audit(),
             serial,

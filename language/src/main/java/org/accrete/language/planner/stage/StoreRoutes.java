@@ -18,26 +18,26 @@ import org.accrete.language.planner.clause.Lists;
  * Otherwise they are those that save the most exchanges, on the way in and on the way out; and if
  * none saves any, all of the key, so that no one value can fill a partition.
  */
-final class Placement {
+final class StoreRoutes {
   private static final int PASSES = 2;
 
   /** A recursion usually derives many times what it starts from, and waits for each of its hops. */
   private static final int RECURRENCE = 8;
 
   private final Map<String, Definition> relations;
-  private final List<Firing> firings;
+  private final List<Trigger> firings;
   private final Moves moves;
   private final Map<String, List<List<Integer>>> joined = new HashMap<>();
   private final Map<String, List<Integer>> chosen = new HashMap<>();
   private final Map<Attempt, Draft> drafts = new HashMap<>();
 
-  private record Attempt(int firing, List<Integer> route) {}
+  private record Attempt(int trigger, List<Integer> route) {}
 
-  Placement(Map<String, Definition> relations, List<Firing> firings, Moves moves) {
+  StoreRoutes(Map<String, Definition> relations, List<Trigger> firings, Moves moves) {
     this.relations = relations;
     this.firings = firings;
     this.moves = moves;
-    for (Firing.Symmetric join : Lists.ofKind(Firing.Symmetric.class, firings)) {
+    for (Trigger.Symmetric join : Lists.ofKind(Trigger.Symmetric.class, firings)) {
       for (Goal.Match side : List.of(join.left(), join.right())) {
         joined.merge(
             side.atom().relation(),
@@ -63,7 +63,7 @@ final class Placement {
   private void improve(Definition relation) {
     List<Integer> touching =
         Lists.upTo(firings.size()).stream()
-            .filter(at -> !(firings.get(at) instanceof Firing.Symmetric))
+            .filter(at -> !(firings.get(at) instanceof Trigger.Symmetric))
             .filter(at -> touches(firings.get(at).clause(), relation.name()))
             .toList();
     List<Integer> best = relation.keyColumns();
@@ -105,24 +105,24 @@ final class Placement {
     return candidates.stream().map(route -> route.stream().distinct().toList()).distinct().toList();
   }
 
-  private double cost(int firing) {
-    Draft draft = draft(firing);
+  private double cost(int trigger) {
+    Draft draft = draft(trigger);
     Atom head = draft.clause().head();
     boolean staysPut =
         draft.location().equals(Optional.of(head.at(routes(head.relation()).getFirst())))
-            && !onlyForwardsSet(firings.get(firing));
-    double weight = firings.get(firing) instanceof Firing.Once ? 1 : RECURRENCE;
+            && !onlyForwardsSet(firings.get(trigger));
+    double weight = firings.get(trigger) instanceof Trigger.Once ? 1 : RECURRENCE;
     return weight * (staysPut ? draft.flow().cost() : draft.flow().outlook());
   }
 
   /** Routing what a join makes to suit a relation that it merely feeds could make a hub. */
-  private boolean onlyForwardsSet(Firing firing) {
-    return firing instanceof Firing.Linear(Clause clause, Goal.Match(Atom atom))
+  private boolean onlyForwardsSet(Trigger trigger) {
+    return trigger instanceof Trigger.Linear(Clause clause, Goal.Match(Atom atom))
         && clause.relationsRead().size() == 1
         && !atom.relation().equals(clause.head().relation())
         && Objects.requireNonNull(relations.get(atom.relation())).merge() == Merge.SET
         && firings.stream()
-            .map(Firing::clause)
+            .map(Trigger::clause)
             .anyMatch(each -> each.head().relation().equals(atom.relation()) && each.joins() > 1);
   }
 
@@ -131,14 +131,14 @@ final class Placement {
     return draft.location().filter(head.variables()::containsAll).map(head::columnsOf);
   }
 
-  private Draft draft(int firing) {
-    if (firings.get(firing) instanceof Firing.Linear(Clause clause, Goal.Match match)) {
+  private Draft draft(int trigger) {
+    if (firings.get(trigger) instanceof Trigger.Linear(Clause clause, Goal.Match match)) {
       return drafts.computeIfAbsent(
-          new Attempt(firing, routes(match.atom().relation()).getFirst()),
+          new Attempt(trigger, routes(match.atom().relation()).getFirst()),
           attempt ->
               JoinOrder.cheapest(List.of(moves.fired(clause, match, -1, attempt.route())), moves));
     }
     return drafts.computeIfAbsent(
-        new Attempt(firing, List.of()), _ -> moves.best(firings.get(firing).clause()));
+        new Attempt(trigger, List.of()), _ -> moves.best(firings.get(trigger).clause()));
   }
 }

@@ -1,2 +1,2 @@
 /** Which relations are needed, which are finished, and which can be derived next. */
-package org.accrete.language.planner.agenda;
+package org.accrete.language.planner.worklist;

@@ -1,4 +1,4 @@
-package org.accrete.language.planner.agenda;
+package org.accrete.language.planner.worklist;
 
 import java.util.ArrayList;
 import java.util.Comparator;

@@ -9,8 +9,8 @@ import org.accrete.base.wire.Codec;
 import org.accrete.control.reign.ManualClock;
 import org.junit.jupiter.api.Test;
 
-class LedgerTest {
-  private final Ledger ledger = new Ledger(new ManualClock());
+class CommittedStateTest {
+  private final CommittedState ledger = new CommittedState(new ManualClock());
 
   @Test
   void aRepeatedEntryDoesNotUndoALaterOne() {
@@ -33,7 +33,7 @@ class LedgerTest {
   void aSnapshotReplacesEverything() {
     ledger.apply(change(1, 7, 10));
     ledger.apply(change(2, 7, 20));
-    Ledger other = new Ledger(new ManualClock());
+    CommittedState other = new CommittedState(new ManualClock());
     Edits stray = new Edits(List.of(new Receipt("stray", 1, 1)), List.of());
     other.apply(Codec.encode(Change.class, new Change(1, 8, Moment.ORIGIN, stray)));
     other.restore(ledger.snapshot());

@@ -16,14 +16,14 @@ import org.apache.parquet.format.Util;
  * Checks a file's lengths before the reading library sees them. Given one that is too large, the
  * library allocates as much as it says, or waits for ever for bytes beyond the end.
  */
-final class Audit {
+final class LengthCheck {
   private static final int TRAILER_BYTES = 8;
   private static final int LONGEST_HEADER_BYTES = 64 << 10;
 
   /** Writers aim for a megabyte, but some put a whole row group's column in one page. */
   private static final long LARGEST_PAGE_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  private Audit() {}
+  private LengthCheck() {}
 
   static void footer(Path path) throws IOException {
     try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "r")) {

@@ -15,7 +15,7 @@ import org.accrete.base.world.NodeId;
  * @param uncheckpointed moving partitions whose running stages it could not yet take over
  * @param diskFault why its disk refuses parts, while it does
  */
-public record Report(
+public record FileReport(
     NodeId node,
     long audit,
     long serial,
@@ -25,7 +25,8 @@ public record Report(
     Set<Integer> uncheckpointed,
     Optional<String> diskFault) {
 
-  public Report numbered(long next) {
-    return new Report(node, audit, next, partial, lacking, unavailable, uncheckpointed, diskFault);
+  public FileReport numbered(long next) {
+    return new FileReport(
+        node, audit, next, partial, lacking, unavailable, uncheckpointed, diskFault);
   }
 }

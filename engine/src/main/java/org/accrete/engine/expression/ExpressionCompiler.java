@@ -14,13 +14,13 @@ import org.accrete.language.program.Operator;
  * Compiles expressions. Intermediate values live on a stack of buffers, so memory grows with an
  * expression's depth and not with its size. Registers and constants are read where they are.
  */
-final class Vectors {
+final class ExpressionCompiler {
   /** A subexpression, and the buffer that it may fill. */
   private static final class Operand {
-    private final Vector vector;
+    private final CompiledExpression vector;
     private final long[] buffer;
 
-    Operand(Vector vector, long[] buffer) {
+    Operand(CompiledExpression vector, long[] buffer) {
       this.vector = vector;
       this.buffer = buffer;
     }
@@ -37,13 +37,13 @@ final class Vectors {
   private final Map<Integer, long[]> stack = new HashMap<>();
   private final Map<Long, long[]> constants = new HashMap<>();
 
-  Vectors(Symbols symbols, int maxRows) {
+  ExpressionCompiler(Symbols symbols, int maxRows) {
     this.symbols = symbols;
     this.maxRows = maxRows;
   }
 
   /** Compiles an expression that may use the stack from {@code free} upwards. */
-  Vector of(Expression expression, int free) {
+  CompiledExpression of(Expression expression, int free) {
     return switch (expression) {
       case Expression.Register(int index, _) -> (registers, _, _, _) -> registers[index];
       case Expression.Constant constant -> constant(constant.bits());
@@ -67,13 +67,13 @@ final class Vectors {
     return new Operand(of(expression, slot + 1), buffer);
   }
 
-  private Vector constant(long bits) {
+  private CompiledExpression constant(long bits) {
     long[] values = constants.computeIfAbsent(bits, _ -> new long[maxRows]);
     Arrays.fill(values, bits);
     return (_, _, _, _) -> values;
   }
 
-  private Vector apply(Expression.Apply apply, int free) {
+  private CompiledExpression apply(Expression.Apply apply, int free) {
     List<Expression> operands = apply.operands();
     Kernel kernel = Kernel.of(apply.operator(), operands.getFirst().type(), symbols);
     Operand first = operand(operands.getFirst(), free);
@@ -86,7 +86,7 @@ final class Vectors {
     };
   }
 
-  private Vector substring(Expression.Apply apply, int free) {
+  private CompiledExpression substring(Expression.Apply apply, int free) {
     SymbolKernels kernels = new SymbolKernels(symbols);
     Operand text = operand(apply.operands().get(0), free);
     Operand start = operand(apply.operands().get(1), free + 1);
@@ -102,8 +102,8 @@ final class Vectors {
     };
   }
 
-  private Vector orElse(Expression.OrElse orElse, int free) {
-    Vector preferred = of(orElse.operand(), free);
+  private CompiledExpression orElse(Expression.OrElse orElse, int free) {
+    CompiledExpression preferred = of(orElse.operand(), free);
     Operand fallback = operand(orElse.fallback(), free);
     RowFaults caught = new RowFaults(maxRows);
     RowFaults ofFallback = new RowFaults(maxRows);
@@ -124,8 +124,8 @@ final class Vectors {
     };
   }
 
-  private Vector faults(Expression.Faults expression, int free) {
-    Vector tried = of(expression.operand(), free);
+  private CompiledExpression faults(Expression.Faults expression, int free) {
+    CompiledExpression tried = of(expression.operand(), free);
     RowFaults caught = new RowFaults(maxRows);
     return (registers, rows, out, _) -> {
       caught.clear();
@@ -137,9 +137,9 @@ final class Vectors {
     };
   }
 
-  private Vector raise(Expression.Raise raise, int free) {
+  private CompiledExpression raise(Expression.Raise raise, int free) {
     Operand code = operand(raise.code(), free);
-    Vector value = of(raise.operand(), free);
+    CompiledExpression value = of(raise.operand(), free);
     return (registers, rows, out, faults) -> {
       long[] codes = code.values(registers, rows, faults);
       for (int row = 0; row < rows; row++) {
@@ -151,7 +151,7 @@ final class Vectors {
     };
   }
 
-  private Vector hash(Expression.Hash hash, int free) {
+  private CompiledExpression hash(Expression.Hash hash, int free) {
     Operand[] columns =
         hash.operands().stream().map(each -> operand(each, free)).toArray(Operand[]::new);
     long[] portableBits =

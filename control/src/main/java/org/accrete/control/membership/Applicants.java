@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Nodes that ask to join. One is ready when it has answered a probe, so that a node cut off one way
  * stays out, and when it has sat out its back-off, so that one that flaps cannot hold up the rest.
  */
-final class Door {
+final class Applicants {
   private static final long FORGIVEN_AFTER_MILLIS = 120_000;
   private static final long LONGEST_WAIT_MILLIS = 30_000;
   private static final long ANSWER_LASTS_MILLIS = 1_000;
@@ -35,7 +35,7 @@ final class Door {
   private final Map<NodeId, Applicant> answered = new TreeMap<>();
   private final Map<NodeId, Eviction> evictions = new TreeMap<>();
 
-  Door(Post post) {
+  Applicants(Post post) {
     this.post = post;
   }
 
