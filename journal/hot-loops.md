@@ -61,7 +61,7 @@ benchmarks, and not a cluster that runs for weeks.
   addresses compiles to the same thing, so the supported API stays. This was a five-line change that was never
   committed.
 - **A faster `KeyIndex` could be landed on its own tests.** It changed how new rows are reported, a store that
-  had just been added relied on the old way, and components were wrong on the main branch for three minutes.
+  had just been added relied on the old way, and components were wrong on the main branch for a short while.
   The simulator found it at once; it had been run before the two changes met, not after.
 
 ## Not tried

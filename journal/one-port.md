@@ -43,5 +43,6 @@ shared, and its load rose throughout.
 | TLS | 81 | 5.79 | 0.86 | 0.62 | 1.46 | 7.42 |
 
 For components and shortest paths the cost is lost in the noise. Lineage, which is a long chain of small
-messages, was 40% and 61% slower, but each TLS run also met a busier machine than the run before it. This
-wants repeating on a quiet one.
+messages, was 40% and 61% slower, but each TLS run also met a busier machine than the run before it. These
+runs used the JDK's TLS, which BoringSSL has since replaced; [docs/performance.md](../docs/performance.md)
+has later figures.

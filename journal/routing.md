@@ -48,7 +48,8 @@ Two nodes in one process, on loopback, warm:
 | 64 KiB frames on one link | 2.7 to 2.9 GB/s | 1.1 GB/s |
 
 The round trip is thread wake-ups, not bytes: TLS came out ahead only because the machine was busier and its cores slept
-less. BoringSSL was not tried, since one TLS link already fills most of a 10 Gbit network.
+less. One such link already fills most of a 10 Gbit network; nodes later moved to BoringSSL for the sake of its
+handshakes ([scale.md](scale.md)).
 
 A profile of lineage showed the network threads clearing memory: on a node with a small heap, Netty's default allocator
 made a fresh buffer for each large read. With its pooled allocator such a node streamed 1.9 to 2.4 GB/s instead of 1.3 to 1.5.

@@ -6,7 +6,8 @@ are lost, and disks come back old, empty or corrupt. Every stage ends by sealing
 ## Decisions
 
 **A file's name is its contents.** It holds the table, partition, rows, length and CRC-32C that the catalogue commits.
-A file counts only after this process has checked it against that name and fsynced it. So there is no temporary file and
+A file counts only after this process has checked it against that name and fsynced it (an index is
+spared the fsync: see [recovery.md](recovery.md)). So there is no temporary file and
 no rename, and a torn write, a stale attempt and a rotten sector are one case. The fsync after a restart matters: a killed
 process can leave a whole, valid file that exists only in the page cache.
 

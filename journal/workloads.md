@@ -13,7 +13,7 @@ is no random state: every choice is a hash of the seed, its purpose and a positi
   cells of 24 particles, a halo is a run of cells, and the whole history is one merger time for each
   cell. That is about 110,000 integers for two billion rows, so every worker computes all of it, and
   a split is a stretch of snapshots, as in a real simulation's files.
-- **The graph** is R-MAT, so that results can be held against the figures that came with the design.
+- **The graph** is R-MAT, so that results can be held against the figures in the design notes.
   It takes four levels from one table look-up. A hub's edges go to distinct vertices, which adds
   vertices; `hub-direction=spread` keeps those same edges and vertices without the hub, and is the
   fair thing to compare with.
@@ -45,7 +45,7 @@ snapshot order put neighbours side by side. An engine that hashes sparse ids get
 
 ## Are the peers handicapped?
 
-67 million rows, 16 threads, data in memory. The figures in brackets came with the design and are
+67 million rows, 16 threads, data in memory. The figures in brackets are from the design notes, and are
 not our own.
 
 | seconds | components | shortest paths | lineage |

@@ -1,0 +1,45 @@
+# The journal
+
+One entry for each decision that shaped Accrete: the problem, what was tried, the numbers, and the wrong
+guesses. Figures are as measured when the decision was made, often on a busy machine;
+[docs/performance.md](../docs/performance.md) has today's. *The design notes* are the study that this project
+started from. They are not in this repository, and figures from them are marked as not our own.
+
+| the engine | |
+| --- | --- |
+| [evaluation](evaluation.md) | No rounds, everything a stage, vectors in place of generated code |
+| [scheduling](scheduling.md) | What a worker fires next, and how queries share it |
+| [hubs](hubs.md) | Keys with millions of rows |
+| [termination](termination.md) | Counting waves, and their model in Spin |
+| [recovery](recovery.md) | Rewinding, measured against re-deriving and restarting |
+| [hot loops](hot-loops.md) | Cache misses, the sent-cache, and what compilation costs a first query |
+| [spilling](spilling.md) | The memory budget, and mapped files beyond it |
+
+| the language | |
+| --- | --- |
+| [front end](front-end.md) | A hand-written parser, and where we depart from Soufflé |
+| [planner](planner.md) | One stage at a time, join orders, and which indexes to keep |
+| [components](components.md) | Contracting a graph in place of propagating labels |
+
+| the cluster | |
+| --- | --- |
+| [control plane](control-plane.md) | A leader that decides, and a log that only orders |
+| [coordinators](coordinators.md) | Quick elections, and disks that go back in time |
+| [failure detection](failure-detection.md) | Noticing a lost node without blaming a healthy one |
+| [placement](placement.md) | How many partitions, and where their backups go |
+| [storage](storage.md) | Keeping every part on two hosts |
+| [routing](routing.md) | Direct links or two hops |
+| [one port](one-port.md) | Peers, consensus and HTTP at one address, and TLS |
+| [scale](scale.md) | What broke on many machines |
+
+| for users | |
+| --- | --- |
+| [client](client.md) | Riding out a silent node, and starting quickly |
+| [formats](formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
+| [notebook and console](notebook-and-console.md) | Rows as blocks, and signing in with no token in the link |
+
+| checking | |
+| --- | --- |
+| [reference evaluator](reference-evaluator.md) | What answers are compared with, and random programs |
+| [simulator](simulator.md) | What it found, and what it took to make it find things |
+| [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
