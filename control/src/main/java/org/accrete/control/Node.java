@@ -47,7 +47,7 @@ public final class Node implements Network.Receiver {
   private final Timings timings;
   private final Post post;
   private final Mailbox mailbox = new Mailbox();
-  private final CommittedState ledger;
+  private final CommittedState committedState;
   private final Storage storage;
   private final Router router;
   private final Engine engine;
@@ -75,7 +75,7 @@ public final class Node implements Network.Receiver {
     self = settings.identity(consensus.isPresent());
     timings = settings.tuning().timings();
     post = new Post(network);
-    ledger = new CommittedState(scheduler);
+    committedState = new CommittedState(scheduler);
     watch = new Watch(self, timings, scheduler, post);
     Network watched =
         (to, traffic, frame) -> {
@@ -126,7 +126,7 @@ public final class Node implements Network.Receiver {
 
   /** What this coordinator's consensus is to apply its log to. */
   public Consensus.StateMachine stateMachine() {
-    return ledger;
+    return committedState;
   }
 
   @Override
@@ -216,7 +216,7 @@ public final class Node implements Network.Receiver {
         wallClock,
         post,
         consensus,
-        ledger,
+        committedState,
         mailbox,
         planning,
         engine::progress,

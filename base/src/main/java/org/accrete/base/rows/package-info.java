@@ -1,4 +1,7 @@
-/** Where rows come from, whether files or generators, and how bad input is reported. */
+/**
+ * Where rows come from, whether files or generators, and how bad input is reported. Start at {@link
+ * RowSource}.
+ */
 @NullMarked
 package org.accrete.base.rows;
 

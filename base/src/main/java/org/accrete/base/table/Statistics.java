@@ -5,7 +5,6 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.base.columns.Digest;
-import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Type;
 
 /**
@@ -24,12 +23,7 @@ public record Statistics(long rows, long digest, List<byte[]> sketches, List<Sam
 
   /** A sampled row, with each value cut to its {@linkplain Type#portableBits portable bits}. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Sampled(long ticket, long[] values) {
-    /** The hash by which this row would be routed on the given columns. */
-    public long keyHash(List<Type> types, List<Integer> columns) {
-      return Hashing.key(values, types, columns);
-    }
-  }
+  public record Sampled(long ticket, long[] values) {}
 
   /** Statistics that know only how many rows there are. */
   public static Statistics counted(long rows) {

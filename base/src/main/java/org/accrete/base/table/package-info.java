@@ -1,2 +1,4 @@
-/** The one file format for rows at rest: loaded input, indexes and results. */
+/**
+ * The one file format for rows at rest: loaded input, indexes and results. Start at {@link Header}.
+ */
 package org.accrete.base.table;

@@ -1,2 +1,5 @@
-/** Records as bytes, for control messages and replicated state. Facts travel as columns instead. */
+/**
+ * Records as bytes, for control messages and replicated state. Facts travel as columns instead.
+ * Start at {@link Codec}.
+ */
 package org.accrete.base.wire;

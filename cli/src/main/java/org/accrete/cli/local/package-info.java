@@ -1,2 +1,5 @@
-/** Clusters on this machine: processes that live in one folder, or a node inside this process. */
+/**
+ * Clusters on this machine: processes that live in one folder, or a node inside this process. Start
+ * at {@link LocalCluster}.
+ */
 package org.accrete.cli.local;

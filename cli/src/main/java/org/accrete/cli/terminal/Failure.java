@@ -8,7 +8,7 @@ public final class Failure extends RuntimeException {
   /** The exit code for bad usage, a bad program or bad input. */
   public static final int BAD_INPUT = 2;
 
-  /** The exit code when the cluster cannot be reached or cannot answer now. */
+  /** The exit code when no node gives an answer in time. */
   public static final int UNAVAILABLE = 3;
 
   private final int exitCode;

@@ -1,2 +1,2 @@
-/** What clients ask of a cluster and get back, whatever carries it. */
+/** What clients ask of a cluster and get back, whatever carries it. Start at {@link Service}. */
 package org.accrete.control.api;

@@ -1,2 +1,5 @@
-/** The leader's decisions about data: loads, data sets, and what is deleted when. */
+/**
+ * The leader's decisions about data: loads, data sets, and what is deleted when. Start at {@link
+ * Loads}.
+ */
 package org.accrete.control.data;

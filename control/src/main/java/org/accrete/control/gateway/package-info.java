@@ -1,2 +1,2 @@
-/** Where clients' requests enter, on any node. */
+/** Where clients' requests enter, on any node. Start at {@link Gateway}. */
 package org.accrete.control.gateway;

@@ -1,2 +1,5 @@
-/** The leader: one reign's duties put together, and the desk at which requests arrive. */
+/**
+ * The leader: one reign's duties put together, and the requests that it has yet to answer. Start at
+ * {@link Leader}.
+ */
 package org.accrete.control.leader;

@@ -1,2 +1,5 @@
-/** The leader's decisions about nodes: who is dead, who may join, and who holds what. */
+/**
+ * The leader's decisions about nodes: who is dead, who may join, and who holds what. Start at
+ * {@link Membership}.
+ */
 package org.accrete.control.membership;

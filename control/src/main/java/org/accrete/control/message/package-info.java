@@ -1,2 +1,5 @@
-/** What control agents say to each other. Any message may be lost, late or overtaken. */
+/**
+ * What control agents say to each other. Any message may be lost, late or overtaken. Start at
+ * {@link Message}.
+ */
 package org.accrete.control.message;

@@ -1,2 +1,5 @@
-/** The leader's decisions about queries, from submission through stages to the answer. */
+/**
+ * The leader's decisions about queries, from submission through stages to the answer. Start at
+ * {@link Runs}.
+ */
 package org.accrete.control.query;

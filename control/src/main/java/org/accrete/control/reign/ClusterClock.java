@@ -24,7 +24,7 @@ final class ClusterClock {
     startMillis =
         last.millis()
             + Math.max(
-                context.ledger().idleNanos() / 1_000_000,
+                context.committedState().idleNanos() / 1_000_000,
                 Math.min(outageMillis, LONGEST_OUTAGE_MILLIS));
   }
 

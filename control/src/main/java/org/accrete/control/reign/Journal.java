@@ -41,7 +41,7 @@ public final class Journal {
   /** One trip to a quorum, which settles the first so many of the waiting actions. */
   private record Round(boolean commits, long began, Edits shared, int actions) {}
 
-  private final CommittedState ledger;
+  private final CommittedState committedState;
   private final Consensus consensus;
   private final Scheduler clock;
   private final Executor controlThread;
@@ -61,14 +61,14 @@ public final class Journal {
 
   /** Starts from what is committed now. Committed updates go to {@code publisher}. */
   public Journal(LeaderContext context, long author, Consumer<Message.Update> publisher) {
-    this.ledger = context.ledger();
+    this.committedState = context.committedState();
     this.consensus = context.consensus();
     this.clock = context.scheduler();
     this.controlThread = context.controlThread();
     this.publisher = publisher;
     this.log = context.log();
     this.author = author;
-    Change whole = ledger.whole();
+    Change whole = committedState.whole();
     state.apply(whole.edits());
     version = whole.version();
     inheritedMillis = whole.moment().millis();
@@ -188,7 +188,7 @@ public final class Journal {
       return;
     }
     round = null;
-    if (!completed || !ledger.isAt(version, author)) {
+    if (!completed || !committedState.isAt(version, author)) {
       failed = true;
       return;
     }

@@ -36,7 +36,7 @@ public record LeaderContext(
     InstantSource wallClock,
     Post post,
     Consensus consensus,
-    CommittedState ledger,
+    CommittedState committedState,
     Executor controlThread,
     Executor planningThread,
     LongFunction<Optional<Progress>> progress,

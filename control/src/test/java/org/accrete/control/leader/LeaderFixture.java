@@ -67,7 +67,7 @@ final class LeaderFixture implements Consensus {
   long wallErrorMillis;
 
   private final ManualClock clock = new ManualClock();
-  final CommittedState ledger = new CommittedState(clock);
+  final CommittedState committedState = new CommittedState(clock);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> rounds = new ArrayDeque<>();
   private final Map<Long, Reply> replies = new HashMap<>();
@@ -89,7 +89,7 @@ final class LeaderFixture implements Consensus {
             new Post(
                 (to, _, frame) -> tasks.add(() -> deliver(to, Codec.decode(Message.class, frame)))),
             this,
-            ledger,
+            committedState,
             tasks::add,
             tasks::add,
             _ -> Optional.empty(),
@@ -101,7 +101,7 @@ final class LeaderFixture implements Consensus {
   /** The committed state. */
   Catalogue state() {
     Catalogue state = new Catalogue();
-    state.apply(ledger.whole().edits());
+    state.apply(committedState.whole().edits());
     return state;
   }
 
@@ -212,7 +212,7 @@ final class LeaderFixture implements Consensus {
 
   @Override
   public CompletableFuture<Void> propose(byte[] entry) {
-    return CompletableFuture.runAsync(() -> ledger.apply(entry), rounds::add);
+    return CompletableFuture.runAsync(() -> committedState.apply(entry), rounds::add);
   }
 
   @Override

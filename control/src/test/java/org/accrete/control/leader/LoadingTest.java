@@ -27,15 +27,15 @@ import org.accrete.control.state.Load;
 import org.junit.jupiter.api.Test;
 
 class LoadingTest {
-  private final LeaderFixture court = new LeaderFixture();
+  private final LeaderFixture cluster = new LeaderFixture();
 
   @Test
   void aBlockSentAgainToANewLeaderCountsOnce() {
-    long load = court.beginLoad("sky", false);
-    court.putBlock(load, 7, 100);
-    court.replaceLeader();
-    court.putBlock(load, 7, 100);
-    court.putBlock(load, 900, 11);
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 7, 100);
+    cluster.replaceLeader();
+    cluster.putBlock(load, 7, 100);
+    cluster.putBlock(load, 900, 11);
     assertEquals(List.of(), datasets());
     assertEquals(111, commit(load, 2).relations().getFirst().rows());
     assertEquals(111, commit(load, 2).relations().getFirst().rows());
@@ -43,130 +43,131 @@ class LoadingTest {
 
   @Test
   void aBlockIsCheckedIfAHolderRestartedWhileItWasStored() {
-    long load = court.beginLoad("sky", false);
+    long load = cluster.beginLoad("sky", false);
     List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
     Reply.Slot slot =
-        court.ask(new Request.PlaceBlock(ADA, load, "edge", 0, types), Reply.Slot.class);
+        cluster.ask(new Request.PlaceBlock(ADA, load, "edge", 0, types), Reply.Slot.class);
     Part part = new Part(slot.table(), slot.partition(), 0, 1, 100, 0);
-    List<NodeId> holders = court.state().roster().placement().get(slot.partition()).holders();
-    Identity was = court.state().roster().findLive(holders.getLast()).orElseThrow().identity();
-    court.start(
+    List<NodeId> holders = cluster.state().roster().placement().get(slot.partition()).holders();
+    Identity was = cluster.state().roster().findLive(holders.getLast()).orElseThrow().identity();
+    cluster.start(
         new Identity(
             was.id(), was.host(), 1, was.memoryBytes(), 99, was.coordinator(), 99, "data"));
-    court.pass(30_000);
-    assertTrue(court.state().roster().isWherePlaced(part, holders));
+    cluster.pass(30_000);
+    assertTrue(cluster.state().roster().isWherePlaced(part, holders));
     Block block = new Block(part, Statistics.counted(1));
-    court.ask(new Request.RecordBlock(load, block, holders, slot.holdersMark()), Reply.Done.class);
-    assertEquals(List.of(part), court.state().parts(load));
+    cluster.ask(
+        new Request.RecordBlock(load, block, holders, slot.holdersMark()), Reply.Done.class);
+    assertEquals(List.of(part), cluster.state().parts(load));
   }
 
   @Test
   void aLoadWithABlockMissingIsNotCommitted() {
-    long load = court.beginLoad("sky", false);
-    court.putBlock(load, 0, 100);
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 100);
     assertEquals(
-        Refusal.Kind.BAD_REQUEST, court.refusal(new Request.CommitLoad(ADA, load, 2)).kind());
+        Refusal.Kind.BAD_REQUEST, cluster.refusal(new Request.CommitLoad(ADA, load, 2)).kind());
     assertEquals(List.of(), datasets());
   }
 
   @Test
   void blocksSpreadEvenlyThoughOneNodeTakesThemAll() {
-    long load = court.beginLoad("sky", false);
-    IntStream.range(0, 8).forEach(block -> court.putBlock(load, 4 * block, 1));
+    long load = cluster.beginLoad("sky", false);
+    IntStream.range(0, 8).forEach(block -> cluster.putBlock(load, 4 * block, 1));
     commit(load, 8);
     assertEquals(
         List.of(0, 0, 1, 1, 2, 2, 3, 3),
-        court.state().parts(load).stream().map(Part::partition).sorted().toList());
+        cluster.state().parts(load).stream().map(Part::partition).sorted().toList());
   }
 
   @Test
   void aLoadIsAcknowledgedOnlyOnceTwoHostsVouchForIt() {
-    long load = court.beginLoad("sky", false);
-    court.putBlock(load, 0, 100);
-    court.lacking.add(load);
-    var reply = court.send(new Request.CommitLoad(ADA, load, 1));
-    court.pass(5_000);
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 100);
+    cluster.lacking.add(load);
+    var reply = cluster.send(new Request.CommitLoad(ADA, load, 1));
+    cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());
     assertEquals(List.of(), datasets());
-    court.lacking.clear();
-    court.pass(50);
+    cluster.lacking.clear();
+    cluster.pass(50);
     assertInstanceOf(Reply.Datasets.class, reply.get().orElseThrow());
   }
 
   @Test
   void aClusterReducedToOneHostAcknowledgesNothing() {
-    long load = court.beginLoad("sky", false);
-    court.putBlock(load, 0, 100);
-    List.of(1, 2, 3).forEach(court::kill);
-    var reply = court.send(new Request.CommitLoad(ADA, load, 1));
-    court.pass(30_000);
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 100);
+    List.of(1, 2, 3).forEach(cluster::kill);
+    var reply = cluster.send(new Request.CommitLoad(ADA, load, 1));
+    cluster.pass(30_000);
     assertEquals(Refusal.Kind.UNAVAILABLE, ((Reply.Refused) reply.get().orElseThrow()).kind());
   }
 
   @Test
   void aLoadThatLostABlockFailsAndLeavesNothing() {
-    long load = court.beginLoad("sky", false);
-    court.putBlock(load, 0, 100);
-    court.unavailable.add(load);
-    var reply = court.send(new Request.CommitLoad(ADA, load, 1));
-    court.pass(30_000);
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 100);
+    cluster.unavailable.add(load);
+    var reply = cluster.send(new Request.CommitLoad(ADA, load, 1));
+    cluster.pass(30_000);
     assertEquals(Refusal.Kind.FAILED, ((Reply.Refused) reply.get().orElseThrow()).kind());
-    assertFalse(court.state().hasTable(load));
+    assertFalse(cluster.state().hasTable(load));
   }
 
   @Test
   void anOpenLoadsBlocksAreCopiedAgainAfterALoss() {
-    long load = court.beginLoad("sky", false);
-    court.putBlock(load, 0, 100);
-    court.kill(3);
-    court.pass(1_000);
-    assertEquals(1, court.state().parts(load).size());
+    long load = cluster.beginLoad("sky", false);
+    cluster.putBlock(load, 0, 100);
+    cluster.kill(3);
+    cluster.pass(1_000);
+    assertEquals(1, cluster.state().parts(load).size());
   }
 
   @Test
   void anAbandonedLoadIsForgotten() {
-    court.putBlock(court.beginLoad("sky", false), 0, 100);
-    court.pass(Duration.ofMinutes(20).toMillis());
-    assertEquals(0, court.state().count(Load.class) + court.state().count(Block.class));
+    cluster.putBlock(cluster.beginLoad("sky", false), 0, 100);
+    cluster.pass(Duration.ofMinutes(20).toMillis());
+    assertEquals(0, cluster.state().count(Load.class) + cluster.state().count(Block.class));
   }
 
   @Test
   void onlyAnAppendAddsToARelationAndItsTypesMustAgree() {
-    court.load("sky", 100);
+    cluster.load("sky", 100);
     LoadRequest again = new LoadRequest("again", "sky", List.of(LeaderFixture.EDGE), false);
-    assertTrue(court.refusal(new Request.BeginLoad(ADA, again)).message().contains("--append"));
+    assertTrue(cluster.refusal(new Request.BeginLoad(ADA, again)).message().contains("--append"));
     LoadRequest narrow =
         new LoadRequest("narrow", "sky", List.of(Heading.ofNumbers("edge", "x")), true);
     assertTrue(
-        court
+        cluster
             .refusal(new Request.BeginLoad(ADA, narrow))
             .message()
             .contains("edge(from: number, to: number)"));
-    long append = court.beginLoad("sky", true);
-    court.putBlock(append, 0, 5);
+    long append = cluster.beginLoad("sky", true);
+    cluster.putBlock(append, 0, 5);
     assertEquals(105, commit(append, 1).relations().getFirst().rows());
   }
 
   @Test
   void aRepeatedDropSparesTheNextDataSetOfThatName() {
-    long table = court.load("sky", 100);
-    assertEquals(Refusal.Kind.FORBIDDEN, court.refusal(new Request.Drop(BOB, "d", "sky")).kind());
-    court.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
-    court.load("sky", 5);
-    court.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
-    court.pass(1_000);
+    long table = cluster.load("sky", 100);
+    assertEquals(Refusal.Kind.FORBIDDEN, cluster.refusal(new Request.Drop(BOB, "d", "sky")).kind());
+    cluster.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    cluster.load("sky", 5);
+    cluster.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    cluster.pass(1_000);
     assertEquals(1, datasets().size());
-    assertFalse(court.state().hasTable(table));
+    assertFalse(cluster.state().hasTable(table));
   }
 
   private DatasetStatus commit(long load, long blocks) {
-    return court
+    return cluster
         .ask(new Request.CommitLoad(ADA, load, blocks), Reply.Datasets.class)
         .statuses()
         .getFirst();
   }
 
   private List<DatasetStatus> datasets() {
-    return court.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses();
+    return cluster.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses();
   }
 }

@@ -39,18 +39,18 @@ class QueryingTest {
       reach(y) :- reach(x), edge(x, y).
       """;
 
-  private final LeaderFixture court = new LeaderFixture();
-  private final long edges = court.load("sky", 10_000_000);
+  private final LeaderFixture cluster = new LeaderFixture();
+  private final long edges = cluster.load("sky", 10_000_000);
   private int requests;
 
   @Test
   void aRepeatedSubmissionIsOneQueryEvenUnderANewLeaderWithAWrongClock() {
     QueryRequest request = request(REACH);
     long query = submit(ADA, request);
-    court.wallErrorMillis = Duration.ofDays(30).toMillis();
-    court.replaceLeader();
-    court.pass(1_000);
-    assertTrue(court.status(query).seconds() < 2);
+    cluster.wallErrorMillis = Duration.ofDays(30).toMillis();
+    cluster.replaceLeader();
+    cluster.pass(1_000);
+    assertTrue(cluster.status(query).seconds() < 2);
     assertEquals(query, submit(ADA, request));
     assertNotEquals(query, submit(BOB, request));
   }
@@ -61,32 +61,33 @@ class QueryingTest {
     assertTrue(refusal(request(REACH.replace("number", "unsigned"))).contains("schema mismatch"));
     assertTrue(refusal(request(REACH.replace("edge", "link"))).contains("no such relation"));
     assertTrue(refusal(request(REACH + "reach(z) :- reach(x).")).contains("program.dl:7"));
-    assertEquals(0, court.state().count(Submission.class));
+    assertEquals(0, cluster.state().count(Submission.class));
   }
 
   @Test
   void aSealFromBeforeAFaultIsIgnored() {
     long query = submit(ADA, request(REACH));
     Stage stage = stage(query);
-    long epoch = court.state().epoch().number();
-    court.kill(3);
-    court.decide(engine ->
-        engine.sealed(stage.id(), epoch, court.written(stage, stage.id(), 5, _ -> true), Set.of()));
+    long epoch = cluster.state().epoch().number();
+    cluster.kill(3);
+    cluster.decide(engine ->
+        engine.sealed(
+            stage.id(), epoch, cluster.written(stage, stage.id(), 5, _ -> true), Set.of()));
     assertEquals(stage.id(), stage(query).id());
-    assertEquals(QueryStatus.State.RECOVERING, court.status(query).state());
+    assertEquals(QueryStatus.State.RECOVERING, cluster.status(query).state());
     assertEquals("node n0003:1 died", finish(query).recoveries().getFirst().cause());
   }
 
   @Test
   void aQueryIsCompleteOnlyOnceItsAnswerIsOnTwoHosts() {
     long query = submit(ADA, request(REACH));
-    court.lacking.addAll(outputStage(query).openTables().boxed().toList());
+    cluster.lacking.addAll(outputStage(query).openTables().boxed().toList());
     assertEquals(QueryStatus.State.RUNNING, finish(query).state());
-    assertEquals(Refusal.Kind.FAILED, court.refusal(new Request.FindResult(query)).kind());
-    court.lacking.clear();
-    court.lacking.add(edges);
-    court.pass(50);
-    assertEquals(QueryStatus.State.COMPLETE, court.status(query).state());
+    assertEquals(Refusal.Kind.FAILED, cluster.refusal(new Request.FindResult(query)).kind());
+    cluster.lacking.clear();
+    cluster.lacking.add(edges);
+    cluster.pass(50);
+    assertEquals(QueryStatus.State.COMPLETE, cluster.status(query).state());
   }
 
   @Test
@@ -94,25 +95,25 @@ class QueryingTest {
     long first = submit(ADA, request(REACH));
     long second = submit(BOB, request(REACH));
     long third = submit(BOB, request(REACH));
-    assertEquals(1, court.state().count(Stage.class));
-    assertEquals(Refusal.Kind.FORBIDDEN, court.refusal(new Request.Cancel(BOB, first)).kind());
-    court.ask(new Request.Cancel(ADA, first), Reply.Queries.class);
+    assertEquals(1, cluster.state().count(Stage.class));
+    assertEquals(Refusal.Kind.FORBIDDEN, cluster.refusal(new Request.Cancel(BOB, first)).kind());
+    cluster.ask(new Request.Cancel(ADA, first), Reply.Queries.class);
     int withIndex = finish(second).stages().size();
     assertTrue(finish(third).stages().size() < withIndex);
-    assertEquals(QueryStatus.State.CANCELLED, court.status(first).state());
+    assertEquals(QueryStatus.State.CANCELLED, cluster.status(first).state());
   }
 
   @Test
   void aLostIndexIsBuiltAgainButLostInputIsWaitedFor() {
     long query = submit(ADA, request(REACH));
     String build = stage(query).plan().title();
-    court.unavailable.addAll(outputStage(query).inputs());
-    court.unavailable.add(edges);
-    court.pass(100);
+    cluster.unavailable.addAll(outputStage(query).inputs());
+    cluster.unavailable.add(edges);
+    cluster.pass(100);
     assertEquals(build, stage(query).plan().title());
-    assertEquals(QueryStatus.State.STALLED, court.status(query).state());
-    assertTrue(court.status(query).reason().contains("edge in data set sky"));
-    court.unavailable.clear();
+    assertEquals(QueryStatus.State.STALLED, cluster.status(query).state());
+    assertTrue(cluster.status(query).reason().contains("edge in data set sky"));
+    cluster.unavailable.clear();
     assertEquals(QueryStatus.State.COMPLETE, finish(query).state());
   }
 
@@ -120,21 +121,22 @@ class QueryingTest {
   void aQueryThatWaitsForAStalledIndexIsStalledToo() {
     submit(ADA, request(REACH));
     long waiting = submit(BOB, request(REACH));
-    court.unavailable.add(edges);
-    court.pass(100);
-    assertEquals(QueryStatus.State.STALLED, court.status(waiting).state());
+    cluster.unavailable.add(edges);
+    cluster.pass(100);
+    assertEquals(QueryStatus.State.STALLED, cluster.status(waiting).state());
   }
 
   @Test
   void aDroppedDataSetOutlivesTheQueryThatUsesItAndNoMore() {
     long query = submit(ADA, request(REACH));
-    court.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
-    court.pass(1_000);
+    cluster.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    cluster.pass(1_000);
     assertEquals(QueryStatus.State.COMPLETE, finish(query).state());
-    court.pass(1_000);
-    assertEquals(1, court.state().count(Contents.class));
-    court.pass(Duration.ofDays(8).toMillis());
-    assertEquals(0, court.state().count(Contents.class) + court.state().count(Submission.class));
+    cluster.pass(1_000);
+    assertEquals(1, cluster.state().count(Contents.class));
+    cluster.pass(Duration.ofDays(8).toMillis());
+    assertEquals(
+        0, cluster.state().count(Contents.class) + cluster.state().count(Submission.class));
   }
 
   @Test
@@ -145,10 +147,10 @@ class QueryingTest {
             new QueryRequest(
                 "s", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.of("trees"), 0, 0));
     finish(query);
-    court.ask(new Request.Forget(ADA, query), Reply.Done.class);
-    court.pass(1_000);
+    cluster.ask(new Request.Forget(ADA, query), Reply.Done.class);
+    cluster.pass(1_000);
     DatasetStatus saved =
-        court.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses().getLast();
+        cluster.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses().getLast();
     assertEquals(Heading.ofNumbers("reach", "x"), saved.relations().getFirst().heading());
     assertEquals(10_000_000, saved.relations().getFirst().rows());
   }
@@ -160,9 +162,9 @@ class QueryingTest {
             ADA,
             new QueryRequest(
                 "t", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.empty(), 2_000, 0));
-    court.pass(3_000);
-    assertEquals(QueryStatus.State.FAILED, court.status(query).state());
-    assertEquals(0, court.state().count(Stage.class));
+    cluster.pass(3_000);
+    assertEquals(QueryStatus.State.FAILED, cluster.status(query).state());
+    assertEquals(0, cluster.state().count(Stage.class));
   }
 
   @Test
@@ -171,11 +173,11 @@ class QueryingTest {
     String scan = REACH.replace("reach(x), edge(x, y)", "edge(x, y), x < y");
     List<Long> adas = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(scan))).toList();
     long bobs = submit(BOB, request(scan));
-    assertEquals(QueryStatus.State.QUEUED, court.status(bobs).state());
+    assertEquals(QueryStatus.State.QUEUED, cluster.status(bobs).state());
     assertEquals(QueryStatus.State.COMPLETE, finish(submit(ADA, request(REACH))).state());
     finish(adas.getFirst());
-    assertEquals(QueryStatus.State.RUNNING, court.status(bobs).state());
-    assertEquals(QueryStatus.State.QUEUED, court.status(adas.get(8)).state());
+    assertEquals(QueryStatus.State.RUNNING, cluster.status(bobs).state());
+    assertEquals(QueryStatus.State.QUEUED, cluster.status(adas.get(8)).state());
   }
 
   @Test
@@ -184,26 +186,26 @@ class QueryingTest {
     outputStage(query);
     Answer first = snapshot(query, List.of());
     long shown = first.relations().getFirst().parts().getFirst().table();
-    court.replaceLeader();
+    cluster.replaceLeader();
     Answer second = snapshot(query, List.of(shown));
     assertFalse(second.complete());
     assertTrue(second.sequence() > first.sequence());
-    court.unavailable.add(second.relations().getFirst().parts().getFirst().table());
-    court.pass(50);
-    assertEquals(Refusal.Kind.UNAVAILABLE, court.refusal(new Request.TakeSnapshot(query)).kind());
+    cluster.unavailable.add(second.relations().getFirst().parts().getFirst().table());
+    cluster.pass(50);
+    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(new Request.TakeSnapshot(query)).kind());
     finish(query);
-    Answer last = court.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
+    Answer last = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
     assertTrue(last.complete() && last.sequence() > second.sequence());
   }
 
   private Answer snapshot(long query, List<Long> previous) {
-    var reply = court.send(new Request.TakeSnapshot(query));
+    var reply = cluster.send(new Request.TakeSnapshot(query));
     Stage stage = stage(query);
     Stage.Exposure order = stage.snapshot().orElseThrow();
     assertEquals(previous, List.copyOf(order.previous().values()));
-    var stores = court.written(stage, order.firstTable(), 5, QueryingTest::isOutput);
-    long epoch = court.state().epoch().number();
-    court.decide(engine -> engine.snapshotTaken(stage.id(), epoch, order.firstTable(), stores));
+    var stores = cluster.written(stage, order.firstTable(), 5, QueryingTest::isOutput);
+    long epoch = cluster.state().epoch().number();
+    cluster.decide(engine -> engine.snapshotTaken(stage.id(), epoch, order.firstTable(), stores));
     return ((Reply.Outputs) reply.get().orElseThrow()).answer();
   }
 
@@ -216,16 +218,16 @@ class QueryingTest {
   }
 
   private QueryStatus finish(long query) {
-    while (court.state().find(Stage.class, query).isPresent()) {
+    while (cluster.state().find(Stage.class, query).isPresent()) {
       seal(stage(query));
     }
-    return court.status(query);
+    return cluster.status(query);
   }
 
   private void seal(Stage stage) {
-    var stores = court.written(stage, stage.id(), 10_000_000, _ -> true);
-    long epoch = court.state().epoch().number();
-    court.decide(engine -> engine.sealed(stage.id(), epoch, stores, Set.of()));
+    var stores = cluster.written(stage, stage.id(), 10_000_000, _ -> true);
+    long epoch = cluster.state().epoch().number();
+    cluster.decide(engine -> engine.sealed(stage.id(), epoch, stores, Set.of()));
   }
 
   private static boolean isOutput(Seal seal) {
@@ -233,7 +235,7 @@ class QueryingTest {
   }
 
   private Stage stage(long query) {
-    return court.state().get(Stage.class, query);
+    return cluster.state().get(Stage.class, query);
   }
 
   private QueryRequest request(String program) {
@@ -241,7 +243,7 @@ class QueryingTest {
   }
 
   private long submit(Caller caller, QueryRequest request) {
-    return court
+    return cluster
         .ask(new Request.Submit(caller, request), Reply.Queries.class)
         .statuses()
         .getFirst()
@@ -249,6 +251,6 @@ class QueryingTest {
   }
 
   private String refusal(QueryRequest request) {
-    return court.refusal(new Request.Submit(ADA, request)).message();
+    return cluster.refusal(new Request.Submit(ADA, request)).message();
   }
 }

@@ -18,73 +18,74 @@ import org.accrete.control.state.Moment;
 import org.junit.jupiter.api.Test;
 
 class ReignTest {
-  private final LeaderFixture court = new LeaderFixture();
+  private final LeaderFixture cluster = new LeaderFixture();
 
   @Test
   void aLeaderWithoutAQuorumAnswersNothing() {
-    court.quorum = false;
-    var reply = court.send(new Request.ListDatasets());
-    court.pass(5_000);
+    cluster.quorum = false;
+    var reply = cluster.send(new Request.ListDatasets());
+    cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());
   }
 
   @Test
   void aLeaderThatWasDeposedUnawaresAnswersNothing() {
 
-    Change rival = new Change(court.ledger.whole().version() + 1, -1, Moment.ORIGIN, Edits.NONE);
-    court.ledger.apply(Codec.encode(Change.class, rival));
-    assertEquals(Optional.empty(), court.send(new Request.ListDatasets()).get());
+    Change rival =
+        new Change(cluster.committedState.whole().version() + 1, -1, Moment.ORIGIN, Edits.NONE);
+    cluster.committedState.apply(Codec.encode(Change.class, rival));
+    assertEquals(Optional.empty(), cluster.send(new Request.ListDatasets()).get());
   }
 
   @Test
   void aNewLeaderALossAndARestartEachStartOneEpoch() {
-    court.load("sky", 1);
-    long epoch = court.state().epoch().number();
-    court.replaceLeader();
-    assertEquals(epoch + 1, court.state().epoch().number());
-    court.lacking.add(1L);
-    court.kill(3);
-    assertEquals(epoch + 2, court.state().epoch().number());
+    cluster.load("sky", 1);
+    long epoch = cluster.state().epoch().number();
+    cluster.replaceLeader();
+    assertEquals(epoch + 1, cluster.state().epoch().number());
+    cluster.lacking.add(1L);
+    cluster.kill(3);
+    assertEquals(epoch + 2, cluster.state().epoch().number());
     Identity old = LeaderFixture.NODES.get(2);
-    court.start(new Identity(old.id(), old.host(), 1, old.memoryBytes(), 99, true, 99, "data"));
-    assertEquals(epoch + 3, court.state().epoch().number());
-    assertTrue(court.state().roster().isLive(old.id(), 99));
+    cluster.start(new Identity(old.id(), old.host(), 1, old.memoryBytes(), 99, true, 99, "data"));
+    assertEquals(epoch + 3, cluster.state().epoch().number());
+    assertTrue(cluster.state().roster().isLive(old.id(), 99));
     assertEquals(0, node(2).owned().size());
   }
 
   @Test
   void aReturningNodeOwnsNothingUntilItHasTheParts() {
-    long table = court.load("sky", 1);
-    court.kill(3);
-    court.lacking.add(table);
-    court.start(LeaderFixture.NODES.get(3));
+    long table = cluster.load("sky", 1);
+    cluster.kill(3);
+    cluster.lacking.add(table);
+    cluster.start(LeaderFixture.NODES.get(3));
     assertEquals(0, node(3).owned().size());
     assertTrue(node(3).held() > 0);
     assertEquals(4, cluster().underReplicated());
-    court.lacking.clear();
-    court.pass(100);
+    cluster.lacking.clear();
+    cluster.pass(100);
     assertEquals(1, node(3).owned().size());
     assertEquals(0, cluster().underReplicated() + cluster().moving());
   }
 
   @Test
   void aDrainedNodeLeavesForGoodButTwoHostsMustStay() {
-    court.load("sky", 1);
+    cluster.load("sky", 1);
     assertEquals(
         Refusal.Kind.FORBIDDEN,
-        court.refusal(new Request.Drain(LeaderFixture.ADA, Members.id(3), true)).kind());
-    court.ask(new Request.Drain(Caller.OPERATOR, Members.id(3), true), Reply.Done.class);
+        cluster.refusal(new Request.Drain(LeaderFixture.ADA, Members.id(3), true)).kind());
+    cluster.ask(new Request.Drain(Caller.OPERATOR, Members.id(3), true), Reply.Done.class);
     assertEquals(0, node(3).held());
-    court.kill(3);
+    cluster.kill(3);
     assertEquals(3, cluster().nodes().size());
-    court.ask(new Request.Drain(Caller.OPERATOR, Members.id(2), true), Reply.Done.class);
+    cluster.ask(new Request.Drain(Caller.OPERATOR, Members.id(2), true), Reply.Done.class);
     assertEquals(
         Refusal.Kind.FAILED,
-        court.refusal(new Request.Drain(Caller.OPERATOR, Members.id(1), true)).kind());
+        cluster.refusal(new Request.Drain(Caller.OPERATOR, Members.id(1), true)).kind());
   }
 
   private ClusterStatus cluster() {
-    return court.ask(new Request.DescribeCluster(), Reply.Cluster.class).status();
+    return cluster.ask(new Request.DescribeCluster(), Reply.Cluster.class).status();
   }
 
   private ClusterStatus.NodeStatus node(int node) {

@@ -10,34 +10,34 @@ import org.accrete.control.reign.ManualClock;
 import org.junit.jupiter.api.Test;
 
 class CommittedStateTest {
-  private final CommittedState ledger = new CommittedState(new ManualClock());
+  private final CommittedState committedState = new CommittedState(new ManualClock());
 
   @Test
   void aRepeatedEntryDoesNotUndoALaterOne() {
-    ledger.apply(change(1, 7, 10));
-    ledger.apply(change(2, 7, 20));
-    ledger.apply(change(1, 7, 10));
-    assertEquals(List.of(new Counters(20, 1)), ledger.whole().edits().puts());
+    committedState.apply(change(1, 7, 10));
+    committedState.apply(change(2, 7, 20));
+    committedState.apply(change(1, 7, 10));
+    assertEquals(List.of(new Counters(20, 1)), committedState.whole().edits().puts());
   }
 
   @Test
   void ofTwoLeadersDecidingOnOneVersionOnlyTheFirstCounts() {
-    ledger.apply(change(1, 7, 10));
-    ledger.apply(change(1, 8, 99));
-    assertTrue(ledger.isAt(1, 7));
-    assertFalse(ledger.isAt(1, 8));
-    assertEquals(List.of(new Counters(10, 1)), ledger.whole().edits().puts());
+    committedState.apply(change(1, 7, 10));
+    committedState.apply(change(1, 8, 99));
+    assertTrue(committedState.isAt(1, 7));
+    assertFalse(committedState.isAt(1, 8));
+    assertEquals(List.of(new Counters(10, 1)), committedState.whole().edits().puts());
   }
 
   @Test
   void aSnapshotReplacesEverything() {
-    ledger.apply(change(1, 7, 10));
-    ledger.apply(change(2, 7, 20));
+    committedState.apply(change(1, 7, 10));
+    committedState.apply(change(2, 7, 20));
     CommittedState other = new CommittedState(new ManualClock());
     Edits stray = new Edits(List.of(new Receipt("stray", 1, 1)), List.of());
     other.apply(Codec.encode(Change.class, new Change(1, 8, Moment.ORIGIN, stray)));
-    other.restore(ledger.snapshot());
-    assertEquals(ledger.whole(), other.whole());
+    other.restore(committedState.snapshot());
+    assertEquals(committedState.whole(), other.whole());
   }
 
   private static byte[] change(long version, long author, long nextTable) {

@@ -35,6 +35,6 @@ public interface Decisions {
   /** One store's table. */
   record Written(List<Durable> parts, Statistics statistics) {}
 
-  /** A part, and the nodes that have fsynced it. */
+  /** A part, and the nodes that have fsynced it or, if it is an index's, written it. */
   record Durable(Part part, List<NodeId> holders) {}
 }

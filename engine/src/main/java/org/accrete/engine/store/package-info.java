@@ -1,2 +1,5 @@
-/** Relations that are still growing: merging, pending facts, and their stamps. */
+/**
+ * Relations that are still growing: merging, pending facts, and their stamps. Start at {@link
+ * StoreState}.
+ */
 package org.accrete.engine.store;

@@ -1,2 +1,2 @@
-/** Telling from counts alone that asynchronous work has ended. */
+/** Telling from counts alone that asynchronous work has ended. Start at {@link Quiescence}. */
 package org.accrete.engine.termination;

@@ -28,9 +28,9 @@ import org.jspecify.annotations.Nullable;
  * One worker's evaluation of one stage in one epoch: merge what arrived, join onward what is
  * passing through, fire the best pending facts, flush.
  *
- * <p>Invariant: every consequence of a fired fact is merged, or on its way in this epoch. A new
- * epoch throws this object away with all that was on its way, and makes the invariant true again by
- * the rewind with which its successor begins.
+ * <p>Invariant: whatever follows from a fired fact has reached its store, or is in transit in this
+ * epoch. A new epoch throws this object away with all that was in transit, and makes the invariant
+ * true again by the rewind with which its successor begins.
  */
 final class Evaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
@@ -125,7 +125,7 @@ final class Evaluation implements AutoCloseable {
         });
   }
 
-  /** Does a bounded amount of work, so that a hub never keeps a wave or another query waiting. */
+  /** Handles about a step's rows at most: waves and other queries get their turn even mid-hub. */
   int step(boolean mayFire) {
     outbox.collectCredit(inbox);
     int work = merge(stepRows);

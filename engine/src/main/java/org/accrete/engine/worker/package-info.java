@@ -1,2 +1,2 @@
-/** The threads that evaluate, and how each shares its time. */
+/** The threads that evaluate, and how each shares its time. Start at {@link Evaluation}. */
 package org.accrete.engine.worker;

@@ -1,4 +1,7 @@
-/** What all formats share: a directive's options, choosing columns, and filling blocks. */
+/**
+ * What all formats share: a directive's options, choosing columns, and filling blocks. Start at
+ * {@link Split}.
+ */
 @NullMarked
 package org.accrete.formats.common;
 

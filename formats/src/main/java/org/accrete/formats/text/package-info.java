@@ -1,4 +1,7 @@
-/** Delimited text, parsed as bytes: Soufflé's facts, CSV and consistent-trees. */
+/**
+ * Delimited text, parsed as bytes: Soufflé's facts, CSV and consistent-trees. Start at {@link
+ * TextSplits}.
+ */
 @NullMarked
 package org.accrete.formats.text;
 

@@ -1,2 +1,5 @@
-/** A checked program: typed, grounded, stratified and monotone, with its shorthand expanded. */
+/**
+ * A checked program: typed, grounded, stratified and monotone, with its shorthand expanded. Start
+ * at {@link Program}.
+ */
 package org.accrete.language.program;

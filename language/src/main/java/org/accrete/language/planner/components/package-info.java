@@ -1,2 +1,5 @@
-/** Label propagation over symmetric links, planned as a search for connected components. */
+/**
+ * Label propagation over symmetric links, planned as a search for connected components. Start at
+ * {@link Components}.
+ */
 package org.accrete.language.planner.components;

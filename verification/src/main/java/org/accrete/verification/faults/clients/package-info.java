@@ -1,2 +1,5 @@
-/** The analysts who keep a cluster busy. They know the right answers, but judge nothing. */
+/**
+ * The analysts who keep a cluster busy. They know the right answers, but judge nothing. Start at
+ * {@link Crowd}.
+ */
 package org.accrete.verification.faults.clients;

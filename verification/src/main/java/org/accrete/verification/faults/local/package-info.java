@@ -1,2 +1,4 @@
-/** The faults that can be done to a cluster of processes on this machine. */
+/**
+ * The faults that can be done to a cluster of processes on this machine. Start at {@link Vandal}.
+ */
 package org.accrete.verification.faults.local;
