@@ -80,6 +80,9 @@ was preferred to a new kind of step in the engine for so rare a shape.
   that its readers ask for, and it takes 2 s with its index. Full magic sets were not built: they
   would skip rows whose faults must fail the query. So a closure that can fault, or that is read by
   the column that it does not hand on, is still derived whole.
+- Lineage written as `member(p, s + 1, h), member(p, s, a)`, with `h` known, joined on the particle
+  alone and tested the snapshots afterwards: 145 million joins over 100 snapshots. `Inversion` solves
+  the equation the other way, once a kept scan shows that no row overflows it.
 - A chain of 1,000 relations overflowed the stack. The walk now unwinds at depth 48 and resumes.
 
 ## How it is checked

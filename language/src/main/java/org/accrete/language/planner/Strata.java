@@ -29,6 +29,7 @@ import org.accrete.language.planner.lowering.Translation;
 import org.accrete.language.planner.rewrite.Closure;
 import org.accrete.language.planner.rewrite.Filters;
 import org.accrete.language.planner.rewrite.Focus;
+import org.accrete.language.planner.rewrite.Inversion;
 import org.accrete.language.planner.rewrite.JoinIndex;
 import org.accrete.language.planner.worklist.Simplifier;
 import org.accrete.language.planner.worklist.Worklist;
@@ -121,7 +122,8 @@ final class Strata {
     if (propagation.isPresent()) {
       new Components(worklist).define(group.getFirst(), propagation.get());
     } else {
-      JoinIndex.define(focusing.apply(Closure.linearise(group, worklist)), worklist);
+      Inversion.apply(focusing.apply(Closure.linearise(group, worklist)), worklist)
+          .ifPresent(solved -> JoinIndex.define(solved, worklist));
     }
   }
 

@@ -34,6 +34,16 @@ class PlannedIndexesTest {
       shared(h, a, p) :- traced(h), member(p, s, h), !member(p, s - 1, _), member(p, s - 2, a).
       """;
 
+  private static final String TRACING =
+      """
+      .decl member(p: number, s: number, h: number) .input member
+      .decl start(h: number) .input start
+      .decl traced(h: number) .output traced
+      traced(h) :- start(h).
+      """;
+  private static final String BACKWARDS =
+      "traced(a) :- traced(h), member(p, s + 1, h), member(p, s, a).";
+
   private final InterpretedQuery query =
       new InterpretedQuery(3, new Thresholds(0, 1 << 20, 0, 0, 10), new Random(1));
   private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
@@ -93,6 +103,24 @@ class PlannedIndexesTest {
       query.forget();
       assertInstanceOf(Next.Fail.class, query.run(program, 0));
     }
+  }
+
+  @Test
+  void anEquationIsSolvedForTheSideThatIsNotKnownYet() {
+    run(given(TRACING + BACKWARDS, "member", members(), 905), 1);
+    assertTrue(query.joined < 2L * members().size(), query.joined + " joins");
+  }
+
+  @Test
+  void solvingAnEquationNeitherMakesAFaultNorHidesOne() {
+    List<List<Value>> members = members();
+    members.add(row(1, Long.MIN_VALUE, 905));
+    run(given(TRACING + BACKWARDS, "member", members, 905), 2);
+
+    members.add(row(1, Long.MAX_VALUE, 7));
+    Program program = given(TRACING + BACKWARDS, "member", members, 905);
+    query.forget();
+    assertInstanceOf(Next.Fail.class, query.run(program, 0));
   }
 
   @Test
