@@ -31,14 +31,14 @@ final class Scope {
    */
   record Flat(List<Goal> goals, List<Argument> results, List<Variable> locals) {}
 
-  private record Pending(Argument.Aggregate aggregate, Variable result) {}
+  private record Deferred(Argument.Aggregate aggregate, Variable result) {}
 
   private final Map<String, String> meanings;
   private final Set<String> taken;
   private final Budget budget;
   private final List<Goal> goals = new ArrayList<>();
   private final List<Variable> locals = new ArrayList<>();
-  private final List<Pending> pending = new ArrayList<>();
+  private final List<Deferred> deferred = new ArrayList<>();
 
   private Scope(Map<String, String> inherited, Set<String> taken, Budget budget) {
     this.meanings = new HashMap<>(inherited);
@@ -56,9 +56,9 @@ final class Scope {
     conditions.forEach(this::add);
     List<Argument> results = rewrite(writtenResults);
     // Aggregates come last, when all the names that this body uses are known.
-    pending.forEach(each -> given.add(each.result().name()));
+    deferred.forEach(each -> given.add(each.result().name()));
     Set<String> bound = Grounding.bound(goals, given);
-    pending.forEach(each -> add(each.aggregate(), each.result(), bound));
+    deferred.forEach(each -> add(each.aggregate(), each.result(), bound));
     return new Flat(goals, results, locals);
   }
 
@@ -185,7 +185,7 @@ final class Scope {
 
   private Variable generate(Argument generator, Variable result) {
     if (generator instanceof Argument.Aggregate aggregate) {
-      pending.add(new Pending(aggregate, result));
+      deferred.add(new Deferred(aggregate, result));
     } else {
       goals.add(new Goal.Range(result, rewrite(generator.parts()), generator.span()));
     }

@@ -37,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Draft {
   private final Clause clause;
-  private final List<Goal> pending;
+  private final List<Goal> remaining;
   private final Map<Register, Register> registers;
   private final List<Register> contents;
   private final List<Step> steps;
@@ -50,7 +50,7 @@ final class Draft {
   Draft(Clause clause, Flow flow) {
     this.clause = clause;
     this.flow = flow;
-    pending = new ArrayList<>(clause.body());
+    remaining = new ArrayList<>(clause.body());
     registers = new HashMap<>();
     contents = new ArrayList<>();
     steps = new ArrayList<>();
@@ -60,8 +60,8 @@ final class Draft {
 
   Draft copy() {
     Draft copy = new Draft(clause, flow);
-    copy.pending.clear();
-    copy.pending.addAll(pending);
+    copy.remaining.clear();
+    copy.remaining.addAll(remaining);
     copy.registers.putAll(registers);
     copy.contents.addAll(contents);
     copy.steps.addAll(steps);
@@ -76,15 +76,15 @@ final class Draft {
     return clause;
   }
 
-  List<Goal> pending() {
-    return pending;
+  List<Goal> remaining() {
+    return remaining;
   }
 
   List<Index> indexes() {
     return indexes;
   }
 
-  /** The goals that were still pending wherever the clause must be cut, the next atom first. */
+  /** The goals that remained wherever the clause must be cut, the next atom first. */
   List<List<Goal>> cuts() {
     return cuts;
   }
@@ -103,7 +103,7 @@ final class Draft {
   }
 
   long joinsDone() {
-    return clause.joins() - pending.stream().filter(Goal::multiplies).count();
+    return clause.joins() - remaining.stream().filter(Goal::multiplies).count();
   }
 
   boolean isBound(Register variable) {
@@ -156,12 +156,12 @@ final class Draft {
     steps.add(
         new Step.Filter(
             goal instanceof Goal.Match ? found : Expressions.numeric(Operator.EQUAL, found, 0)));
-    pending.remove(goal);
+    remaining.remove(goal);
     settle();
   }
 
   void cutBefore(Goal goal) {
-    cuts.add(Lists.concat(List.of(goal), Lists.minus(pending, goal)));
+    cuts.add(Lists.concat(List.of(goal), Lists.minus(remaining, goal)));
   }
 
   /** Joins with what a store in this partition holds under the key, which is its only lookup. */
@@ -178,14 +178,14 @@ final class Draft {
     Register value = allocate(range.variable());
     steps.add(new Step.Range(value.index(), bounds.get(0), bounds.get(1), step));
     assign(range.variable(), value);
-    pending.remove(range);
+    remaining.remove(range);
     settle();
   }
 
   /** Computes what was put off, and adds the pipelines, which end by emitting the head. */
   void finish(StageBuilder stage, int store) {
-    while (!pending.isEmpty()) {
-      evaluate(pending.stream().filter(this::isReady).findFirst().orElseThrow());
+    while (!remaining.isEmpty()) {
+      evaluate(remaining.stream().filter(this::isReady).findFirst().orElseThrow());
     }
     steps.add(new Step.Emit(store, registersOf(clause.head().variables())));
     indexes.forEach(index -> stage.read(index.table(), index.extent().name()));
@@ -237,7 +237,7 @@ final class Draft {
       Register variable = atom.at(binding.column());
       assign(variable, new Register(binding.register(), variable.type()));
     }
-    pending.remove(match);
+    remaining.remove(match);
     settle();
   }
 
@@ -257,7 +257,7 @@ final class Draft {
   private void settle() {
     while (true) {
       Optional<Goal> next =
-          pending.stream().filter(this::isDue).min(Comparator.comparing(Goal::canFault));
+          remaining.stream().filter(this::isDue).min(Comparator.comparing(Goal::canFault));
       if (next.isEmpty()) {
         return;
       }
@@ -272,14 +272,14 @@ final class Draft {
       case Goal.Define(Register variable, _) ->
           isReady(goal)
               && (isBound(variable)
-                  || pending.stream().filter(each -> each.variables().contains(variable)).count()
+                  || remaining.stream().filter(each -> each.variables().contains(variable)).count()
                       > 1);
       case Goal.Match _, Goal.Absent _, Goal.Range _ -> false;
     };
   }
 
   private void evaluate(Goal goal) {
-    pending.remove(goal);
+    remaining.remove(goal);
     if (goal instanceof Goal.Test(Expression condition)) {
       steps.add(new Step.Filter(Expressions.rename(condition, this::registerOf)));
       flow = flow.times(Flow.PASSING);

@@ -22,7 +22,7 @@ final class JoinOrder {
 
   private JoinOrder() {}
 
-  private record Progress(List<Goal> pending, Optional<List<Register>> location) {}
+  private record Progress(List<Goal> remaining, Optional<List<Register>> location) {}
 
   static Draft cheapest(List<Draft> starts, Moves moves) {
     Comparator<Draft> cheaper = Comparator.comparingDouble(draft -> draft.flow().outlook());
@@ -35,7 +35,7 @@ final class JoinOrder {
         byMovesLeft
             .computeIfAbsent(movesLeft(draft), _ -> new LinkedHashMap<>())
             .merge(
-                new Progress(draft.pending(), draft.location()),
+                new Progress(draft.remaining(), draft.location()),
                 draft,
                 (old, rival) -> cheaper.compare(rival, old) < 0 ? rival : old);
       }
@@ -50,7 +50,7 @@ final class JoinOrder {
   }
 
   private static long movesLeft(Draft draft) {
-    return draft.pending().stream()
+    return draft.remaining().stream()
         .filter(goal -> goal.relation().isPresent() || goal instanceof Goal.Range)
         .count();
   }

@@ -90,7 +90,7 @@ public final class Moves {
 
   public List<Draft> after(Draft draft) {
     List<Draft> next = new ArrayList<>();
-    for (Goal goal : draft.pending()) {
+    for (Goal goal : draft.remaining()) {
       switch (goal) {
         case Goal.Match match when !extents.containsKey(match.atom().relation()) ->
             next.add(meeting(draft, match));
