@@ -6,6 +6,7 @@ import java.util.DoubleSummaryStatistics;
 import java.util.List;
 import java.util.concurrent.Callable;
 import org.accrete.client.Client;
+import org.accrete.cluster.api.QueryStatus;
 
 /** Forty analysts submit the same heavy query at once, on data that has no index yet. */
 record Crowd(Laboratory laboratory) {
@@ -20,12 +21,15 @@ record Crowd(Laboratory laboratory) {
     }
     DoubleSummaryStatistics seconds =
         Laboratory.together(queries).stream().mapToDouble(each -> each).summaryStatistics();
+    QueryStatus alone = errand.run(laboratory.client());
     laboratory.note(
         "forty at once",
-        "the first ends after %.2f s and the last after %.2f s; one alone takes %.2f s",
+        "the first ends after %.2f s and the last after %.2f s; one alone takes %.2f s and joins"
+            + " %,d",
         seconds.getMin(),
         seconds.getMax(),
-        errand.run(laboratory.client()).seconds());
+        alone.seconds(),
+        alone.tuplesJoined());
     laboratory.client().drop(errand.dataset());
   }
 }

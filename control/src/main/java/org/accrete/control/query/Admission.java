@@ -14,13 +14,23 @@ import org.accrete.language.plan.StagePlan;
  * Others have places of their own, which they soon leave by ending or by turning heavy, so a lookup
  * does not wait behind long work. Among those waiting, the analyst with the fewest running is
  * first.
+ *
+ * <p>No plan tells a lookup from a recursion that will reach everything. One that proves heavy when
+ * there is no place for it gives up the little that it has done, and waits.
  */
 final class Admission {
   private static final int MOST_HEAVY = 8;
+
+  /** Only for analysts who have no other, so that nobody can take them all. */
+  private static final int SPARE_HEAVY = 4;
+
   private static final int MOST_LIGHT = 12;
   private static final int MOST_RUNNING = 32;
   private static final long HEAVY_ROWS = 4_000_000;
   private static final long HEAVY_AFTER_MILLIS = 3_000;
+
+  /** A stage that is older than this has done too much to give up. */
+  private static final long YOUNG_MILLIS = 10_000;
 
   private Admission() {}
 
@@ -36,7 +46,7 @@ final class Admission {
 
   /** Gives the query a place for this stage, if there is one. */
   static boolean admit(Run run, StagePlan stage, Collection<Run> runs, long nowMillis) {
-    boolean heavyStage = scannedRows(stage) >= HEAVY_ROWS;
+    boolean heavyStage = run.turnedBack || scannedRows(stage) >= HEAVY_ROWS;
     if (run.admitted && (!heavyStage || isHeavy(run, nowMillis))) {
       run.heavy |= heavyStage;
       return true;
@@ -50,10 +60,31 @@ final class Admission {
       }
     }
     run.admitted =
-        heavy + light < MOST_RUNNING && (heavyStage ? heavy < MOST_HEAVY : light < MOST_LIGHT);
+        heavy + light < MOST_RUNNING
+            && (heavyStage ? heavy < heavyPlaces(run, runs) : light < MOST_LIGHT);
     run.heavy = run.admitted && heavyStage;
     run.admittedAtMillis = nowMillis;
     return run.admitted;
+  }
+
+  /** Gives a query whose stage has proved heavy a place, or says that the stage must end. */
+  static boolean turnsBack(Run run, long work, long ageMillis, Collection<Run> runs) {
+    if (run.heavy || work < HEAVY_ROWS) {
+      return false;
+    }
+    long heavy = runs.stream().filter(other -> other.admitted && other.heavy).count();
+    run.turnedBack = heavy >= heavyPlaces(run, runs) && ageMillis < YOUNG_MILLIS;
+    run.admitted = !run.turnedBack;
+    run.heavy = run.admitted;
+    return run.turnedBack;
+  }
+
+  private static int heavyPlaces(Run run, Collection<Run> runs) {
+    boolean hasOne =
+        runs.stream()
+            .anyMatch(
+                other -> other.admitted && other.heavy && other.analyst().equals(run.analyst()));
+    return MOST_HEAVY + (hasOne ? 0 : SPARE_HEAVY);
   }
 
   private static boolean isHeavy(Run run, long nowMillis) {

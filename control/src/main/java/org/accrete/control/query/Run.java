@@ -28,6 +28,9 @@ final class Run {
   boolean heavy;
   long admittedAtMillis;
 
+  /** Whether it was let in as a small query, proved heavy, and had to give up its stage. */
+  boolean turnedBack;
+
   /** Whether a sealed table was lost, so that it is behind until it next seals one. */
   boolean rebuilding;
 

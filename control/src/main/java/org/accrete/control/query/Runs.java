@@ -115,6 +115,7 @@ final class Runs {
                 + "; raise it, or narrow the query");
       } else if (stage.isPresent()) {
         histories.observe(run, stage.get());
+        turnBackIfHeavy(run, stage.get());
       } else if (run.admitted) {
         advance(run);
       } else {
@@ -139,6 +140,20 @@ final class Runs {
         sealed,
         work.faults(),
         context.thresholds());
+  }
+
+  /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
+  private void turnBackIfHeavy(Run run, Stage stage) {
+    long work = context.progress().apply(stage.id()).map(seen -> seen.strain().work()).orElse(0L);
+    boolean untouched =
+        stage.snapshot().isEmpty()
+            && stage.rewinds().size() == 1
+            && state.get(Showing.class, run.id()).latest().values().stream()
+                .noneMatch(latest -> latest.stage() == stage.id());
+    long ageMillis = untouched ? journal.millis() - stage.startedAtMillis() : Long.MAX_VALUE;
+    if (Admission.turnsBack(run, work, ageMillis, runs.values())) {
+      stages.end(run, stage, false);
+    }
   }
 
   /** Comes last in a step, so that a place that is freed goes to the first in line. */

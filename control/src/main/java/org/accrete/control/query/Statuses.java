@@ -73,7 +73,7 @@ final class Statuses {
     if (stall.isPresent()) {
       return new Condition(QueryStatus.State.STALLED, stall.get());
     }
-    if (history.stages().isEmpty()) {
+    if (history.stages().isEmpty() || (run.turnedBack && !run.admitted)) {
       return new Condition(QueryStatus.State.QUEUED, run.waiting);
     }
     return history

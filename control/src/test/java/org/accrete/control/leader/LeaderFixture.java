@@ -42,6 +42,7 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.Stage;
 import org.accrete.engine.port.Decisions;
+import org.accrete.engine.port.Progress;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.planner.Thresholds;
 
@@ -60,6 +61,9 @@ final class LeaderFixture implements Consensus {
 
   /** The tables that the nodes report that they lack, and that no node has. */
   final Set<Long> lacking = new TreeSet<>();
+
+  /** What the engine says of every stage. */
+  Optional<Progress> progress = Optional.empty();
 
   final Set<Long> unavailable = new TreeSet<>();
 
@@ -92,7 +96,7 @@ final class LeaderFixture implements Consensus {
             committedState,
             tasks::add,
             tasks::add,
-            _ -> Optional.empty(),
+            _ -> progress,
             _ -> {});
     leader = nextLeader();
     NODES.forEach(this::start);

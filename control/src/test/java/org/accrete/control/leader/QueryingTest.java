@@ -25,6 +25,8 @@ import org.accrete.control.message.Request;
 import org.accrete.control.state.Contents;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Submission;
+import org.accrete.engine.port.Progress;
+import org.accrete.engine.port.Strain;
 import org.accrete.language.plan.Seal;
 import org.junit.jupiter.api.Test;
 
@@ -172,12 +174,30 @@ class QueryingTest {
     finish(submit(ADA, request(REACH)));
     String scan = REACH.replace("reach(x), edge(x, y)", "edge(x, y), x < y");
     List<Long> adas = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(scan))).toList();
+    assertEquals(QueryStatus.State.RUNNING, cluster.status(submit(BOB, request(scan))).state());
     long bobs = submit(BOB, request(scan));
     assertEquals(QueryStatus.State.QUEUED, cluster.status(bobs).state());
     assertEquals(QueryStatus.State.COMPLETE, finish(submit(ADA, request(REACH))).state());
     finish(adas.getFirst());
+    finish(adas.get(1));
     assertEquals(QueryStatus.State.RUNNING, cluster.status(bobs).state());
     assertEquals(QueryStatus.State.QUEUED, cluster.status(adas.get(8)).state());
+  }
+
+  @Test
+  void recursionsThatProveHeavyMakeRoomAndWaitTheirTurn() {
+    finish(submit(ADA, request(REACH)));
+    List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
+    assertEquals(10, cluster.state().count(Stage.class));
+    Strain heavy = new Strain(1 << 30, 1 << 28, 0);
+    cluster.progress =
+        Optional.of(
+            new Progress(
+                0, Progress.Phase.RUNNING, false, 0, 0, 0, List.of(), List.of(), List.of(), heavy));
+    cluster.pass(50);
+    assertEquals(8, cluster.state().count(Stage.class));
+    assertEquals(QueryStatus.State.QUEUED, cluster.status(queries.getLast()).state());
+    queries.forEach(query -> assertEquals(QueryStatus.State.COMPLETE, finish(query).state()));
   }
 
   @Test
