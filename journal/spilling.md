@@ -9,6 +9,9 @@ Past the budget, `BudgetedMemory` hands out a mapping of an unlinked file, and t
 has no second code path, and a crash leaves nothing to clean up. The file is written full of zeros first, so a full disk is
 an exception that fails one query; with a sparse file it would be a signal in the middle of some store.
 
+At first each block had a file of its own. A runaway query showed 14,000 of them for 4 GiB, since rows lie in pages of 128 KiB
+and up, so the limit on mappings would have refused a node at about 10 GiB. Small blocks now share files of 16 MiB.
+
 The alternative, sorted runs merged on disk, would cope far better with a table much larger than the machine's memory,
 where ours costs a disk read for each probe. It was not built: it is a second implementation of every store.
 

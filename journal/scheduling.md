@@ -1,0 +1,67 @@
+# Merge, fire the best first, and wait for no round
+
+Without rounds a worker may fire a value that is about to improve, and everything that follows from it
+is then done twice. We built the alternatives into this engine to see what each defence is worth. They
+are in commit `d6078f8`, behind `ACCRETE_NODE_JAVA_OPTIONS=-Daccrete.variant=NAME`, and the next commit
+removes them.
+
+All runs are shortest paths on four nodes of four threads with kept indexes and data in `/dev/shm`. The
+variants took turns, three runs each, and gave the same digest. The 32-core machine had a load average of
+67 to 150, so **trust the joins, and of the times only large ratios**. Memory is the peak of the stage's
+stores on all nodes.
+
+## Merging and priority
+
+A power-law graph of 32 million edges, nearly all of which Dijkstra's algorithm relaxes once.
+
+| | seconds | joins, millions | sent, MiB | memory, MiB |
+| --- | --- | --- | --- | --- |
+| `unmerged`: no sent-cache, and every improvement fires | 1.9, 1.9, 7.0 | 278 to 341 | 2,009 to 2,456 | 163 to 185 |
+| `first-come`: merged, in order of arrival | 0.32, 0.46, 0.54 | 53 to 60 | 155 to 174 | 128 to 129 |
+| merged, best first (kept) | 0.33, 0.38, 0.45 | 35 to 38 | 105 to 113 | 167 to 171 |
+
+Merging saves five sixths of the joins and more than nine tenths of the bytes. Priority saves a third of
+what is left, for a third more memory. At this size it saves no time that we could measure; its worth is
+that the waste stays small.
+
+## A barrier
+
+In `barrier`, what a round derives fires only after the waves have found the whole cluster idle. It keeps
+merging and priority within a round, so it is kinder to rounds than most engines that have them. The slow
+node was stopped for 10 ms of every 20.
+
+| graph | schedule | slow node | seconds | joins, millions | memory, MiB |
+| --- | --- | --- | --- | --- | --- |
+| power-law, 32 million edges | barrier | no | 0.66, 0.67, 0.78 | 36 to 40 | 172 to 174 |
+| | none (kept) | no | 0.51, 0.54, 0.61 | 35 to 38 | 165 to 169 |
+| | barrier | yes | 0.85, 1.15, 1.24 | 39 to 41 | 150 to 173 |
+| | none (kept) | yes | 0.82, 0.87, 1.04 | 38 to 39 | 168 to 169 |
+| haloes, 16 million edges, 900 snapshots deep | barrier | no | 6.2, 6.3, 8.3 | 4.9 to 5.0 | 167 |
+| | none (kept) | no | 1.3, 1.7, 1.9 | 7.0 to 7.2 | 168 to 169 |
+| | barrier | yes | 10.7, 11.6, 13.0 | 5.0 to 5.1 | 167 to 168 |
+| | none (kept) | yes | 2.3, 2.6, 2.8 | 7.4 to 7.5 | 169 |
+
+On a shallow graph a barrier costs a quarter, and saves no joins. On a deep one it saves three joins in
+ten and takes about four times as long. A crowded machine is hard on barriers, since each waits for sixteen
+threads to be scheduled, so a quiet one may show less. Having no barrier does not hide a slow node: that
+node still owns a quarter of the facts, and slowed both schedules by a half or more.
+
+## What priority does not do
+
+It is local. A worker that has only poor facts fires them, so the waste is greatest when there is little
+work for each worker. We saw 1.01 to 1.04 times Dijkstra's joins at 268 million edges, 1.1 to 1.2 at 32
+million. On a uniform random graph it was 1.36 at 100 million edges, and 2.2 to 3.3 at 12.5 million.
+A cluster-wide window would bound that
+by idling workers; it was not built.
+
+We guessed that a slow worker spends all its time merging and never fires its good facts. Limiting merging
+to a half, a quarter or an eighth of a step did not lower the joins. The cause was elsewhere: see
+[hubs](hubs.md).
+
+## Between queries
+
+Forty shortest-path queries on 100 million edges, submitted at once, all finished, but the *first* took 76
+seconds and the last 91. A recursion from one source scans nothing, so each was let in as a lookup, up to
+the limit of 32, which would also have kept real lookups out. No plan tells the two apart. Now a stage that
+passes four million rows when the heavy places are taken is ended and queued. The first then
+ended after 35 seconds and the last after 83.
