@@ -37,6 +37,9 @@ final class LocalParts {
     SOUND
   }
 
+  /** Bytes that matched their name while the file was at this revision. */
+  private record Mapping(MemorySegment bytes, long revision) {}
+
   private static final class Copy {
     State state;
     boolean checking;
@@ -51,7 +54,7 @@ final class LocalParts {
   private final Surroundings world;
   private final PartFiles files;
   private final Map<Part, Copy> copies = new LinkedHashMap<>();
-  private final Map<Part, MemorySegment> mappings = new ConcurrentHashMap<>();
+  private final Map<Part, Mapping> mappings = new ConcurrentHashMap<>();
   private final Set<Part> mappingOrder = new LinkedHashSet<>();
   private final List<Part> changes = new ArrayList<>();
   private int checks;
@@ -66,9 +69,14 @@ final class LocalParts {
     copies.putIfAbsent(part, new Copy(State.FOUND, world.nanos()));
   }
 
-  /** Safe for any thread. */
+  /** Safe for any thread. A file that has been written to since its check needs another. */
   Optional<MemorySegment> mapping(Part part) {
-    return Optional.ofNullable(mappings.get(part));
+    Mapping mapping = mappings.get(part);
+    if (mapping != null && mapping.revision() != files.revision(part)) {
+      mappings.remove(part, mapping);
+      return Optional.empty();
+    }
+    return Optional.ofNullable(mapping).map(Mapping::bytes);
   }
 
   boolean isSound(Part part) {
@@ -140,11 +148,16 @@ final class LocalParts {
   /** Like {@link #verify}, and leaves a {@link #mapping}. */
   void map(Part part) {
     if (!mappings.containsKey(part)) {
-      check(part, () -> Optional.of(files.mapVerified(part)));
+      check(
+          part,
+          () -> {
+            long revision = files.revision(part);
+            return Optional.of(new Mapping(files.mapVerified(part), revision));
+          });
     }
   }
 
-  private boolean check(Part part, Surroundings.Errand<Optional<MemorySegment>> errand) {
+  private boolean check(Part part, Surroundings.Errand<Optional<Mapping>> errand) {
     Copy copy = copies.get(part);
     if (copy == null || checks >= MAX_CHECKS || !isIdle(part)) {
       return false;
@@ -155,7 +168,7 @@ final class LocalParts {
     checks++;
     world.fetch(
         () -> {
-          Optional<MemorySegment> mapping = errand.run();
+          Optional<Mapping> mapping = errand.run();
           if (unsynced) {
             files.sync(part);
           }
@@ -166,7 +179,7 @@ final class LocalParts {
           copy.checking = false;
           copy.state = State.SOUND;
           changes.add(part);
-          mapping.ifPresent(bytes -> keepMapping(part, bytes));
+          mapping.ifPresent(checked -> keepMapping(part, checked));
         },
         failure -> {
           checks--;
@@ -188,8 +201,8 @@ final class LocalParts {
     }
   }
 
-  private void keepMapping(Part part, MemorySegment bytes) {
-    mappings.put(part, bytes);
+  private void keepMapping(Part part, Mapping mapping) {
+    mappings.put(part, mapping);
     mappingOrder.add(part);
     if (mappingOrder.size() > MAX_MAPPINGS) {
       unmap(mappingOrder.iterator().next());

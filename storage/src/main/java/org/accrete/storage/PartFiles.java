@@ -59,6 +59,15 @@ final class PartFiles {
     disk.delete(name(part));
   }
 
+  /** As {@link Disk#revision}, with one number for all files that cannot be looked at. */
+  long revision(Part part) {
+    try {
+      return disk.revision(name(part));
+    } catch (IOException gone) {
+      return Long.MIN_VALUE;
+    }
+  }
+
   /** Checks the file without mapping it. */
   void verify(Part part) throws IOException {
     CRC32C checksum = new CRC32C();

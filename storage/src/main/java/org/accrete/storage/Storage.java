@@ -28,6 +28,7 @@ public final class Storage implements Parts {
 
   private final Surroundings world;
   private final LocalParts local;
+  private final PartFiles files;
   private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
@@ -46,7 +47,7 @@ public final class Storage implements Parts {
       Disk disk,
       Memory memory,
       Chunking chunking) {
-    PartFiles files = new PartFiles(disk);
+    files = new PartFiles(disk);
     world = new Surroundings(self, scheduler, network, chunking);
     local = new LocalParts(world, files);
     agent = new StorageAgent(world, files, local, memory);
@@ -94,6 +95,11 @@ public final class Storage implements Parts {
       });
     }
     return mapping;
+  }
+
+  @Override
+  public long revision(Part part) {
+    return files.revision(part);
   }
 
   /** Works from any node: the part goes to its partition's replicas, be this node one or not. */

@@ -54,6 +54,11 @@ final class FlakyDisk implements Disk {
   }
 
   @Override
+  public long revision(String name) throws IOException {
+    return real.revision(name);
+  }
+
+  @Override
   public void delete(String name) throws IOException {
     real.delete(name);
   }

@@ -13,6 +13,9 @@ public interface Parts {
    */
   Optional<MemorySegment> open(Part part);
 
+  /** A number that changes if this node's file is written to, replaced or deleted. */
+  long revision(Part part);
+
   /**
    * Writes a part here and at its partition's followers. The future completes once it is fsynced on
    * two hosts (one, if the cluster only ever had one; an index is written but not fsynced), however

@@ -1,11 +1,11 @@
 package org.accrete.engine.worker;
 
-import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import org.accrete.base.columns.ByteSink;
 import org.accrete.base.table.Part;
 import org.accrete.base.table.TableFile;
@@ -40,6 +40,7 @@ final class Holding implements AutoCloseable {
   final Partition partition;
   final Streamer streamer;
   private final Surroundings around;
+  private final List<OpenPart> inputs;
   private final Sealer sealer;
   private final Publisher publisher;
   private Assignment assignment;
@@ -48,7 +49,9 @@ final class Holding implements AutoCloseable {
   private @Nullable Sealing snapshot;
   private long snapshotTable;
 
-  private Holding(Surroundings around, Assignment assignment, Partition partition) {
+  private Holding(
+      Surroundings around, Assignment assignment, Partition partition, List<OpenPart> inputs) {
+    this.inputs = inputs;
     this.around = around;
     this.assignment = assignment;
     this.partition = partition;
@@ -70,24 +73,30 @@ final class Holding implements AutoCloseable {
   /** Takes a partition over, unless some of its input is not on this node yet. */
   static Optional<Holding> open(
       Surroundings around, Assignment assignment, int number, Scratch scratch) {
-    return openAll(around, assignment, assignment.order.inputs(), number)
+    List<OpenPart> inputs = new ArrayList<>();
+    return openAll(around, assignment, assignment.order.inputs(), number, inputs::add)
         .map(files ->
             new Partition(number, assignment.blueprint, files, scratch, assignment.symbols))
-        .map(partition -> new Holding(around, assignment, partition));
+        .map(partition -> new Holding(around, assignment, partition, inputs));
   }
 
   /** Asks for every part, even after one is found missing, so that all are fetched at once. */
   private static <K> Optional<Map<K, List<TableFile>>> openAll(
-      Surroundings around, Assignment assignment, Map<K, List<Part>> tables, int number) {
+      Surroundings around,
+      Assignment assignment,
+      Map<K, List<Part>> tables,
+      int number,
+      Consumer<OpenPart> each) {
     Map<K, List<TableFile>> opened = new HashMap<>();
     boolean whole = true;
     for (Map.Entry<K, List<Part>> table : tables.entrySet()) {
       List<TableFile> files = new ArrayList<>();
       for (Part part : table.getValue()) {
         if (part.partition() == number) {
-          Optional<MemorySegment> bytes = around.parts().open(part);
-          bytes.ifPresent(file -> files.add(TableFile.open(file, assignment.symbols)));
-          whole &= bytes.isPresent();
+          Optional<OpenPart> open = OpenPart.open(around.parts(), part);
+          open.ifPresent(
+              each.andThen(file -> files.add(TableFile.open(file.bytes, assignment.symbols))));
+          whole &= open.isPresent();
         }
       }
       opened.put(table.getKey(), files);
@@ -104,6 +113,10 @@ final class Holding implements AutoCloseable {
     }
     assignment = latest;
     streamer.follow(latest.epoch(), latest.orders.placement().get(partition.number()).followers());
+  }
+
+  void requireIntactInput() {
+    inputs.forEach(OpenPart::requireIntact);
   }
 
   boolean isRestored() {
@@ -125,6 +138,7 @@ final class Holding implements AutoCloseable {
   /** The stage has reached its fixpoint: starts sealing, if that has not begun. */
   Sealing seal() {
     if (sealing == null) {
+      requireIntactInput();
       StageOrder order = assignment.order;
       partition.drained(Generation.EVERYTHING);
       holdOffCheckpoints(SEALING_GRACE);
@@ -138,9 +152,10 @@ final class Holding implements AutoCloseable {
   /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
   Optional<Sealing> snapshot(StageOrder.Snapshot request) {
     if (snapshot == null || snapshotTable != request.firstTable()) {
+      requireIntactInput();
       snapshotTable = request.firstTable();
       snapshot =
-          openAll(around, assignment, request.previous(), partition.number())
+          openAll(around, assignment, request.previous(), partition.number(), _ -> {})
               .map(previous ->
                   Sealing.ofSnapshot(
                       assignment.order.plan().stores(),

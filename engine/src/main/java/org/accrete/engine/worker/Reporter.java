@@ -81,6 +81,9 @@ final class Reporter {
       int covers = holding.partition.covers(order.rewinds());
       return Report.of(Roll.covering(holding.partition.number(), covers), Harvest.NONE);
     }
+    if (wave.gather() == Gather.USAGE) {
+      holding.requireIntactInput();
+    }
     holding.partition.drained(wave.drained());
     Report report = Report.of(Roll.ANSWERED, Harvest.NONE);
     if (wave.phase() == Phase.SEALING) {
@@ -135,7 +138,9 @@ final class Reporter {
 
   /** Says what went wrong in words for the analyst. */
   String explain(Throwable error, Assignment assignment) {
-    if (error instanceof IOException) {
+    if (error instanceof OpenPart.Overwritten damage) {
+      return "on node " + around.self() + ", " + damage.getMessage();
+    } else if (error instanceof IOException) {
       return "node " + around.self() + " could not save its work: " + error.getMessage();
     } else if (error instanceof MemoryExhausted) {
       List<Long> rows = rowsByStore(assignment);

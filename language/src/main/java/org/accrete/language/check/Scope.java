@@ -38,6 +38,7 @@ final class Scope {
   private final Budget budget;
   private final List<Goal> goals = new ArrayList<>();
   private final List<Variable> locals = new ArrayList<>();
+  private final List<Variable> wildcards = new ArrayList<>();
   private final List<Deferred> deferred = new ArrayList<>();
 
   private Scope(Map<String, String> inherited, Set<String> taken, Budget budget) {
@@ -102,9 +103,13 @@ final class Scope {
           .removeIf(name -> bindable.contains(name) && !bound.contains(meanings.get(name)));
     }
 
-    Flat inside = new Scope(grouping, taken, budget).flatten(conditions, value);
-    goals.add(
-        new Goal.Aggregate(aggregate.function(), result, inside, outer(inside), aggregate.span()));
+    Scope body = new Scope(grouping, taken, budget);
+    Flat inside = body.flatten(conditions, value);
+    List<Variable> outer = outer(inside);
+    if (ignoresWildcards(aggregate.function(), conditions)) {
+      body.locals.removeAll(body.wildcards);
+    }
+    goals.add(new Goal.Aggregate(aggregate.function(), result, inside, outer, aggregate.span()));
     if (grouping.size() < visible.size()) {
       Flat witnesses = new Scope(visible, taken, budget).flatten(conditions, value);
       goals.addAll(witnesses.goals());
@@ -113,6 +118,15 @@ final class Scope {
               Operator.EQUAL, witnesses.results().getFirst(), result, false, aggregate.span()));
       locals.addAll(witnesses.locals());
     }
+  }
+
+  /** Soufflé adds up a join over the distinct values of its named variables alone. */
+  private static boolean ignoresWildcards(Function function, List<Condition> conditions) {
+    long atoms =
+        conditions.stream()
+            .filter(each -> each instanceof Condition.Atom atom && !atom.negated())
+            .count();
+    return atoms > 1 && (function == Function.SUM || function == Function.MEAN);
   }
 
   private static List<Condition> conjunction(Argument.Aggregate aggregate) {
@@ -153,7 +167,11 @@ final class Scope {
   private Argument column(Argument argument, boolean negated) {
     if (argument instanceof Argument.Wildcard(Span span)) {
       budget.spend(span);
-      return negated ? argument : invent(span);
+      if (negated) {
+        return argument;
+      }
+      wildcards.add(invent(span));
+      return wildcards.getLast();
     }
     return rewrite(argument);
   }

@@ -41,7 +41,8 @@ public sealed interface Literal {
    * @param value absent for {@code COUNT}; may use outer variables too
    * @param body reads only earlier strata, and may hold further aggregates
    * @param outer bound outside first; the body need not bind them, and may only test them
-   * @param locals bound by the body and unknown outside; not those of a nested aggregate
+   * @param locals bound by the body and unknown outside; not those of a nested aggregate, nor the
+   *     wildcards of a {@code SUM} or {@code MEAN} over several atoms
    */
   record Aggregate(
       Function function,

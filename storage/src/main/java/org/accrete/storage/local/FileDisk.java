@@ -13,8 +13,10 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -111,6 +113,12 @@ public final class FileDisk implements Disk {
   @Override
   public long size(String name) throws IOException {
     return Files.size(root.resolve(name));
+  }
+
+  @Override
+  public long revision(String name) throws IOException {
+    BasicFileAttributes file = Files.readAttributes(root.resolve(name), BasicFileAttributes.class);
+    return file.lastModifiedTime().to(TimeUnit.NANOSECONDS) + file.size();
   }
 
   @Override

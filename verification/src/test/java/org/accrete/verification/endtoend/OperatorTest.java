@@ -7,8 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -123,6 +126,22 @@ class OperatorTest {
 
     shell.json("cluster start --dir cluster");
     shell.until("status " + id, now -> now.get("state").asText().equals("running"));
+  }
+
+  @Test
+  void filesOverwrittenUnderARunningNodeAreNotUsed() throws Exception {
+    JsonNode nodes = shell.json("cluster start --dir cluster --nodes 3" + SMALL).get("nodes");
+    shell.json("generate graph --rows 300k --dataset web");
+    JsonNode before = shell.json("query shortest-paths --dataset web");
+    try (Stream<Path> files = Files.walk(Path.of(nodes.get(1).get("data_dir").asText(), "store"))) {
+      for (Path part : files.filter(file -> file.toFile().length() > 10_000).toList()) {
+        try (FileChannel file = FileChannel.open(part, StandardOpenOption.WRITE)) {
+          file.write(ByteBuffer.allocate(2_000), file.size() - 3_000);
+        }
+      }
+    }
+    assertEquals(
+        before.get("outputs"), shell.json("query shortest-paths --dataset web").get("outputs"));
   }
 
   private static void wipe(Path folder) throws IOException {

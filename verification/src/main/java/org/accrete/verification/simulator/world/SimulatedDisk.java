@@ -67,6 +67,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long revision(String name) throws IOException {
+    return Arrays.hashCode(contents(name));
+  }
+
+  @Override
   public void delete(String name) {
     files.remove(name);
   }

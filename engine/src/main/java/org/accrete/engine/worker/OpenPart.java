@@ -1,0 +1,51 @@
+package org.accrete.engine.worker;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import org.accrete.base.table.Checksums;
+import org.accrete.base.table.Part;
+import org.accrete.engine.port.Parts;
+
+/**
+ * A part that a stage reads in place. If another program writes to the file, facts that follow from
+ * the damage may already have spread, and no rewind can take them back: the stage has to fail.
+ */
+final class OpenPart {
+  final MemorySegment bytes;
+  private final Parts parts;
+  private final Part part;
+  private long revision;
+
+  /** The message is for the analyst. */
+  static final class Overwritten extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    Overwritten(Part part) {
+      super(
+          "a file of table "
+              + part.table()
+              + " was damaged while it was being read; run the query again");
+    }
+  }
+
+  private OpenPart(Parts parts, Part part, MemorySegment bytes, long revision) {
+    this.parts = parts;
+    this.part = part;
+    this.bytes = bytes;
+    this.revision = revision;
+  }
+
+  static Optional<OpenPart> open(Parts parts, Part part) {
+    long revision = parts.revision(part);
+    return parts.open(part).map(bytes -> new OpenPart(parts, part, bytes, revision));
+  }
+
+  /** Cheap, unless the file has changed. */
+  void requireIntact() {
+    long latest = parts.revision(part);
+    if (latest != revision && Checksums.of(bytes) != part.checksum()) {
+      throw new Overwritten(part);
+    }
+    revision = latest;
+  }
+}
