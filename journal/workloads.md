@@ -76,3 +76,10 @@ The first benchmark drew the moment of loss from the fault-free time and kept th
 nodes speed up as they warm up (lineage went from 9.3 s to under 6), and four losses running fell
 after the query had ended. Such runs were already reported as missed and not counted; now each also
 lowers the estimate.
+
+## The baseline
+
+Commit `9022ad1`, on a quiet machine, 100 million rows on four nodes of four threads, seed 7. Medians with
+a node lost silently: lineage 7.04 s, components 5.82, shortest paths 5.45; geometric mean **6.07**, worst
+run 7.05. With no fault: 4.83, 0.87 and 1.29. All later speed work is measured against it, in
+[docs/performance.md](../docs/performance.md).
