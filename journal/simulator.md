@@ -6,7 +6,7 @@ a failure. [docs/simulator.md](../docs/simulator.md) says what was built; this i
 
 ## Choices
 - **Whole nodes, judged from outside.** It could have driven the engine alone, behind a stand-in for the
-  control plane. That was the fallback and was not needed. Five of the seven bugs below were in the control plane.
+  control plane. That was the fallback and was not needed. Six of the eight bugs below were in the control plane.
 - **Consensus is a model.** Ratis has its own threads and clocks, so it cannot be seeded. The model commits
   twice, fails after committing, and lets deposed leaders carry on. Ratis itself is tested on processes.
 - **Flaws are source edits,** compiled and loaded by the test, so production code has no switches for them.
@@ -21,10 +21,10 @@ a failure. [docs/simulator.md](../docs/simulator.md) says what was built; this i
 | a recovery was said to have cost 1,020 seconds | a new leader took the cluster's time from its own wall clock | 2 of 300 |
 | a repeated submission ran twice | the same jump expired the request's receipt | 1 of 300 |
 | fetching a snapshot never ended | the query had failed and its parts were gone, which was reported as "try again" | 17 of 3,000 |
-| a query stayed `recovering` for ever though its input was destroyed | it was waiting for another query's index, and only that one was called `stalled` | see the long run |
+| a query stayed `recovering` for ever though its input was destroyed | it was waiting for another query's index, and only that one was called `stalled` | 2 of 100,000 |
+| a load failed, before it was acknowledged, after two disk losses with a full repair between them | a block whose holder restarted while it was being stored was taken to have two copies | 1 of 100,000 |
 
-Once the engine had the optimisations that came later, seeds also showed wrong components from a change to
-`Merge.FIRST` that was on the main line for three minutes. No seed has found a fault in the termination or recovery rules.
+Seeds also showed wrong components for a few minutes, while a change had broken `Merge.FIRST`. No seed has found a fault in the termination or recovery rules.
 
 ## Mistakes in the simulator itself
 - Its leader could step down during a short cut without the log electing another: 109 of 4,000 seeds hung.
@@ -69,8 +69,24 @@ The three flaws of draining are now mostly caught by the engine's check; before 
 answers in 17 of 100, 103 of 800 and 2 of 100 seeds. Four flaws are caught only a few times in a thousand, so
 a real mistake of that kind could pass the 2,000 seeds of one test run.
 
+At commit 6711bd3 the first catching seeds, down the left column and then the right, were 1, 2, 2, 1, 8, 3, 11
+and 1436, 546, 440, 1730, 1540, 21, 9.
+
 ## The long run
-It is under way.
+Seeds 1 to 100,000 at commit 49395ca took 30 minutes on 12 threads of a busy machine, or 0.14 processor
+seconds a seed. They held 145,228 programs, 311,950 faults, 304,066 complete queries and 463,391 partial
+snapshots with rows in them.
+
+**No answer was wrong, no acknowledged data was lost, and no snapshot went back. Nine seeds failed:**
+
+| seeds | what | since then |
+| --- | --- | --- |
+| 10899, 48029 | the query that never said `stalled` | fixed, with a test of its own |
+| 52899 | the load that failed with a block gone | fixed, with a test of its own |
+| 46749, 67655, 72289, 76427, 88266, 98009 | the simulator's mistake about drains | corrected |
+
+Each passes on that commit with its fix applied, though the fix for 52899 also changes the schedule. The
+100,000 have not been run again since; later commits have passed only the 2,000 of the test suite.
 
 With `--nodes`, 100 seeds of 40 nodes passed, and one seed each of 100, 300 and 1,000 nodes. The last lost
 its leader mid-query, and took 35 seconds and 5.4 GB.
