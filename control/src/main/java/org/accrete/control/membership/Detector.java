@@ -51,6 +51,7 @@ final class Detector {
   private final WakingClock clock;
   private final Post post;
   private final Patience patience;
+  private final Map<NodeId, Patience> patienceWith = new TreeMap<>();
   private final Disputes disputes;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
   private long probeAt;
@@ -124,9 +125,14 @@ final class Detector {
     }
   }
 
-  /** The node was evicted for silence, and proved to be only slow. */
-  void misjudged(long silentNanos) {
-    patience.observe(silentNanos, clock.nanos());
+  /**
+   * The node was evicted for silence, and proved to be only slow. That says nothing of the others,
+   * whose loss should still be noticed promptly.
+   */
+  void misjudged(NodeId node, long silentNanos) {
+    patienceWith
+        .computeIfAbsent(node, _ -> new Patience(timings))
+        .observe(silentNanos, clock.nanos());
   }
 
   boolean doubts(NodeId node) {
@@ -153,8 +159,9 @@ final class Detector {
     }
     long limit = patience.nanos(now);
     if (suspects.entrySet().stream()
-        .anyMatch(
-            s -> isGone(s.getKey(), s.getValue(), now) || isSilent(s.getValue(), now, limit))) {
+        .anyMatch(s ->
+            isGone(s.getKey(), s.getValue(), now)
+                || isSilent(s.getKey(), s.getValue(), now, limit))) {
       return suspects.entrySet().stream()
           .flatMap(suspect -> loss(suspect.getKey(), suspect.getValue(), now, limit).stream())
           .toList();
@@ -169,14 +176,17 @@ final class Detector {
   }
 
   /** However long others have waited, the leader's own probes get some time. */
-  private boolean isSilent(Suspect suspect, long now, long limit) {
+  private boolean isSilent(NodeId node, Suspect suspect, long now, long limit) {
+    long extra =
+        Math.max(0, patienceWith.getOrDefault(node, patience).nanos(now) - patience.nanos(now));
     long leastProbing = suspect.accused ? 2 * timings.heartbeatNanos() : timings.suspicionNanos();
-    return now - suspect.silentSince >= limit && now - suspect.probedSince >= leastProbing;
+    return now - suspect.silentSince >= limit + extra && now - suspect.probedSince >= leastProbing;
   }
 
   /** Once an epoch must start anyway, those that are nearly out of time go in it too. */
   private Optional<Loss> loss(NodeId node, Suspect suspect, long now, long limit) {
-    if (suspect.refusedAt > now && !isSilent(suspect, now, limit - timings.heartbeatNanos())) {
+    if (suspect.refusedAt > now
+        && !isSilent(node, suspect, now, limit - timings.heartbeatNanos())) {
       return Optional.empty();
     }
     String cause = suspect.refusedAt <= now ? " died" : " went silent";

@@ -208,7 +208,7 @@ public final class Membership {
     long outMillis = applicants.millisOut(joiner.id(), journal.millis()).orElse(Long.MAX_VALUE);
     if (outMillis < MISJUDGED_WITHIN_MILLIS
         && earlier.map(Member::identity).equals(Optional.of(joiner))) {
-      detector.misjudged(context.timings().silenceNanos() + outMillis * 1_000_000);
+      detector.misjudged(joiner.id(), context.timings().silenceNanos() + outMillis * 1_000_000);
     }
     journal.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
     journal.announce("node " + joiner.id() + " joined");
