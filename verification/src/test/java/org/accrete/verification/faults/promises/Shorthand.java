@@ -48,7 +48,8 @@ final class Shorthand {
 
   private static Object cluster(Map<String, String> fields) {
     Map<String, Object> node =
-        new HashMap<>(Map.of("id", "b:1", "host", "b", "data_dir", "", "partitions", 3));
+        new HashMap<>(
+            Map.of("id", "b:1", "host", "b", "data_dir", "", "partitions", 3, "owned", List.of()));
     node.putAll(fields);
     return Map.of("url", "", "under_replicated", number(fields, "copies"), "nodes", List.of(node));
   }
