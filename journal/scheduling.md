@@ -65,3 +65,8 @@ seconds and the last 91. A recursion from one source scans nothing, so each was 
 the limit of 32, which would also have kept real lookups out. No plan tells the two apart. Now a stage that
 passes four million rows when the heavy places are taken is ended and queued. The first then
 ended after 35 seconds and the last after 83.
+
+A lookup that walks 100 links takes four to five times as long beside two heavy queries. We cut their steps
+to a sixteenth whenever a light stage shared the worker. In one run each, the median went from 4.6 times the
+idle median to 4.1, and the 99th percentile from 10 times to 8, while lookups that only read got worse. That
+is within this machine's noise, so it was not kept.
