@@ -28,6 +28,7 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 final class Replica implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final AtomicLong callNumbers = new AtomicLong();
+  private final AtomicLong chunksInstalled = new AtomicLong();
   private final Probation probation;
   private final LogReader reader;
   private final boolean hadLog;
@@ -63,6 +64,11 @@ final class Replica implements AutoCloseable {
 
   long term() {
     return division.getInfo().getCurrentTerm();
+  }
+
+  /** Grows with every entry applied, and every piece of a snapshot received. */
+  long steps() {
+    return division.getInfo().getLastAppliedIndex() + chunksInstalled.get();
   }
 
   boolean leads() {
@@ -147,7 +153,9 @@ final class Replica implements AutoCloseable {
   byte[] installSnapshot(byte[] message) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
     heed(request.getLeaderTerm());
-    return server.installSnapshot(request).toByteArray();
+    byte[] reply = server.installSnapshot(request).toByteArray();
+    chunksInstalled.incrementAndGet();
+    return reply;
   }
 
   byte[] readIndex(byte[] message) throws IOException {
