@@ -70,3 +70,20 @@ A lookup that walks 100 links takes four to five times as long beside two heavy 
 to a sixteenth whenever a light stage shared the worker. In one run each, the median went from 4.6 times the
 idle median to 4.1, and the 99th percentile from 10 times to 8, while lookups that only read got worse. That
 is within this machine's noise, so it was not kept.
+
+## Credit as a window
+
+The waste on small inputs comes from workers that run ahead of a slower one, and credit already limits how far
+they can. Shortest paths on 4 nodes of 4 threads, at a load of 38 to 54, three runs or more of each; millions of
+joins, then seconds:
+
+| window to each node | 6M edges, power law | 12M, mostly uniform | 48M or 100M, power law |
+| --- | --- | --- | --- |
+| 1 MB | 8 to 11 | 18 to 22; 0.64 to 2.0 s | 50 to 52; 103 to 106 in 0.76 to 0.88 s |
+| 1 MB, flushing at every step | 7 to 9 | 18 to 22; 1.0 to 1.5 s | 50 to 51 |
+| 256 KB, flushing at every other | 7 | 14; 0.62 to 0.98 s | 48 |
+| 128 KB, flushing at every step | 6 to 7 | 13 to 14; 0.54 to 0.77 s | 48 |
+| **128 KB** (kept) | 7 to 8 | 14 to 16; 0.49 to 0.87 s | 100 to 104 in 0.71 to 0.88 s |
+
+We expected flushing to matter, and it hardly does. The narrow window applies only to stages that fire a `min` or
+`max` store. Clusters of 32 nodes or more had one as narrow already. It was not measured over a slow network.

@@ -76,6 +76,14 @@ public final class Blueprint {
     return step instanceof Step.Emit || step instanceof Step.Filter || step instanceof Step.Compute;
   }
 
+  /** Whether the order in which facts fire decides how many of them there are. */
+  public boolean firesBestFirst() {
+    return IntStream.range(0, plan.stores().size())
+        .filter(this::fires)
+        .mapToObj(store -> plan.stores().get(store).merge())
+        .anyMatch(merge -> merge == Store.Merge.MIN || merge == Store.Merge.MAX);
+  }
+
   /** Whether any pipeline starts from this store's facts. */
   public boolean fires(int store) {
     return origins.stream().anyMatch(origin -> firesStore(origin.source(), store));

@@ -21,6 +21,16 @@ public record Sizing(
     long generationNanos,
     long symbolBytes) {
 
+  /**
+   * For a stage that fires its best facts first. A worker that gets far ahead of a slower one fires
+   * values that are about to be bettered, so small clusters get the narrow windows of a large one.
+   */
+  public Sizing forBestFirst(int members) {
+    int narrowed = (int) ((long) creditBytes * Math.clamp(members, 4, 32) / 32);
+    return new Sizing(
+        vectorRows, stepRows, narrowed, cacheAfterRows, pieceBytes, generationNanos, symbolBytes);
+  }
+
   public static Sizing standard() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     return new Sizing(1024, 16_384, 4 << 20, 4096, 256 << 10, 100_000_000, heapBytes / 3);

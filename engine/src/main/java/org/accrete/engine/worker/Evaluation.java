@@ -71,7 +71,10 @@ final class Evaluation implements AutoCloseable {
       Meter meter) {
     this.scratch = scratch;
     this.meter = meter;
-    Sizing sizing = around.sizing();
+    Sizing sizing =
+        assignment.blueprint.firesBestFirst()
+            ? around.sizing().forBestFirst(assignment.orders.members().size())
+            : around.sizing();
     stepRows = sizing.stepRows();
     channels = assignment.blueprint.channels();
     inbox = assignment.inboxes.get(worker);
