@@ -75,6 +75,12 @@ entries on top of the gap, and spun for ever waiting to apply them, so the coord
 The first guess, a damaged file in the middle, was wrong: Ratis refuses those itself. Checking after Ratis
 had opened the log hung as well, since it cannot then be closed. `Gaps` reads the files first.
 
+A fault run then hung an emptied coordinator in the same spin, about once in 40 faults. The leader had sent
+a snapshot, moved on, and sent another while the first was still being loaded; Ratis forgot the second.
+Some 250 restarts in one process never hit that, and a watchdog written in the meantime would have hung on
+closing the server, so it was taken out again. `ACCRETE_LOG=debug` on another fault run showed the cause.
+A second snapshot is now refused until the first is loaded.
+
 `BadDiskTest` plays both stories. With probation taken out, the rolled-back member is elected in the first; with
 rule 1 taken out, the second history is committed. The second test passed without the rule at first: it
 took so long over restarting that the deposed leader had stepped down by itself. It was made quicker.

@@ -27,10 +27,14 @@ final class LogReader extends BaseStateMachine {
   private static final byte CHANGE = 0;
   private static final byte ADMISSION = 1;
 
+  /** Ratis gives no sign when it has finished with a reload, a few statements after we have. */
+  private static final long SETTLING_NANOS = 500_000_000;
+
   private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
   private final Applied applied;
   private final Probation probation;
   private volatile boolean paused;
+  private volatile long settledNanos = System.nanoTime();
   private volatile @Nullable Throwable failure;
 
   LogReader(Applied applied, Probation probation) {
@@ -51,6 +55,11 @@ final class LogReader extends BaseStateMachine {
   /** Why the log can no longer be written, if so. */
   Optional<Throwable> failure() {
     return Optional.ofNullable(failure);
+  }
+
+  /** Whether a leader's snapshot is still being loaded. */
+  boolean isReloading() {
+    return paused || System.nanoTime() - settledNanos < 0;
   }
 
   @Override
@@ -109,7 +118,10 @@ final class LogReader extends BaseStateMachine {
       applied.restore(snapshot.getIndex(), SnapshotFile.read(snapshot.getFile().getPath()));
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
-    paused = false;
+    if (paused) {
+      settledNanos = System.nanoTime() + SETTLING_NANOS;
+      paused = false;
+    }
   }
 
   @Override

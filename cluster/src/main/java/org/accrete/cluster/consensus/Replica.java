@@ -28,7 +28,6 @@ import org.apache.ratis.statemachine.SnapshotInfo;
 final class Replica implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final AtomicLong callNumbers = new AtomicLong();
-  private final AtomicLong chunksInstalled = new AtomicLong();
   private final Probation probation;
   private final LogReader reader;
   private final boolean hadLog;
@@ -64,11 +63,6 @@ final class Replica implements AutoCloseable {
 
   long term() {
     return division.getInfo().getCurrentTerm();
-  }
-
-  /** Grows with every entry applied, and every piece of a snapshot received. */
-  long steps() {
-    return division.getInfo().getLastAppliedIndex() + chunksInstalled.get();
   }
 
   boolean leads() {
@@ -153,9 +147,11 @@ final class Replica implements AutoCloseable {
   byte[] installSnapshot(byte[] message) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
     heed(request.getLeaderTerm());
-    byte[] reply = server.installSnapshot(request).toByteArray();
-    chunksInstalled.incrementAndGet();
-    return reply;
+    if (reader.isReloading()) {
+      // Ratis would take it, forget to load it, and wait for ever for the entries that it covers.
+      throw new IOException("still loading the last snapshot");
+    }
+    return server.installSnapshot(request).toByteArray();
   }
 
   byte[] readIndex(byte[] message) throws IOException {

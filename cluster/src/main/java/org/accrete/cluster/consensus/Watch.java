@@ -41,7 +41,6 @@ final class Watch {
   private final Set<NodeId> broken = ConcurrentHashMap.newKeySet();
   private final Map<NodeId, CompletableFuture<?>> asking = new HashMap<>();
   private final Map<NodeId, CompletableFuture<?>> admitting = new HashMap<>();
-  private final Headway headway = new Headway(System.nanoTime());
   private volatile long awakeSinceNanos = System.nanoTime();
   private volatile long lastRoundNanos = System.nanoTime();
   private Optional<NodeId> reported = Optional.empty();
@@ -97,7 +96,6 @@ final class Watch {
     fellows.others().forEach(other -> once(asking, other, () -> ask(other)));
     stepDownIfDeposed();
     Standing own = standing();
-    headway.check(own, replica.steps(), now);
     Optional<NodeId> leader = replica.leader();
     if (leader.isPresent() && !leader.equals(reported)) {
       reported = leader;

@@ -100,20 +100,38 @@ class BadDiskTest {
     try (Group group = new Group(root, 3)) {
       int victim = (group.leader() + 1) % 3;
       Path old = backUp(group, victim);
-      List<String> entries =
-          IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
-              .mapToObj(i -> i + "x".repeat(4000))
-              .toList();
-      RaftConsensus leader = group.consensus(group.leader());
-      entries.stream()
-          .map(entry -> leader.propose(entry.getBytes(UTF_8)))
-          .toList()
-          .forEach(CompletableFuture::join);
+      List<String> entries = outrunTheLog(group, "x");
       befall(group, victim, fate, old);
       group.awaitCaughtUp();
 
       group.stop((victim + 2) % 3);
       assertEquals(entries, group.confirmed(victim));
+    }
+  }
+
+  /** Found by a fault run: the leader moved on while the first was being sent. */
+  @Test
+  void itCatchesUpWhenASecondSnapshotComesWhileItLoadsTheFirst() throws Exception {
+    try (Group group = new Group(root, 3)) {
+      int victim = (group.leader() + 1) % 3;
+      outrunTheLog(group, "x");
+      CompletableFuture<Void> loading = new CompletableFuture<>();
+      CompletableFuture<Void> goOn = new CompletableFuture<>();
+      group.beforeRestore =
+          () -> {
+            loading.complete(null);
+            goOn.join();
+          };
+      befall(group, victim, Fate.EMPTIED, root);
+      loading.join();
+      group.cutOff(victim);
+      String last = outrunTheLog(group, "y").getLast();
+      group.heal();
+      Thread.sleep(TEMPTATION.multipliedBy(2));
+      goOn.complete(null);
+
+      group.awaitCaughtUp();
+      assertEquals(last, group.confirmed(victim).getLast());
     }
   }
 
@@ -217,6 +235,20 @@ class BadDiskTest {
         Files.copy(file, to.resolve(from.relativize(file)));
       }
     }
+  }
+
+  /** Commits so much that the earlier entries are to be had only in a snapshot. */
+  private static List<String> outrunTheLog(Group group, String filling) {
+    List<String> entries =
+        IntStream.range(0, 3 * RatisSettings.ENTRIES_PER_SNAPSHOT)
+            .mapToObj(i -> i + filling.repeat(4000))
+            .toList();
+    RaftConsensus leader = group.consensus(group.leader());
+    entries.stream()
+        .map(entry -> leader.propose(entry.getBytes(UTF_8)))
+        .toList()
+        .forEach(CompletableFuture::join);
+    return entries;
   }
 
   private Path backUp(Group group, int member) throws IOException {

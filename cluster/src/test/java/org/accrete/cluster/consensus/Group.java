@@ -31,7 +31,7 @@ final class Group implements AutoCloseable {
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   /** A state machine that lists its entries. */
-  static final class Entries implements Consensus.StateMachine {
+  private final class Entries implements Consensus.StateMachine {
     final List<String> applied = new CopyOnWriteArrayList<>();
 
     @Override
@@ -46,6 +46,7 @@ final class Group implements AutoCloseable {
 
     @Override
     public void restore(byte[] snapshot) {
+      beforeRestore.run();
       applied.clear();
       applied.addAll(List.of(new String(snapshot, UTF_8).split(",")));
     }
@@ -58,6 +59,9 @@ final class Group implements AutoCloseable {
   private final Map<Integer, Member> running = new ConcurrentHashMap<>();
   private final List<RaftConsensus> lives = new ArrayList<>();
   private final Set<Integer> cut = ConcurrentHashMap.newKeySet();
+
+  /** Runs on a member's own thread whenever it is about to load a snapshot. */
+  volatile Runnable beforeRestore = () -> {};
 
   Group(Path root, int size) {
     this.root = root;
