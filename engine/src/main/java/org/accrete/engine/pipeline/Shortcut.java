@@ -22,7 +22,7 @@ final class Shortcut {
   /** The pipeline without its first exchange, if only hubs have any need of that. */
   static Optional<Pipeline> of(Pipeline pipeline, List<Store> stores) {
     List<Step> steps = new ArrayList<>(pipeline.steps());
-    int at = (int) steps.stream().takeWhile(Shortcut::isCalculation).count();
+    int at = (int) steps.stream().takeWhile(Shortcut::staysPut).count();
     if (pipeline.source() instanceof Source.Fired(int store, List<Binding> bindings)
         && stores.get(store).route() instanceof Route.Hashed(List<Integer> columns)
         && at < steps.size()
@@ -36,7 +36,7 @@ final class Shortcut {
     return Optional.empty();
   }
 
-  private static boolean isCalculation(Step step) {
-    return step instanceof Step.Compute || step instanceof Step.Filter;
+  private static boolean staysPut(Step step) {
+    return !(step instanceof Step.Exchange || step instanceof Step.Emit);
   }
 }
