@@ -31,7 +31,9 @@ final class Call {
   private static final int MOST_COMPLAINTS_SHOWN = 5;
   private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
   private static final Duration PROBE_PATIENCE = Duration.ofMillis(1500);
-  private static final Request PROBE = Request.get("cluster");
+
+  /** Needs the leader, but unlike the cluster's status does not grow with the number of nodes. */
+  private static final Request PROBE = Request.get("datasets");
 
   private sealed interface Event {}
 

@@ -91,7 +91,7 @@ class CallTest {
             .with(
                 "busy",
                 request -> {
-                  if (request.target().endsWith("/cluster")) {
+                  if (request.target().endsWith("/datasets")) {
                     probes.countDown();
                   }
                   return busy.answer(request);

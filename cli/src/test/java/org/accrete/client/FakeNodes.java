@@ -12,6 +12,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Problem;
 import org.accrete.cluster.api.Reply;
 
@@ -46,10 +47,18 @@ final class FakeNodes implements Transport {
     return asked.stream().filter(each -> each.request().target().contains(pathPart)).toList();
   }
 
-  /** A working node: it answers for the cluster's status, and leaves the rest to the behaviour. */
+  /**
+   * A working node: it answers status requests and probes, and leaves the rest to the behaviour.
+   */
   static Behaviour healthy(Behaviour rest) {
     Reply status = Reply.json(new ClusterStatus("", 0, true, 0, 0, 0, true, List.of()));
-    return request -> request.target().endsWith("/cluster") ? status : rest.answer(request);
+    Reply datasets = Reply.json(new Dataset.Listing(List.of()));
+    return request ->
+        switch (request.target()) {
+          case "/api/v1/cluster" -> status;
+          case "/api/v1/datasets" -> datasets;
+          default -> rest.answer(request);
+        };
   }
 
   static Reply refusal(Problem.Kind kind, String message) {
