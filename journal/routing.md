@@ -35,8 +35,8 @@ until 196. The defaults follow the table: direct up to 128 nodes; up to 256, fra
 that all facts are, because the number of links is then the limit. That last threshold is a judgement, not a measurement.
 `RouterTest` checks that 1,000 nodes use at most 2 sqrt(N) links each for facts.
 
-Not built: merging facts at the relay. It would need the relay to know each stage's merge rule and take part in credits
-and wave counts, where now it only moves bytes.
+A relay only moves bytes. Merging facts there was built and measured on 200 machines, beside direct links, and did not
+win: see [scale.md](scale.md#three-ways-to-route).
 
 ## The transport underneath
 
