@@ -63,7 +63,7 @@ neither. On 200 machines with a node each, no healthy leader was deposed.
 
 ## Three ways to route
 
-Shortest paths on 200 machines. Each variant began with a restart, so its first run is cold.
+Shortest paths on 200 machines, with build B\*. Each variant began with a restart, so its first run is cold.
 
 | facts go | first run, s | later runs, s | sent, GB | busiest node, busy s |
 | --- | --- | --- | --- | --- |
