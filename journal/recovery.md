@@ -42,6 +42,19 @@ The first two had raised priority on a machine at a load of 60 to 200. The long 
 fault-free run with one try an edge. The joins repeated do not grow with age, since a generation lasts a second
 at most. Restoring does grow with a partition's state, which is why the second row is the higher.
 
+## Not solved
+
+A generation drains only when every row that it sent through an exchange has been joined onward. Credit bounds
+those rows in bytes, and not in work. If each meets millions of rows where it arrives, one generation can stay open
+for minutes, no checkpoint covers it, and a crash repeats all of it. [On real machines](scale.md) one such query was
+still recovering after 270 s. Its plan no longer has that exchange, but other rules need theirs. So the fourth
+promise does not hold for every program.
+
+Two remedies were sketched and not built. A window that shrinks when credit returns slowly would mistake a slow
+network for heavy work. Having receivers report work done per row avoids that, but reacts only after the first
+heavy batch. Storing such rows as facts, when the planner expects a large fan-out, would put them under the same
+stamps and checkpoints as everything else, and looks the most promising.
+
 ## Changes to the starting design
 
 **Cuts are not atomic.** Copying a partition's changes at one instant would stall its worker and double its
