@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Set;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
 import org.accrete.base.table.TableFile;
 import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Site;
@@ -57,6 +58,10 @@ public final class Partition implements Site, AutoCloseable {
               .map(columns -> new Lookup(state.facts(), store.readTypes(), columns, scratch))
               .toList());
     }
+    while (stores.size() < blueprint.channels().size()) {
+      List<Type> types = blueprint.channels().get(stores.size()).types();
+      stores.add(StoreState.of(Store.Merge.COLLECT, types, true, scratch));
+    }
     for (Blueprint.Origin origin : blueprint.origins()) {
       origins.add(pending(origin.source(), symbols));
     }
@@ -78,6 +83,7 @@ public final class Partition implements Site, AutoCloseable {
     return number;
   }
 
+  /** By channel: the plan's stores, and then each exchange's parked rows. */
   public List<StoreState> stores() {
     return stores;
   }

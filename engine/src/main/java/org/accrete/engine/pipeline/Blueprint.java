@@ -44,6 +44,8 @@ public final class Blueprint {
         segments.add(cut(number, shortcut.get(), false));
       }
     }
+    onward.forEach((channel, segment) ->
+        origins.add(new Origin(new Source.Fired(channel, segment.entry()), List.of(segment))));
   }
 
   public StagePlan plan() {
@@ -53,6 +55,14 @@ public final class Blueprint {
   /** The stores' channels, under the stores' numbers, and then the exchanges'. */
   public List<Channel> channels() {
     return channels;
+  }
+
+  /**
+   * Whether this channel is an exchange's. Its rows normally pass straight through, but it too has
+   * a store under its number, in which rows that would hold a generation open are parked as facts.
+   */
+  public boolean isExchange(int channel) {
+    return onward.containsKey(channel);
   }
 
   /** The segment that each exchange's channel leads to, those nearest to a store first. */

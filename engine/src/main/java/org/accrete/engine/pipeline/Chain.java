@@ -66,6 +66,11 @@ public final class Chain {
     }
   }
 
+  /** Gives up the rest of the batch. */
+  public void abandon() {
+    depth = -1;
+  }
+
   public boolean isDone() {
     return depth < 0;
   }

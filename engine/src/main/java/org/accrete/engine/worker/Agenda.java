@@ -20,9 +20,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Chooses what one worker fires next, and sees each firing through.
  *
- * <p>Input goes first, since facts derived from part of it tend to be overtaken. Then the stores
- * take turns, each in the partition that has its best facts. A firing takes about as many facts as
- * make one step's work, so facts with many consequences are fired a few at a time, in good order.
+ * <p>Parked rows go first, so that few more join them; then input, since facts derived from part of
+ * it tend to be overtaken. Then the stores take turns, each in the partition that has its best
+ * facts. A firing takes about as many facts as make one step's work, so facts with many
+ * consequences are fired a few at a time, in good order.
  */
 final class Agenda {
   private static final class Origin {
@@ -83,7 +84,10 @@ final class Agenda {
       Source source = origin.source();
       int number = inputs.size() + stores.size();
       List<Chain> started = origin.segments().stream().map(chains).toList();
-      if (source instanceof Source.Fired fromStore) {
+      if (source instanceof Source.Fired parked && blueprint.isExchange(parked.store())) {
+        inputs.addFirst(
+            new Origin(number, started, new long[parked.bindings().size()][vectorRows]));
+      } else if (source instanceof Source.Fired fromStore) {
         List<Type> types = blueprint.plan().stores().get(fromStore.store()).readTypes();
         stores.add(new Origin(number, started, new long[types.size()][vectorRows]));
         stores.getLast().settling =

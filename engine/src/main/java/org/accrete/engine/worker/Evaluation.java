@@ -36,6 +36,9 @@ final class Evaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
   private static final int STEPS_PER_FLUSH = 16;
 
+  /** A generation that takes this many of the shortest to drain is overdue. */
+  private static final int OVERDUE_GENERATIONS = 20;
+
   /** An exchange's channel, and the batch that is passing through its segment. */
   private static final class Passage {
     final int channel;
@@ -58,6 +61,10 @@ final class Evaluation implements AutoCloseable {
   private final Meter meter;
   private final int stepRows;
   private final long madePendingAgain;
+  private final long overdueNanos;
+  private int draining = Rewind.NOTHING;
+  private long drainingSinceNanos;
+  private boolean overdue;
   private int stepsSinceFlush;
   private boolean caughtUp;
 
@@ -76,6 +83,7 @@ final class Evaluation implements AutoCloseable {
             ? around.sizing().forBestFirst(assignment.orders.members().size())
             : around.sizing();
     stepRows = sizing.stepRows();
+    overdueNanos = OVERDUE_GENERATIONS * sizing.generationNanos();
     channels = assignment.blueprint.channels();
     inbox = assignment.inboxes.get(worker);
     List<Rewind> rewinds = assignment.order.rewinds();
@@ -165,7 +173,10 @@ final class Evaluation implements AutoCloseable {
         if (batch == null) {
           break;
         }
-        work += passage.chain.run(batch.generation(), budgetRows - work);
+        work +=
+            overdue && !byNumber[batch.partition()].isFinished()
+                ? park(batch, passage.chain)
+                : passage.chain.run(batch.generation(), budgetRows - work);
         if (!passage.chain.isDone()) {
           break;
         }
@@ -177,9 +188,23 @@ final class Evaluation implements AutoCloseable {
     return work;
   }
 
+  /**
+   * Credit bounds the rows that wait in an exchange, but not the work that they lead to. When that
+   * holds a generation open, the rows become facts of this partition, which are checkpointed, fired
+   * a few at a time and stamped like any others. Whatever the batch had already led to is done
+   * twice.
+   */
+  private int park(Batch batch, Chain chain) {
+    chain.abandon();
+    batch.columns().reset();
+    byNumber[batch.partition()].stores().get(batch.channel()).merge(unpack(batch), batch.rows());
+    return batch.rows();
+  }
+
   private @Nullable Batch admit(Passage passage) {
     Batch batch = inbox.poll(passage.channel);
     if (batch != null) {
+      batch.columns().mark();
       passage.chain.start(unpack(batch), batch.rows(), byNumber[batch.partition()]);
     }
     passage.batch = batch;
@@ -197,7 +222,12 @@ final class Evaluation implements AutoCloseable {
   }
 
   /** Moves on to a wave's generation, and answers the wave. */
-  Activity answer(int generation) {
+  Activity answer(int generation, int drained, long nowNanos) {
+    if (generation > outbox.generation()) {
+      draining = generation - 1;
+      drainingSinceNanos = nowNanos;
+    }
+    overdue = drained < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enter(generation);
     Ledger ledger = outbox.settledLedger();
     return new Activity(agenda.pending() == 0, ledger.all(), ledger.before(generation));

@@ -46,9 +46,11 @@ final class Reporter {
     if (recovering ? !ready : evaluation == null) {
       return Report.NONE;
     }
-    Activity activity =
-        recovering || evaluation == null ? Activity.NONE : evaluation.answer(wave.generation());
     long nowNanos = around.scheduler().nanos();
+    Activity activity =
+        recovering || evaluation == null
+            ? Activity.NONE
+            : evaluation.answer(wave.generation(), wave.drained(), nowNanos);
     long pending = evaluation == null ? 0 : evaluation.pending();
     Report.Load load =
         new Report.Load(
