@@ -42,18 +42,29 @@ The first two had raised priority on a machine at a load of 60 to 200. The long 
 fault-free run with one try an edge. The joins repeated do not grow with age, since a generation lasts a second
 at most. Restoring does grow with a partition's state, which is why the second row is the higher.
 
-## Not solved
+## Work that waits in an exchange
 
 A generation drains only when every row that it sent through an exchange has been joined onward. Credit bounds
-those rows in bytes, and not in work. If each meets millions of rows where it arrives, one generation can stay open
-for minutes, no checkpoint covers it, and a crash repeats all of it. [On real machines](scale.md) one such query was
-still recovering after 270 s. Its plan no longer has that exchange, but other rules need theirs. So the fourth
-promise does not hold for every program.
+those rows in bytes, and not in work. If each meets thousands of rows where it arrives, one generation can stay open
+for minutes, no checkpoint covers it, and a crash repeats all of it. We had not seen this: [on real
+machines](scale.md) one such query was still recovering after 270 s.
 
-Two remedies were sketched and not built. A window that shrinks when credit returns slowly would mistake a slow
-network for heavy work. Having receivers report work done per row avoids that, but reacts only after the first
-heavy batch. Storing such rows as facts, when the planner expects a large fan-out, would put them under the same
-stamps and checkpoints as everything else, and looks the most promising.
+Two remedies were only sketched. A window that shrinks when credit returns slowly would mistake a slow network for
+heavy work. Having receivers report their work for each row avoids that, but reacts only after the first heavy
+batch. What was built costs nothing until it is needed: when a generation has been draining for two seconds,
+workers *park* the rows that reach them in a store, where they are facts like any others.
+
+`benchmarks/programs/wide-exchange.dl` on a million edges with 1,500 tries, 4 nodes of 4 threads, a node killed at
+13 s. One run each, on a busy machine; both gave the fault-free digest, for which 4.1 million joins are needed.
+
+| | joins | `lost_seconds` | whole query, s |
+| --- | --- | --- | --- |
+| before | 5.7 million | 6.2 | 31.6 |
+| with parking | 4.2 million | 0.4 | 19.3 |
+
+The simulator reaches it often: with parked rows thrown away, 59 of 500 seeds failed. It has not run on real
+machines. Parked rows are bounded by the quota and not by credit. And one fact is still fired whole or not at all,
+so one with a minute's worth of consequences in one partition would cost that minute.
 
 ## Changes to the starting design
 

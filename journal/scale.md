@@ -44,8 +44,8 @@ drain before its batches are done, so by all appearances none had, and the rewin
 because the join with the fares came first. It now applies after any steps that leave a row where it is.
 The same query, with more fares, then lost 12 to 29 s to each of six losses.
 
-**Still open.** Nothing bounds the *work* that waits in an exchange. A rule that really must move its facts,
-and then joins each with millions of rows, can hold a generation open for longer than the promised 60 s.
+That left rules that really must move their facts before joining each with millions of rows. Such rows are now
+[parked](recovery.md#work-that-waits-in-an-exchange), which came too late to be tried on these machines.
 
 ## 1,000 nodes: the leader
 

@@ -39,7 +39,7 @@ class PlansAgreeTest {
             """
             .decl e(x: number, y: number) e(9223372036854775807, 1). e(9223372036854775807, 2).
             .decl out(x: number) .output out
-            out(m) :- e(x, _), s = sum v : { e(v, _), e(x, _) }, m = min y : { e(s, y), y > 2 }.
+            out(m) :- e(x, _), s = sum v : { e(v, a), e(x, a) }, m = min y : { e(s, y), y > 2 }.
             """,
             Map.of());
     assertInstanceOf(Outcome.Faulted.class, example.expected());
