@@ -17,7 +17,8 @@ eviction costs an epoch and some copying, and never an answer.
   measured on a clock that stands still while the measuring node is paused. Late answers raise the limit
   to twice the worst delay lately seen, up to 6 s. A node that was evicted and proved only slow raises its own
   limit likewise. It first raised everyone's, and the benchmark showed the price: after one paused node had come
-  back, later losses of other nodes cost 3.3 to 5.4 s and not 1.6 to 2. A node that is evicted again waits 1, 2, 4 up to 30 s.
+  back, later losses cost 3.3 to 5.4 s and not 1.6 to 2. [Some still do](../docs/performance.md#the-main-job), probably
+  when the same node is stopped again. A node that is evicted again waits 1, 2, 4 up to 30 s.
 
 Considered and not built:
 

@@ -27,6 +27,26 @@ was at its busiest then.
 A rewind repeats 1 to 3% of the joins. Re-deriving is no better than restarting, which we had not expected it
 to match so closely: survivors' facts are nearly final, but firing them all *is* the work done so far.
 
+## What checkpoints cost
+
+They may slow a fault-free query by 15% at most. `852edde` with `ACCRETE_NODE_JAVA_OPTIONS=-Daccrete.recovery=REDERIVE`
+takes none, and its child `e139c33` always does. They took four turns each on an idle machine, 4 nodes of 4 threads:
+
+```
+taskset -c 0-15 bin/benchmark --seed 7 --rows 64M --loss none --repeats 5 --workloads lineage,shortest-paths
+```
+
+| seconds: median and range | without | with | cost |
+| --- | --- | --- | --- |
+| lineage, first run | 10.47 (10.10 to 13.68) | 11.62 (11.12 to 11.67) | 11% |
+| lineage, indexes kept | 1.76 (1.68 to 2.04) | 1.83 (1.67 to 1.99) | 4% |
+| shortest paths, first run | 2.01 (1.81 to 2.09) | 2.05 (1.94 to 2.14) | 2% |
+| shortest paths, indexes kept | 0.58 (0.54 to 0.61) | 0.60 (0.57 to 0.66) | 3% |
+
+Every answer was exact, and the whole benchmark used 5% more processor time. These queries are short, and an index
+build is not checkpointed at first, so a long query may pay more. The only longer ones compared are in the table
+above this one, whose machine was too busy to tell.
+
 ## Does the cost grow with the query?
 
 The same program on 4 nodes of one thread, a node stopped silently at a random point. `lost_seconds` runs from

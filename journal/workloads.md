@@ -83,3 +83,7 @@ Commit `9022ad1`, on a quiet machine, 100 million rows on four nodes of four thr
 a node lost silently: lineage 7.04 s, components 5.82, shortest paths 5.45; geometric mean **6.07**, worst
 run 7.05. With no fault: 4.83, 0.87 and 1.29. All later speed work is measured against it, in
 [docs/performance.md](../docs/performance.md).
+
+Taking turns with `1b8267a` on 64 million rows and fresh seeds, its means were 3.64, 5.02 and 3.74 s against
+3.40, 2.73 and 3.03. The clear gain is lineage's, from a median of 6.24 s to 3.87. We had expected that commit's
+change to the detector to end the slow later losses; they went only from 8 in 18 to 6 in 18.

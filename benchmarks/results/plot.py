@@ -7,7 +7,7 @@ from statistics import median
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
-BASELINE, PEERS, LATEST = "9022ad1", "5d76c4f", "09fd5b4"
+BASELINE, PEERS, LATEST = "9022ad1", "5d76c4f", "1b8267a"
 MAIN_JOB = ["lineage", "components", "shortest-paths"]
 RUNS = list(csv.DictReader((HERE / "runs.csv").read_text().splitlines()))
 
@@ -35,8 +35,8 @@ def draw(name, title, rows, workloads, bars):
 
 draw(
     "main-job.png",
-    "The main job: 100 million rows on 4 nodes of 4 threads",
-    "100M",
+    "The main job: 64 million rows on 4 nodes of 4 threads",
+    "64M",
     MAIN_JOB,
     [
         (f"{label}: {version}", colour, commit, "accrete", sort)
