@@ -80,10 +80,7 @@ record Inquiry(Desk desk, Question question, String name, String id) {
 
   private Read takeSnapshot(Client client) {
     long begun = Recorder.now();
-    return client.snapshot(id, taken -> readSnapshot(client, taken, begun));
-  }
-
-  private Read readSnapshot(Client client, Snapshot taken, long begun) {
+    Snapshot taken = client.snapshot(id);
     Map<String, Rows> rows = read(taken.outputs(), relation -> client.rows(id, taken, relation));
     return note(new Read(begun, Recorder.now(), name, taken.sequence(), taken.complete(), rows));
   }
