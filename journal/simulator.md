@@ -85,8 +85,11 @@ snapshots with rows in them.
 | 52899 | the load that failed with a block gone | fixed, with a test of its own |
 | 46749, 67655, 72289, 76427, 88266, 98009 | the simulator's mistake about drains | corrected |
 
-Each passes on that commit with its fix applied, though the fix for 52899 also changes the schedule. The
-100,000 have not been run again since; later commits have passed only the 2,000 of the test suite.
+Each passes on that commit with its fix applied, though the fix for 52899 also changes the schedule.
+
+The 100,000 were then run at `1a5e356`, and again at `b48b2b8`, after rows in exchanges came to be parked.
+**No seed failed in either.** The second took ten minutes on 28 threads, with 316,314 faults, 301,247 complete
+queries and 459,410 partial snapshots with rows in them.
 
 With `--nodes`, 100 seeds of 40 nodes passed, and one seed each of 100, 300 and 1,000 nodes. The last lost
 its leader mid-query, and took 35 seconds and 5.4 GB.
