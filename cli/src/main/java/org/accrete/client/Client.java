@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import org.accrete.cluster.api.ClusterStatus;
 import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Invitation;
@@ -29,8 +28,6 @@ public final class Client {
 
   /** How long a node may hold a question about a running query. It answers at once at the end. */
   private static final Duration POLL = Duration.ofMillis(500);
-
-  private static final int MOST_SNAPSHOTS_TAKEN = 3;
 
   private final Connection connection;
 
@@ -134,23 +131,6 @@ public final class Client {
 
   public Snapshot snapshot(String query) {
     return connection.call(Request.post(path(query) + "/snapshots").asCostly(), Snapshot.class);
-  }
-
-  /**
-   * Takes a snapshot and has it read. One that is in progress is given up when both holders of a
-   * part are cut off, so if it goes while it is being read, the reader gets another.
-   */
-  public <T> T snapshot(String query, Function<Snapshot, T> reader) {
-    for (int taken = 1; ; taken++) {
-      Snapshot snapshot = snapshot(query);
-      try {
-        return reader.apply(snapshot);
-      } catch (ClusterError error) {
-        if (error.kind() != Problem.Kind.NOT_FOUND || taken == MOST_SNAPSHOTS_TAKEN) {
-          throw error;
-        }
-      }
-    }
   }
 
   /** One relation of a complete query's answer. */

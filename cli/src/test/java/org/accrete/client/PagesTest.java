@@ -13,7 +13,6 @@ import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
 import org.accrete.cluster.api.Output;
-import org.accrete.cluster.api.Problem;
 import org.accrete.cluster.api.Reply;
 import org.accrete.cluster.api.Schema;
 import org.accrete.cluster.api.Snapshot;
@@ -32,32 +31,6 @@ class PagesTest {
   @Test
   void refusesRowsThatAreNotTheAnnouncedOnes() {
     assertThrows(ClusterError.class, () -> sum(new FakeNodes().with("wrong", serving(1))));
-  }
-
-  @Test
-  void takesAnotherSnapshotIfOneGoesWhileItIsRead() {
-    Output output = new Output(1, Digest.format(Digest.of(numbers(0, 1))), List.of(), List.of());
-    AtomicLong taken = new AtomicLong();
-    FakeNodes.Behaviour node =
-        healthy(request -> {
-          if (request.method().equals("POST")) {
-            return Reply.json(new Snapshot(false, taken.incrementAndGet(), Map.of("n", output)));
-          }
-          return request.target().contains("snapshot=1&")
-              ? Reply.of(Problem.Kind.NOT_FOUND, "gone")
-              : new Reply(200, "application/octet-stream", numbers(0, 1).encode());
-        });
-    Client client = new FakeNodes().with("node", node).client(Client.USUAL_PATIENCE);
-
-    long read =
-        client.snapshot(
-            "1",
-            snapshot -> {
-              client.rows("1", snapshot, "n").read(_ -> {}, Meter.NONE);
-              return snapshot.sequence();
-            });
-
-    assertEquals(2, read);
   }
 
   private static long sum(FakeNodes nodes) {

@@ -1,7 +1,6 @@
 package org.accrete.cli.command;
 
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.function.Function;
 import org.accrete.cli.files.OutputFiles;
 import org.accrete.cli.terminal.Reports;
@@ -36,11 +35,12 @@ final class SnapshotCommand extends Subcommand {
     output.defaultToWorkingFolder();
     output.prepare(terminal());
 
-    // Rows that have been printed cannot be replaced by those of another snapshot.
-    Snapshot snapshot =
-        output.printed()
-            ? write(client, client.snapshot(query))
-            : client.snapshot(query, taken -> write(client, taken));
+    Snapshot snapshot = client.snapshot(query);
+    Function<String, Pages> rows = relation -> client.rows(query, snapshot, relation);
+    output.write(snapshot.outputs(), OutputFiles.Content.SNAPSHOT, rows, terminal());
+    if (snapshot.complete() && !output.printed()) {
+      output.write(snapshot.outputs(), OutputFiles.Content.ANSWER, rows, terminal());
+    }
     String label =
         "Snapshot %d of query %s, which is %s:\n%s"
             .formatted(
@@ -53,18 +53,5 @@ final class SnapshotCommand extends Subcommand {
       return DONE;
     }
     return done(snapshot, label);
-  }
-
-  private Snapshot write(Client client, Snapshot snapshot) {
-    Function<String, Pages> rows = relation -> client.rows(query, snapshot, relation);
-    try {
-      output.write(snapshot.outputs(), OutputFiles.Content.SNAPSHOT, rows, terminal());
-      if (snapshot.complete() && !output.printed()) {
-        output.write(snapshot.outputs(), OutputFiles.Content.ANSWER, rows, terminal());
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return snapshot;
   }
 }

@@ -186,8 +186,7 @@ public final class Gateway implements Service {
 
   private Refusal whyUnreadable(Part part, Throwable failure) {
     return manifest.get().isDead(part.table())
-        ? Refusal.notFound(
-            "these rows are gone: their snapshot or result expired, or was deleted or lost")
+        ? Refusal.notFound("these rows are gone: their snapshot or result expired, or was deleted")
         : Refusal.unavailable(Refusal.of(failure).getMessage());
   }
 

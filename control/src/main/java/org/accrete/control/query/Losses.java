@@ -12,12 +12,14 @@ import org.accrete.control.state.Ending;
 import org.accrete.control.state.Kept;
 import org.accrete.control.state.Load;
 import org.accrete.control.state.Roster;
+import org.accrete.control.state.Shown;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Work;
 
 /**
  * Deals with tables of which some part is on no live node. One that can be derived again is dropped
- * and not waited for. Loaded, saved and finished tables cannot be, so they are never dropped.
+ * and not waited for. Loaded, saved and finished tables cannot be, so they are never dropped. Nor
+ * can a snapshot that was handed out: no query waits for it, but it is kept until it expires.
  */
 final class Losses {
   private final Journal journal;
@@ -46,6 +48,7 @@ final class Losses {
     runs.forEach(run -> run.submission.storedTables().forEach(lost::remove));
     state.all(Kept.class).stream().filter(k -> lost.contains(k.table())).forEach(journal::remove);
     runs.forEach(run -> replan(run, lost));
+    state.all(Shown.class).forEach(shown -> shown.tables().values().forEach(lost::remove));
     lost.forEach(journal::removeTable);
   }
 

@@ -33,7 +33,7 @@ import org.accrete.language.plan.Seal;
  * <p>No snapshot takes anything back, because each shows the query's {@link Showing}, and an entry
  * of that is replaced only by a table merged with it or by the relation's final table. A stage that
  * was planned again cannot merge with its predecessor's snapshots, so it takes none. If an entry's
- * table is lost, snapshots are refused until the relation is sealed.
+ * table is on no live node, snapshots are refused until it is back or the relation is sealed.
  */
 final class Snapshots {
   private static final long PATIENCE_MILLIS = 120_000;
@@ -103,7 +103,6 @@ final class Snapshots {
     }
     return state.all(Shown.class, query).stream()
         .filter(shown -> shown.sequence() == sequence)
-        .filter(shown -> shown.tables().values().stream().allMatch(state::hasTable))
         .findAny()
         .map(shown -> answer(submission, false, sequence, shown.tables()))
         .orElseThrow(() ->
@@ -138,7 +137,7 @@ final class Snapshots {
       if (role instanceof Seal.Output(String relation)) {
         hasOutputs = true;
         Showing.Latest latest = showing.latest().get(relation);
-        if (latest != null && (latest.stage() != stage.id() || !state.hasTable(latest.table()))) {
+        if (latest != null && (latest.stage() != stage.id() || !isAtHand(latest.table()))) {
           return Optional.empty();
         } else if (latest != null) {
           previous.put(index, latest.table());
@@ -158,9 +157,9 @@ final class Snapshots {
     long query = submission.query();
     Showing showing = state.get(Showing.class, query);
     Map<String, Long> tables = showing.tables();
-    if (!tables.values().stream().allMatch(state::hasTable)) {
+    if (!tables.values().stream().allMatch(this::isAtHand)) {
       throw Refusal.unavailable(
-          "rows that snapshots may have shown were lost (%s); ask again when they are derived again"
+          "rows that snapshots may have shown are on no live node (%s); ask again later"
               .formatted(census.absentees()));
     }
     long sequence = showing.sequence() + 1;
@@ -170,6 +169,10 @@ final class Snapshots {
         .filter(shown -> shown.sequence() <= sequence - MOST_SHOWN)
         .forEach(journal::remove);
     return answer(submission, false, sequence, tables);
+  }
+
+  private boolean isAtHand(long table) {
+    return state.hasTable(table) && !census.unavailable().contains(table);
   }
 
   private Reply answer(

@@ -218,6 +218,29 @@ class QueryingTest {
     assertTrue(last.complete() && last.sequence() > second.sequence());
   }
 
+  @Test
+  void aSnapshotOutlastsTheAbsenceOfItsHoldersAndGoesAfterTwoMinutes() {
+    long query = submit(ADA, request(REACH));
+    outputStage(query);
+    Answer taken = snapshot(query, List.of());
+    long table = taken.relations().getFirst().parts().getFirst().table();
+    Request find = new Request.FindSnapshot(query, taken.sequence());
+
+    cluster.unavailable.add(table);
+    cluster.pass(60_000);
+    assertEquals(taken, cluster.ask(find, Reply.Outputs.class).answer());
+
+    cluster.unavailable.clear();
+    cluster.pass(50);
+    snapshot(query, List.of(table));
+    cluster.pass(55_000);
+    assertEquals(taken, cluster.ask(find, Reply.Outputs.class).answer());
+
+    cluster.pass(20_000);
+    assertEquals(Refusal.Kind.NOT_FOUND, cluster.refusal(find).kind());
+    assertFalse(cluster.state().hasTable(table));
+  }
+
   private Answer snapshot(long query, List<Long> previous) {
     var reply = cluster.send(new Request.TakeSnapshot(query));
     Stage stage = stage(query);

@@ -132,6 +132,18 @@ final class Inquiry {
         .thenCompose(_ -> takeSnapshots(interval, count - 1));
   }
 
+  /** Only a later snapshot shows how many have been taken, since requests are repeated. */
+  private CompletableFuture<Void> noteVanishing(Answer gone, long askedAt) {
+    long ageNanos = timeline.now() - askedAt;
+    return gone.complete()
+        ? completedFuture(null)
+        : client
+            .call("a snapshot of query " + id, service -> service.snapshot(id))
+            .thenAccept(later ->
+                witness.see(
+                    new Observation.Vanished(gone, ageNanos, later.sequence() - 1 - gone.sequence())));
+  }
+
   private CompletableFuture<Void> fetch(
       String name, Function<Service, CompletableFuture<Answer>> request) {
     long askedAt = timeline.now();
@@ -140,6 +152,9 @@ final class Inquiry {
         .thenCompose(answer -> {
           long answeredAt = timeline.now();
           return read(client, answer)
+              .exceptionallyCompose(failure ->
+                  noteVanishing(answer, askedAt)
+                      .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
               .thenAccept(rows -> {
                 int shown = rows.values().stream().mapToInt(List::size).sum();
                 timeline.tell("%s: sequence %d, %d rows".formatted(name, answer.sequence(), shown));

@@ -28,6 +28,14 @@ public sealed interface Observation {
   record Fetched(Answer answer, Map<String, List<List<Value>>> rows, long askedAt, long answeredAt)
       implements Observation {}
 
+  /**
+   * The rows of a snapshot that had been handed out were said not to exist.
+   *
+   * @param ageNanos since it was asked for
+   * @param laterSnapshots at most this many had been taken since
+   */
+  record Vanished(Answer snapshot, long ageNanos, long laterSnapshots) implements Observation {}
+
   /** A request was refused for good. */
   record Refused(String request, String reason) implements Observation {}
 

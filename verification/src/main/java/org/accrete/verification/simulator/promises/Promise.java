@@ -15,7 +15,7 @@ public interface Promise {
         new FailsOnlyWithCause(),
         new AcknowledgedLoadsSurvive(),
         new CrashesCostUnderAMinute(),
-        new SnapshotsNeverRegress(),
+        new SnapshotsNeverRegress(), new SnapshotsStayReadable(),
         new EndingsAreFinal(),
         new RequestsTakeEffectOnce(),
         new FinishesOnceFaultsStop(),
