@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.QueryStatus;
 import org.accrete.cluster.api.QueryStatus.State;
@@ -29,9 +30,13 @@ final class Verdict {
     out.println("faults: " + tally(history.faults().stream().map(Fault::what)));
     out.println("loads: " + tally(history.all(Loaded.class).map(Verdict::outcome)));
     out.println("queries: " + tally(history.lives().stream().map(Verdict::outcome)));
+    out.println("complete: " + tally(complete(history).map(Verdict::kind)));
+    out.println(
+        "seconds that those took: " + spread(complete(history).mapToDouble(Verdict::seconds)));
     out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
     out.println("seconds that a query lost to a crash: " + spread(Costs.reported(history)));
     out.println("seconds from a crash to a new answer: " + spread(Costs.felt(history)));
+    out.println("seconds seen recovering: " + spread(Costs.watched(history)));
     boolean kept = true;
     for (Promise promise : Promise.all()) {
       List<String> breaches = promise.breaches(history).toList();
@@ -42,6 +47,19 @@ final class Verdict {
       kept &= breaches.isEmpty();
     }
     return kept;
+  }
+
+  private static Stream<Life> complete(History history) {
+    return history.lives().stream().filter(life -> life.endedAs(State.COMPLETE));
+  }
+
+  /** A query is named ANALYST-NUMBER-KIND.dl. */
+  private static String kind(Life life) {
+    return life.name().replaceAll("^\\w+-\\d+-|\\.dl$", "");
+  }
+
+  private static double seconds(Life life) {
+    return life.ending().orElseThrow().value().seconds();
   }
 
   private static String outcome(Loaded load) {
@@ -71,7 +89,11 @@ final class Verdict {
   }
 
   private static String spread(Stream<Costs.Cost> costs) {
-    double[] seconds = costs.mapToDouble(Costs.Cost::seconds).sorted().toArray();
+    return spread(costs.mapToDouble(Costs.Cost::seconds));
+  }
+
+  private static String spread(DoubleStream times) {
+    double[] seconds = times.sorted().toArray();
     int count = seconds.length;
     return count == 0
         ? "none"

@@ -141,7 +141,8 @@ final class Inquiry {
             .call("a snapshot of query " + id, service -> service.snapshot(id))
             .thenAccept(later ->
                 witness.see(
-                    new Observation.Vanished(gone, ageNanos, later.sequence() - 1 - gone.sequence())));
+                    new Observation.Vanished(
+                        gone, ageNanos, later.sequence() - 1 - gone.sequence())));
   }
 
   private CompletableFuture<Void> fetch(

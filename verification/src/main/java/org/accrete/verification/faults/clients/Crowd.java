@@ -15,7 +15,7 @@ import org.accrete.verification.faults.history.Event.Finished;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.Dice;
 
-/** Several analysts at work at once, and an onlooker who asks any node how things stand. */
+/** Several analysts and two specialists at once, and an onlooker who asks how things stand. */
 public final class Crowd {
   private static final Duration BETWEEN_GLANCES = Duration.ofMillis(400);
   private static final List<String> SIGHTS = List.of("cluster", "datasets", "cluster", "queries");
@@ -30,6 +30,10 @@ public final class Crowd {
   private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
   private final Thread onlooker;
 
+  private interface Job {
+    void workAt(Desk desk) throws IOException, InterruptedException;
+  }
+
   /** Starts them. The seed decides their work; the timing of a real cluster does the rest. */
   public Crowd(Target target, Recorder recorder, long seed, int size, long mostRows) {
     this.target = target;
@@ -38,10 +42,10 @@ public final class Crowd {
     this.wiretap = target.tap("operator", target.operatorToken(), recorder);
     this.operator = target.connect(wiretap, dice);
     for (int number = 0; number < size; number++) {
-      Desk desk = new Desk("s" + seed + "a" + number, target, operator, recorder, dice.fork());
-      unfinished.add(desk.analyst);
-      analysts.add(Thread.ofPlatform().daemon().start(() -> work(desk, mostRows)));
+      employ("s" + seed + "a" + number, desk -> new Analyst(desk, mostRows).work(closing));
     }
+    employ("s" + seed + "long", desk -> new Specialist(desk, mostRows).runMarathons(closing));
+    employ("s" + seed + "heavy", desk -> new Specialist(desk, mostRows).runDrills(closing));
     onlooker = Thread.ofPlatform().daemon().start(this::lookOn);
   }
 
@@ -72,9 +76,15 @@ public final class Crowd {
     analysts.forEach(Thread::interrupt);
   }
 
-  private void work(Desk desk, long mostRows) {
+  private void employ(String name, Job job) {
+    Desk desk = new Desk(name, target, operator, recorder, dice.fork());
+    unfinished.add(name);
+    analysts.add(Thread.ofPlatform().daemon().start(() -> work(desk, job)));
+  }
+
+  private void work(Desk desk, Job job) {
     try {
-      new Analyst(desk, mostRows).work(closing);
+      job.workAt(desk);
       unfinished.remove(desk.analyst);
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -26,6 +26,7 @@ final class Desk {
   private final Target target;
   private final Wiretap wiretap;
   private final Wiretap stranger;
+  private final Wiretap impostor;
   private final List<Client> clients = new ArrayList<>();
   private int names;
 
@@ -36,6 +37,7 @@ final class Desk {
     this.target = target;
     this.wiretap = target.tap(analyst, operator.token(analyst, null).token(), recorder);
     this.stranger = target.tap("stranger", operator.token("stranger", null).token(), recorder);
+    this.impostor = target.tap("impostor", forge(target.operatorToken()), recorder);
     for (int client = 0; client < CLIENTS; client++) {
       clients.add(target.connect(wiretap, dice));
     }
@@ -88,8 +90,18 @@ final class Desk {
     wiretap.glance(dice.pick(target.addresses()), "GET", path);
   }
 
-  /** Makes a request under another analyst's token. */
+  /** Makes a request under another analyst's token, and under a forged one. */
   void meddle(String method, String path) throws InterruptedException {
-    stranger.glance(dice.pick(target.addresses()), method, path);
+    String node = dice.pick(target.addresses());
+    stranger.glance(node, method, path);
+    impostor.glance(node, method, path);
+  }
+
+  /** Alters a character near the end, but not the last, which may have bits to spare. */
+  private static String forge(String token) {
+    char[] forged = token.toCharArray();
+    int place = forged.length - 5;
+    forged[place] = forged[place] == 'a' ? 'b' : 'a';
+    return new String(forged);
   }
 }

@@ -1,5 +1,7 @@
 package org.accrete.verification.faults.clients;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -40,11 +42,23 @@ record Inquiry(Desk desk, Question question, String name, String id) {
     if (desk.dice.chance(0.2)) {
       desk.meddle("POST", "queries/" + id + "/cancel");
     }
-    for (int left = desk.dice.between(1, MOST_SNAPSHOTS); left > 0 && snapshot(); left--) {
+    for (int left = desk.dice.between(1, MOST_SNAPSHOTS);
+        left > 0 && snapshot().isPresent();
+        left--) {
       for (String relation : question.expected().outputs().keySet()) {
         desk.glance(firstRow(relation));
       }
       Thread.sleep(desk.dice.magnitude(10, 3000));
+    }
+  }
+
+  /** Takes snapshots for as long as it runs, and after each goes back to any one of them. */
+  void watch() throws InterruptedException {
+    List<Read> taken = new ArrayList<>();
+    for (Optional<Read> read = snapshot(); read.isPresent(); read = snapshot()) {
+      taken.add(read.get());
+      Thread.sleep(desk.dice.magnitude(1000, 20_000));
+      glanceAt(desk.dice.pick(taken));
     }
   }
 
@@ -66,16 +80,21 @@ record Inquiry(Desk desk, Question question, String name, String id) {
     desk.delete(name, client -> client.forget(id));
   }
 
-  /** Whether the query is still in progress. */
-  private boolean snapshot() throws InterruptedException {
-    Optional<Read> read = desk.attempt(Event.Action.SNAPSHOT, name, this::takeSnapshot);
-    if (read.isEmpty() || read.get().complete()) {
-      return false;
+  /** Empty unless the query is still in progress. */
+  private Optional<Read> snapshot() throws InterruptedException {
+    Optional<Read> read =
+        desk.attempt(Event.Action.SNAPSHOT, name, this::takeSnapshot)
+            .filter(taken -> !taken.complete());
+    if (read.isPresent()) {
+      glanceAt(read.get());
     }
-    for (String relation : read.get().outputs().keySet().stream().limit(1).toList()) {
-      desk.glance(firstRow(relation) + "&snapshot=" + read.get().snapshot());
+    return read;
+  }
+
+  private void glanceAt(Read snapshot) throws InterruptedException {
+    for (String relation : snapshot.outputs().keySet().stream().limit(1).toList()) {
+      desk.glance(firstRow(relation) + "&snapshot=" + snapshot.snapshot());
     }
-    return true;
   }
 
   private Read takeSnapshot(Client client) {

@@ -1,5 +1,7 @@
 package org.accrete.verification.faults.promises;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.QueryStatus;
@@ -34,6 +36,30 @@ public final class Costs {
     return history.faults().stream()
         .filter(fault -> fault.kind() == Fault.Kind.CRASH)
         .flatMap(fault -> felt(history, fault).stream());
+  }
+
+  /** Each time for which a query was seen recovering or stalled, and never anything else. */
+  public static Stream<Cost> watched(History history) {
+    return history.lives().stream().flatMap(life -> watched(history, life));
+  }
+
+  private static Stream<Cost> watched(History history, Life life) {
+    List<Cost> costs = new ArrayList<>();
+    Seen<QueryStatus> first = null;
+    long last = 0;
+    for (Seen<QueryStatus> seen : life.statuses()) {
+      State state = seen.value().state();
+      if (state == State.RECOVERING || state == State.STALLED) {
+        first = first == null ? seen : first;
+        last = Math.max(seen.sent(), first.answered());
+      } else if (first != null) {
+        if (!history.suffered(first.sent(), last, UNBOUNDED)) {
+          costs.add(new Cost((last - first.answered()) / 1e3, life.name() + " " + first.where()));
+        }
+        first = null;
+      }
+    }
+    return costs.stream();
   }
 
   private static Stream<Cost> reported(History history, Life life) {

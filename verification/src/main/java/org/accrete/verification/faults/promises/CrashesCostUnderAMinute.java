@@ -9,7 +9,8 @@ final class CrashesCostUnderAMinute implements Promise {
 
   @Override
   public Stream<String> breaches(History history) {
-    return Stream.concat(Costs.reported(history), Costs.felt(history))
+    return Stream.of(Costs.reported(history), Costs.felt(history), Costs.watched(history))
+        .flatMap(costs -> costs)
         .filter(cost -> cost.seconds() > MOST_SECONDS)
         .map(cost -> "%.1f seconds were lost to %s".formatted(cost.seconds(), cost.what()));
   }

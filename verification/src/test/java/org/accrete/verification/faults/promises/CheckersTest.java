@@ -10,6 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.accrete.cluster.api.Json;
+import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Recorder;
@@ -62,6 +64,18 @@ class CheckersTest {
               "7000 GET datasets {'datasets':[]}"),
           new Forgery(CrashesCostUnderAMinute.class, "lost=2", "lost=61"),
           new Forgery(CrashesCostUnderAMinute.class, "6100 POST", "64000 POST"),
+          added(
+              CrashesCostUnderAMinute.class,
+"""
+Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
+8100 GET queries/3 {status id=3 name=o.dl state=recovering}
+69000 GET queries/3 {status id=3 name=o.dl state=recovering}
+69500 GET queries/3 {status id=3 name=o.dl state=complete}\
+"""),
+          added(
+              SnapshotsAreKept.class,
+              answered("vera", "GET", "queries/1/outputs/r?format=json&snapshot=1", 404)),
+          added(TokensAreRequired.class, answered("impostor", "DELETE", "datasets/d", 403)),
           new Forgery(QueriesNeverRestart.class, "recovering stages=1", "recovering stages=0"),
           new Forgery(SnapshotsAreLabelled.class, "2,'complete':false", "2,'complete':true"),
           new Forgery(SnapshotsAreLabelled.class, "{'complete':false", "{'complete':true"),
@@ -82,10 +96,7 @@ class CheckersTest {
               RefusesOnlyWithCause.class,
               "Refused {'begun':8100,'ended':8200,'action':'fetch','subject':'q.dl',"
                   + "'kind':'not_found','message':'gone'}"),
-          added(
-              WorkIsItsOwners.class,
-              "Exchange {'sent':1,'answered':2,'analyst':'stranger','node':'a:1',"
-                  + "'method':'DELETE','target':'datasets/d','request':'','status':200,'reply':''}"),
+          added(WorkIsItsOwners.class, answered("stranger", "DELETE", "datasets/d", 200)),
           new Forgery(FinishesOnceFaultsStop.class, LAST_STATUS, "state=running stages=1"),
           new Forgery(FinishesOnceFaultsStop.class, "'unfinished':[]", "'unfinished':['vera']"),
           new Forgery(RedundancyReturns.class, "pid=8 copies=0", "pid=8 copies=1"),
@@ -128,6 +139,11 @@ class CheckersTest {
 
   private static Forgery added(Class<? extends Promise> breaks, String line) {
     return new Forgery(breaks, END, line + "\n" + END);
+  }
+
+  private static String answered(String analyst, String method, String target, int status) {
+    return "Exchange "
+        + Json.text(new Exchange(8000, 8010, analyst, "a:1", method, target, "", status, ""));
   }
 
   private Set<Class<?>> broken(String shorthand, String fault) throws IOException {
