@@ -1,5 +1,6 @@
 package org.accrete.benchmarks;
 
+import org.accrete.cli.files.Folders;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -92,9 +93,9 @@ public final class Benchmark implements Callable<Integer> {
         for (Peer peer : peers(workload)) {
           Path output = temporary.scratch();
           peer.compete(question, input, output, 1 + settings.repeats, report);
-          Exchange.delete(output);
+          Folders.delete(output);
         }
-        Exchange.delete(input);
+        Folders.delete(input);
       }
     }
     report.finish(

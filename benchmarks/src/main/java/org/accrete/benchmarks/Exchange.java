@@ -65,13 +65,7 @@ final class Exchange {
     return answers;
   }
 
-  static void delete(Path folder) throws IOException {
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.delete(file);
-      }
-    }
-  }
+  
 
   private static Answer answer(RowSource source) {
     LongAdder rows = new LongAdder();

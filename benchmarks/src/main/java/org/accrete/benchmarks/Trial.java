@@ -1,5 +1,6 @@
 package org.accrete.benchmarks;
 
+import org.accrete.base.query.QueryState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -152,7 +153,7 @@ final class Trial {
   }
 
   private Run judge(QueryStatus status, Sort sort, String note) {
-    if (status.state() != QueryStatus.State.COMPLETE) {
+    if (status.state() != QueryState.COMPLETE) {
       return question.unfinished(Run.ACCRETE, sort, status.seconds(), status.reason() + " " + note);
     }
     Map<String, Answer> answers = new TreeMap<>();

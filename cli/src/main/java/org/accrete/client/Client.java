@@ -2,6 +2,7 @@ package org.accrete.client;
 
 import static org.accrete.client.Connection.escape;
 
+import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -112,7 +113,7 @@ public final class Client {
         // The one node that the user named may be the one that is lost.
         connection.survey();
       }
-      if (status.state() == QueryStatus.State.STALLED) {
+      if (status.state() == QueryState.STALLED) {
         // It may only look so from this node's side of a partition.
         turn++;
       }

@@ -2,6 +2,7 @@ package org.accrete.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import org.accrete.base.query.QueryState;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -50,7 +51,7 @@ class ApiTest {
       String id = nodes.post(1, "/api/v1/queries", submission, QueryStatus.class).id();
       assertEquals(id, nodes.post(2, "/api/v1/queries", submission, QueryStatus.class).id());
       QueryStatus status = nodes.get(3, "/api/v1/queries/" + id + "?wait=60", QueryStatus.class);
-      assertEquals(QueryStatus.State.COMPLETE, status.state(), status.reason());
+      assertEquals(QueryState.COMPLETE, status.state(), status.reason());
       assertEquals(Map.of("edge", (long) CHAIN), status.sizes());
 
       String leader =

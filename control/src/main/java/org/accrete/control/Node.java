@@ -1,5 +1,6 @@
 package org.accrete.control;
 
+import org.accrete.base.world.Mailbox;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;

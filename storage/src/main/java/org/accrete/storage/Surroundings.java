@@ -1,5 +1,6 @@
 package org.accrete.storage;
 
+import org.accrete.base.world.Mailbox;
 import java.io.IOException;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,8 +29,7 @@ final class Surroundings {
   private final Scheduler scheduler;
   private final Network network;
   private final Chunking chunking;
-  private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
-  private volatile Runnable waker = () -> {};
+  private final Mailbox mailbox = new Mailbox();
 
   Surroundings(NodeId self, Scheduler scheduler, Network network, Chunking chunking) {
     this.chunking = chunking;
@@ -39,8 +39,7 @@ final class Surroundings {
   }
 
   void start(Agent agent) {
-    waker = scheduler.start("storage", agent);
-    waker.run();
+    mailbox.open(scheduler, "storage", agent);
   }
 
   NodeId self() {
@@ -65,16 +64,11 @@ final class Surroundings {
 
   /** Has the agent run an event. Safe for any thread; each caller bounds what it posts. */
   void post(Runnable event) {
-    mailbox.add(event);
-    waker.run();
+    mailbox.execute(event);
   }
 
   int runPosted(int limit) {
-    int ran = 0;
-    for (Runnable event; ran < limit && (event = mailbox.poll()) != null; ran++) {
-      event.run();
-    }
-    return ran;
+    return mailbox.run(limit);
   }
 
   /** Runs the errand off the agent's thread, and then one of the two outcomes on it. */

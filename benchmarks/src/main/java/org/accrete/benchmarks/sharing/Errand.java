@@ -1,5 +1,6 @@
 package org.accrete.benchmarks.sharing;
 
+import org.accrete.base.query.QueryState;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
@@ -44,7 +45,7 @@ record Errand(String program, String dataset, List<String> facts, Answer expecte
             TIME_LIMIT_SECONDS,
             null);
     QueryStatus status = client.await(client.submit(submission).id(), _ -> {});
-    if (status.state() != QueryStatus.State.COMPLETE) {
+    if (status.state() != QueryState.COMPLETE) {
       throw new Failure(Failure.FAILED, status.reason() + ":\n" + program);
     }
     return status;

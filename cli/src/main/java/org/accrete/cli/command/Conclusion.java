@@ -1,5 +1,6 @@
 package org.accrete.cli.command;
 
+import org.accrete.base.query.QueryState;
 import java.io.IOException;
 import java.util.Set;
 import org.accrete.cli.files.OutputFiles;
@@ -23,7 +24,7 @@ record Conclusion(Client client, Terminal terminal, QueryStatus status) {
   }
 
   boolean complete() {
-    return status.state() == QueryStatus.State.COMPLETE;
+    return status.state() == QueryState.COMPLETE;
   }
 
   void write(OutputFiles files, OutputFiles.Content content) throws IOException {

@@ -1,5 +1,6 @@
 package org.accrete.cli.command;
 
+import org.accrete.base.query.QueryState;
 import java.io.IOException;
 import org.accrete.cli.files.OutputFiles;
 import org.accrete.cli.terminal.Failure;
@@ -26,7 +27,7 @@ final class FetchCommand extends Subcommand {
     Client client = connect();
     Conclusion conclusion = new Conclusion(client, terminal(), client.status(query));
     if (!conclusion.complete()) {
-      QueryStatus.State state = conclusion.status().state();
+      QueryState state = conclusion.status().state();
       throw new Failure(
           Failure.FAILED,
           "only a complete query can be fetched. "

@@ -1,5 +1,6 @@
 package org.accrete.cli.local;
 
+import org.accrete.cli.files.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ public final class TemporaryCluster implements Closeable {
 
   public TemporaryCluster() throws IOException {
     cleanUps.push(Ports::forgetDeletedClusters);
-    cleanUps.push(this::deleteFolder);
+    cleanUps.push(() -> Folders.delete(folder));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
@@ -71,11 +72,5 @@ public final class TemporaryCluster implements Closeable {
     cleanUps.push(cleanUp);
   }
 
-  private void deleteFolder() throws IOException {
-    try (Stream<Path> files = Files.walk(folder)) {
-      for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-        Files.deleteIfExists(file);
-      }
-    }
-  }
+  
 }

@@ -1,12 +1,13 @@
 package org.accrete.cli.terminal;
 
+import org.accrete.base.query.QueryState;
 import java.util.function.Consumer;
 import org.accrete.cluster.api.QueryStatus;
 
 /** Shows a query's progress. Changes of state and faults get lines that stay on the screen. */
 public final class QueryWatcher implements Consumer<QueryStatus> {
   private final Terminal terminal;
-  private QueryStatus.State state = QueryStatus.State.RUNNING;
+  private QueryState state = QueryState.RUNNING;
   private int recoveries;
 
   public QueryWatcher(Terminal terminal) {
@@ -18,7 +19,7 @@ public final class QueryWatcher implements Consumer<QueryStatus> {
     for (; recoveries < status.recoveries().size(); recoveries++) {
       terminal.note("Fault: " + status.recoveries().get(recoveries).cause());
     }
-    boolean briefQueue = status.state() == QueryStatus.State.QUEUED && status.seconds() < 1;
+    boolean briefQueue = status.state() == QueryState.QUEUED && status.seconds() < 1;
     if (status.state() == state || briefQueue) {
       terminal.progress(Reports.headline(status).lines().findFirst().orElseThrow());
     } else {

@@ -2,6 +2,7 @@ package org.accrete.cli.terminal;
 
 import static java.util.stream.Collectors.joining;
 
+import org.accrete.base.query.QueryState;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -127,7 +128,7 @@ public final class Reports {
     String line =
         "Query "
             + query.id()
-            + (query.state() == QueryStatus.State.FAILED ? " " : " is ")
+            + (query.state() == QueryState.FAILED ? " " : " is ")
             + word(query.state())
             + " after "
             + Units.seconds(query.seconds());

@@ -1,5 +1,6 @@
 package org.accrete.cluster.api;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -15,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  */
 public record QueryStatus(
     String id,
-    State state,
+    QueryState state,
     @Nullable String reason,
     double seconds,
     long tuplesJoined,
@@ -30,21 +31,7 @@ public record QueryStatus(
     @Nullable Running progress,
     List<Stage> stages) {
 
-  /** Where a query is in its life. */
-  public enum State {
-    QUEUED,
-    RUNNING,
-    RECOVERING,
-    STALLED,
-    COMPLETE,
-    FAILED,
-    CANCELLED;
-
-    /** Whether the state can no longer change. */
-    public boolean ended() {
-      return this == COMPLETE || this == FAILED || this == CANCELLED;
-    }
-  }
+  
 
   /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
   public record Recovery(String cause, double lostSeconds, double atSeconds) {}

@@ -3,6 +3,7 @@ package org.accrete.cluster.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.cluster.routes.Futures.await;
 
+import org.accrete.base.query.QueryState;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -73,7 +74,7 @@ final class Metrics {
 
   private static void queries(Page page, List<QueryStatus> queries) {
     page.byState(
-        "queries", QueryStatus.State.values(), queries.stream().map(QueryStatus::state).toList());
+        "queries", QueryState.values(), queries.stream().map(QueryStatus::state).toList());
     page.one(
         "query_tuples_joined",
         "Tuples joined by the queries on record",

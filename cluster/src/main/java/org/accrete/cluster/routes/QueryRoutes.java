@@ -2,6 +2,7 @@ package org.accrete.cluster.routes;
 
 import static org.accrete.cluster.routes.Futures.await;
 
+import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -98,7 +99,7 @@ final class QueryRoutes {
   }
 
   private QueryStatus view(org.accrete.control.api.QueryStatus status) {
-    boolean complete = status.state() == org.accrete.control.api.QueryStatus.State.COMPLETE;
+    boolean complete = status.state() == QueryState.COMPLETE;
     return QueryViews.status(
         status, complete ? Optional.of(answers.result(status.id())) : Optional.empty());
   }

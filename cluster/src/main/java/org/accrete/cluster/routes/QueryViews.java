@@ -25,7 +25,7 @@ final class QueryViews {
     }
     return new QueryStatus(
         Long.toString(status.id()),
-        QueryStatus.State.valueOf(status.state().name()),
+        status.state(),
         status.reason().isEmpty() ? null : status.reason(),
         status.seconds(),
         status.tuplesJoined(),

@@ -1,5 +1,6 @@
 package org.accrete.control.api;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.engine.port.Progress;
@@ -21,7 +22,7 @@ public record QueryStatus(
     String programName,
     Optional<String> dataset,
     long submittedAtMillis,
-    State state,
+    QueryState state,
     String reason,
     double seconds,
     long tuplesJoined,
@@ -30,20 +31,7 @@ public record QueryStatus(
     List<Output> outputs,
     List<Stage> stages) {
 
-  /** Only the last three are final. */
-  public enum State {
-    QUEUED,
-    RUNNING,
-    RECOVERING,
-    STALLED,
-    COMPLETE,
-    FAILED,
-    CANCELLED;
-
-    public boolean ended() {
-      return compareTo(COMPLETE) >= 0;
-    }
-  }
+  
 
   /**
    * One fault that the query met.

@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,7 +37,7 @@ final class Endings {
   }
 
   /** Ends the query with no answer. */
-  void stop(Run run, QueryStatus.State ending, String reason) {
+  void stop(Run run, QueryState ending, String reason) {
     state.find(Stage.class, run.id()).ifPresent(stage -> stages.end(run, stage, false));
     state.all(Shown.class, run.id()).forEach(journal::remove);
     end(run, ending, reason, Map.of());
@@ -51,7 +52,7 @@ final class Endings {
       try {
         datasets.checkAddition(submission.caller(), saveAs.get(), submission.outputs(), false);
       } catch (Refusal taken) {
-        stop(run, QueryStatus.State.FAILED, taken.getMessage());
+        stop(run, QueryState.FAILED, taken.getMessage());
         return;
       }
       List<Long> saved =
@@ -60,10 +61,10 @@ final class Endings {
     } else {
       answers.values().forEach(table -> journal.put(new Description(Stages.withoutSample(table))));
     }
-    end(run, QueryStatus.State.COMPLETE, "", tables);
+    end(run, QueryState.COMPLETE, "", tables);
   }
 
-  private void end(Run run, QueryStatus.State ending, String reason, Map<String, Long> answers) {
+  private void end(Run run, QueryState ending, String reason, Map<String, Long> answers) {
     histories.recovered(run);
     Showing showing = state.get(Showing.class, run.id());
     journal.announce(

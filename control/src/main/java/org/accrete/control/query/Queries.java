@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -124,7 +125,7 @@ public final class Queries {
     caller.mustOwn(submission(query).caller().analyst(), "query " + query);
     runs.find(query)
         .ifPresent(
-            run -> runs.stop(run, QueryStatus.State.CANCELLED, "cancelled by " + caller.analyst()));
+            run -> runs.stop(run, QueryState.CANCELLED, "cancelled by " + caller.analyst()));
     return status(query);
   }
 

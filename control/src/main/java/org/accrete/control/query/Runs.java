@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -88,7 +89,7 @@ final class Runs {
     runs.put(query, new Run(submission, CompletableFuture.completedFuture(compiled)));
   }
 
-  void stop(Run run, QueryStatus.State ending, String reason) {
+  void stop(Run run, QueryState ending, String reason) {
     endings.stop(run, ending, reason);
     runs.remove(run.id());
   }
@@ -107,7 +108,7 @@ final class Runs {
         String where = stage.map(running -> " in " + running.plan().title()).orElse("");
         stop(
             run,
-            QueryStatus.State.FAILED,
+            QueryState.FAILED,
             "the time limit of "
                 + limitMillis / 1e3
                 + " s passed"
@@ -173,7 +174,7 @@ final class Runs {
     CompletableFuture<?> awaited = planning == null ? run.compiled : planning.next();
     if (awaited.isCompletedExceptionally()) {
       String problem = Refusal.of(awaited.exceptionNow()).getMessage();
-      stop(run, QueryStatus.State.FAILED, "the query could not be planned: " + problem);
+      stop(run, QueryState.FAILED, "the query could not be planned: " + problem);
     } else if (!seating.prepare()) {
       run.waiting = "the cluster is still forming";
     } else if (awaited.isDone() && (planning == null || isStale(planning))) {
@@ -187,7 +188,7 @@ final class Runs {
       switch (planning.next().resultNow()) {
         case Next.Run next -> start(run, next);
         case Next.Done(Map<String, Table> answers) -> complete(run, answers);
-        case Next.Fail(String reason) -> stop(run, QueryStatus.State.FAILED, reason);
+        case Next.Fail(String reason) -> stop(run, QueryState.FAILED, reason);
       }
     }
   }

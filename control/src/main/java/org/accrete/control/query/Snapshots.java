@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,7 +119,7 @@ final class Snapshots {
             .orElseThrow(() ->
                 Refusal.failed(
                     "query " + query + " is not complete; wait for it, or take a snapshot"));
-    if (ending.state() != QueryStatus.State.COMPLETE) {
+    if (ending.state() != QueryState.COMPLETE) {
       throw Refusal.failed("query " + query + " has no answer: " + ending.reason());
     }
     return answer(submission, true, ending.sequence(), ending.answers());

@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.base.query.QueryState;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
@@ -40,7 +41,7 @@ record StageDecisions(Stages stages, Runs runs, Snapshots snapshots, Consumer<St
   public void failed(long id, long epoch, String reason) {
     stages
         .current(id, epoch)
-        .ifPresent(stage -> runs.stop(run(stage), QueryStatus.State.FAILED, reason));
+        .ifPresent(stage -> runs.stop(run(stage), QueryState.FAILED, reason));
   }
 
   @Override

@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,7 +15,7 @@ import org.accrete.control.state.Submission;
 
 /** Describes queries to clients. */
 final class Statuses {
-  private record Condition(QueryStatus.State state, String reason) {}
+  private record Condition(QueryState state, String reason) {}
 
   private final Journal journal;
   private final Catalogue state;
@@ -71,15 +72,15 @@ final class Statuses {
   private Condition condition(Run run, History history) {
     Optional<String> stall = losses.stall(run);
     if (stall.isPresent()) {
-      return new Condition(QueryStatus.State.STALLED, stall.get());
+      return new Condition(QueryState.STALLED, stall.get());
     }
     if (history.stages().isEmpty() || (run.turnedBack && !run.admitted)) {
-      return new Condition(QueryStatus.State.QUEUED, run.waiting);
+      return new Condition(QueryState.QUEUED, run.waiting);
     }
     return history
         .openSetback()
-        .map(setback -> new Condition(QueryStatus.State.RECOVERING, setback.cause()))
-        .orElse(new Condition(QueryStatus.State.RUNNING, run.waiting));
+        .map(setback -> new Condition(QueryState.RECOVERING, setback.cause()))
+        .orElse(new Condition(QueryState.RUNNING, run.waiting));
   }
 
   private static boolean isOutput(Submission submission, String relation) {

@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import org.accrete.base.query.QueryState;
 import java.util.Map;
 import org.accrete.control.api.QueryStatus;
 
@@ -11,7 +12,7 @@ import org.accrete.control.api.QueryStatus;
  */
 public record Ending(
     long query,
-    QueryStatus.State state,
+    QueryState state,
     String reason,
     long atMillis,
     Map<String, Long> answers,

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -85,7 +86,7 @@ class SweeperTest {
       journal.put(new Submission(query, ada, request, began, 0, Map.of(), List.of()));
       journal.put(History.empty(query));
       journal.put(new Contents(query, List.of()));
-      journal.put(new Ending(query, QueryStatus.State.COMPLETE, "", journal.millis(), answers, 1));
+      journal.put(new Ending(query, QueryState.COMPLETE, "", journal.millis(), answers, 1));
     }
     return queries;
   }

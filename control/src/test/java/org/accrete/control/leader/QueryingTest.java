@@ -7,6 +7,7 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +77,7 @@ class QueryingTest {
         engine.sealed(
             stage.id(), epoch, cluster.written(stage, stage.id(), 5, _ -> true), Set.of()));
     assertEquals(stage.id(), stage(query).id());
-    assertEquals(QueryStatus.State.RECOVERING, cluster.status(query).state());
+    assertEquals(QueryState.RECOVERING, cluster.status(query).state());
     assertEquals("node n0003:1 died", finish(query).recoveries().getFirst().cause());
   }
 
@@ -84,12 +85,12 @@ class QueryingTest {
   void aQueryIsCompleteOnlyOnceItsAnswerIsOnTwoHosts() {
     long query = submit(ADA, request(REACH));
     cluster.lacking.addAll(outputStage(query).openTables().boxed().toList());
-    assertEquals(QueryStatus.State.RUNNING, finish(query).state());
+    assertEquals(QueryState.RUNNING, finish(query).state());
     assertEquals(Refusal.Kind.FAILED, cluster.refusal(new Request.FindResult(query)).kind());
     cluster.lacking.clear();
     cluster.lacking.add(edges);
     cluster.pass(50);
-    assertEquals(QueryStatus.State.COMPLETE, cluster.status(query).state());
+    assertEquals(QueryState.COMPLETE, cluster.status(query).state());
   }
 
   @Test
@@ -102,7 +103,7 @@ class QueryingTest {
     cluster.ask(new Request.Cancel(ADA, first), Reply.Queries.class);
     int withIndex = finish(second).stages().size();
     assertTrue(finish(third).stages().size() < withIndex);
-    assertEquals(QueryStatus.State.CANCELLED, cluster.status(first).state());
+    assertEquals(QueryState.CANCELLED, cluster.status(first).state());
   }
 
   @Test
@@ -113,10 +114,10 @@ class QueryingTest {
     cluster.unavailable.add(edges);
     cluster.pass(100);
     assertEquals(build, stage(query).plan().title());
-    assertEquals(QueryStatus.State.STALLED, cluster.status(query).state());
+    assertEquals(QueryState.STALLED, cluster.status(query).state());
     assertTrue(cluster.status(query).reason().contains("edge in data set sky"));
     cluster.unavailable.clear();
-    assertEquals(QueryStatus.State.COMPLETE, finish(query).state());
+    assertEquals(QueryState.COMPLETE, finish(query).state());
   }
 
   @Test
@@ -125,7 +126,7 @@ class QueryingTest {
     long waiting = submit(BOB, request(REACH));
     cluster.unavailable.add(edges);
     cluster.pass(100);
-    assertEquals(QueryStatus.State.STALLED, cluster.status(waiting).state());
+    assertEquals(QueryState.STALLED, cluster.status(waiting).state());
   }
 
   @Test
@@ -133,7 +134,7 @@ class QueryingTest {
     long query = submit(ADA, request(REACH));
     cluster.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
     cluster.pass(1_000);
-    assertEquals(QueryStatus.State.COMPLETE, finish(query).state());
+    assertEquals(QueryState.COMPLETE, finish(query).state());
     cluster.pass(1_000);
     assertEquals(1, cluster.state().count(Contents.class));
     cluster.pass(Duration.ofDays(8).toMillis());
@@ -165,7 +166,7 @@ class QueryingTest {
             new QueryRequest(
                 "t", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.empty(), 2_000, 0));
     cluster.pass(3_000);
-    assertEquals(QueryStatus.State.FAILED, cluster.status(query).state());
+    assertEquals(QueryState.FAILED, cluster.status(query).state());
     assertEquals(0, cluster.state().count(Stage.class));
   }
 
@@ -174,14 +175,14 @@ class QueryingTest {
     finish(submit(ADA, request(REACH)));
     String scan = REACH.replace("reach(x), edge(x, y)", "edge(x, y), x < y");
     List<Long> adas = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(scan))).toList();
-    assertEquals(QueryStatus.State.RUNNING, cluster.status(submit(BOB, request(scan))).state());
+    assertEquals(QueryState.RUNNING, cluster.status(submit(BOB, request(scan))).state());
     long bobs = submit(BOB, request(scan));
-    assertEquals(QueryStatus.State.QUEUED, cluster.status(bobs).state());
-    assertEquals(QueryStatus.State.COMPLETE, finish(submit(ADA, request(REACH))).state());
+    assertEquals(QueryState.QUEUED, cluster.status(bobs).state());
+    assertEquals(QueryState.COMPLETE, finish(submit(ADA, request(REACH))).state());
     finish(adas.getFirst());
     finish(adas.get(1));
-    assertEquals(QueryStatus.State.RUNNING, cluster.status(bobs).state());
-    assertEquals(QueryStatus.State.QUEUED, cluster.status(adas.get(8)).state());
+    assertEquals(QueryState.RUNNING, cluster.status(bobs).state());
+    assertEquals(QueryState.QUEUED, cluster.status(adas.get(8)).state());
   }
 
   @Test
@@ -196,8 +197,8 @@ class QueryingTest {
                 0, Progress.Phase.RUNNING, false, 0, 0, 0, List.of(), List.of(), List.of(), heavy));
     cluster.pass(50);
     assertEquals(8, cluster.state().count(Stage.class));
-    assertEquals(QueryStatus.State.QUEUED, cluster.status(queries.getLast()).state());
-    queries.forEach(query -> assertEquals(QueryStatus.State.COMPLETE, finish(query).state()));
+    assertEquals(QueryState.QUEUED, cluster.status(queries.getLast()).state());
+    queries.forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
   }
 
   @Test

@@ -30,6 +30,8 @@ public final class Assignment {
   final Symbols symbols;
   final List<Inbox> inboxes;
   private final int[] workerOf;
+  private final int[] owners;
+  private final boolean mayFire;
 
   /**
    * {@code wakers} has one entry for each worker; {@code before} is this stage's last assignment.
@@ -44,13 +46,19 @@ public final class Assignment {
     this.order = order;
     blueprint = before == null ? new Blueprint(order.plan()) : before.blueprint;
     symbols = before == null ? new Symbols() : before.symbols;
+
     if (before != null && before.epoch() == orders.epoch()) {
       inboxes = before.inboxes;
       workerOf = before.workerOf;
+      owners = before.owners;
     } else {
       inboxes = wakers.stream().map(wake -> new Inbox(blueprint.channels(), wake)).toList();
       workerOf = deal(self, before);
+      owners = ownersAmongMembers(orders);
     }
+    mayFire =
+        order.rewinds().getLast().epoch() == orders.epoch()
+            && Arrays.stream(owners).noneMatch(owner -> owner == ELSEWHERE);
   }
 
   public long epoch() {
@@ -72,12 +80,15 @@ public final class Assignment {
 
   /** Whether this epoch's rewind has been committed, and every partition has an owner in it. */
   boolean mayFire() {
-    return order.rewinds().getLast().epoch() == epoch()
-        && Arrays.stream(owners()).noneMatch(owner -> owner == ELSEWHERE);
+    return mayFire;
   }
 
-  /** Each partition's owner, by its place among the members. */
+  /** Each partition's owner, by its place among the members. To be read only. */
   int[] owners() {
+    return owners;
+  }
+
+  private static int[] ownersAmongMembers(Orders orders) {
     Map<NodeId, Integer> places = new HashMap<>();
     orders.members().forEach(member -> places.put(member, places.size()));
     return orders.placement().stream()

@@ -1,5 +1,6 @@
 package org.accrete.verification.faults;
 
+import org.accrete.base.query.QueryState;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
@@ -8,7 +9,6 @@ import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Loaded;
 import org.accrete.verification.faults.history.Event.Read;
@@ -50,7 +50,7 @@ final class Verdict {
   }
 
   private static Stream<Life> complete(History history) {
-    return history.lives().stream().filter(life -> life.endedAs(State.COMPLETE));
+    return history.lives().stream().filter(life -> life.endedAs(QueryState.COMPLETE));
   }
 
   /** A query is named ANALYST-NUMBER-KIND.dl. */
@@ -75,7 +75,7 @@ final class Verdict {
       return life.statuses().isEmpty() ? "refused" : "unended";
     }
     QueryStatus status = life.ending().get().value();
-    if (status.state() == State.FAILED) {
+    if (status.state() == QueryState.FAILED) {
       return life.asked().expected().failure() == null ? "failed" : "failed as it must";
     }
     String state = status.state().name().toLowerCase(Locale.ROOT);

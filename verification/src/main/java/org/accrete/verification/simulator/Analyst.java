@@ -2,6 +2,7 @@ package org.accrete.verification.simulator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -104,7 +105,7 @@ final class Analyst {
         .map(sequel ->
             ask(example, request(Optional.of(saved)))
                 .thenCompose(state ->
-                    state == QueryStatus.State.COMPLETE
+                    state == QueryState.COMPLETE
                         ? ask(sequel, QueryRequest.of(requestId(), sequel.text(), saved))
                         : completedFuture(state))
                 .thenAccept(_ -> {}))
@@ -127,7 +128,7 @@ final class Analyst {
             0));
   }
 
-  private CompletableFuture<QueryStatus.State> ask(Example asked, QueryRequest request) {
+  private CompletableFuture<QueryState> ask(Example asked, QueryRequest request) {
     return submit(request)
         .thenCompose(status -> {
           timeline.tell(

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -44,7 +45,7 @@ final class Inquiry {
   }
 
   /** Says how the query ended. */
-  CompletableFuture<QueryStatus.State> pursue(Caller caller) {
+  CompletableFuture<QueryState> pursue(Caller caller) {
     List<CompletableFuture<?>> doings = new ArrayList<>();
     for (int watchers = dice.oneOf(0, 0, 1, 1, 2); watchers > 0; watchers--) {
       doings.add(takeSnapshots(dice.magnitude(20 * MILLISECOND, SECOND), 8));
@@ -60,7 +61,7 @@ final class Inquiry {
 
   /** Fetches the result, if there is one. */
   CompletableFuture<Void> fetchResult() {
-    return last.state() != QueryStatus.State.COMPLETE
+    return last.state() != QueryState.COMPLETE
         ? completedFuture(null)
         : fetch("the result of query " + id, service -> service.result(id));
   }

@@ -1,5 +1,6 @@
 package org.accrete.verification.faults.clients;
 
+import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +12,6 @@ import org.accrete.client.Meter;
 import org.accrete.client.Pages;
 import org.accrete.cluster.api.Output;
 import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.cluster.api.Snapshot;
 import org.accrete.cluster.api.Submission;
 import org.accrete.language.Compiler;
@@ -70,7 +70,7 @@ record Inquiry(Desk desk, Question question, String name, String id) {
   Optional<QueryStatus> conclude() {
     Optional<QueryStatus> complete =
         desk.attempt(Event.Action.FOLLOW, name, client -> client.await(id, _ -> {}))
-            .filter(status -> status.state() == State.COMPLETE);
+            .filter(status -> status.state() == QueryState.COMPLETE);
     complete.ifPresent(
         status -> desk.attempt(Event.Action.FETCH, name, client -> fetch(client, status)));
     return complete;

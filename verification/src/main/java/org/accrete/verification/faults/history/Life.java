@@ -1,9 +1,9 @@
 package org.accrete.verification.faults.history;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Asked;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Read;
@@ -24,7 +24,7 @@ public record Life(Asked asked, List<Seen<QueryStatus>> statuses, List<Read> rea
     return statuses.stream().filter(seen -> seen.value().state().ended()).findFirst();
   }
 
-  public boolean endedAs(State state) {
+  public boolean endedAs(QueryState state) {
     return ending().filter(seen -> seen.value().state() == state).isPresent();
   }
 

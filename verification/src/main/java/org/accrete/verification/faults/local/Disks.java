@@ -1,5 +1,6 @@
 package org.accrete.verification.faults.local;
 
+import org.accrete.cli.files.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
@@ -15,21 +16,17 @@ final class Disks {
 
   private Disks() {}
 
-  static void wipe(Path folder) throws IOException {
-    for (Path path : contents(folder).reversed()) {
-      Files.delete(path);
-    }
-  }
+  
 
   static void copy(Path from, Path to) throws IOException {
-    for (Path path : contents(from)) {
+    for (Path path : Folders.tree(from)) {
       Files.copy(path, to.resolve(from.relativize(path)));
     }
   }
 
   /** Overwrites a few bytes in some of the files, and cuts others short. */
   static void corrupt(Path folder, Dice dice) throws IOException {
-    for (Path path : contents(folder)) {
+    for (Path path : Folders.tree(folder)) {
       if (Files.isRegularFile(path) && Files.size(path) > 0 && dice.chance(0.3)) {
         try (RandomAccessFile file = new RandomAccessFile(path.toFile(), "rw")) {
           long place = Math.floorMod(dice.bits(), file.length());
@@ -46,13 +43,5 @@ final class Disks {
     }
   }
 
-  /** Each folder comes before what it holds. */
-  private static List<Path> contents(Path folder) throws IOException {
-    if (!Files.exists(folder)) {
-      return List.of();
-    }
-    try (Stream<Path> paths = Files.walk(folder)) {
-      return paths.sorted().toList();
-    }
-  }
+  
 }

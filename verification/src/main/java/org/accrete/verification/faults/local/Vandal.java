@@ -1,5 +1,6 @@
 package org.accrete.verification.faults.local;
 
+import org.accrete.cli.files.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -81,7 +82,7 @@ public final class Vandal {
 
   /** Copies the nodes' logs to a folder that outlasts the cluster. */
   public void keepLogs(Path folder) throws IOException {
-    Disks.wipe(folder);
+    Folders.delete(folder);
     Disks.copy(cluster.folder().path().resolve("logs"), folder);
   }
 
@@ -113,9 +114,9 @@ public final class Vandal {
     Processes.kill(victims);
     Path disk = Path.of(victims.getFirst().dataDir());
     if (blow == Blow.EMPTY_DISK || blow == Blow.OLD_DISK) {
-      Disks.wipe(disk);
+      Folders.delete(disk);
       Disks.copy(backup, disk);
-      Disks.wipe(backup);
+      Folders.delete(backup);
     } else if (blow == Blow.CORRUPT_DISK) {
       Disks.corrupt(disk, dice.fork());
     }

@@ -1,12 +1,12 @@
 package org.accrete.verification.faults.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.Output;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.Expectation;
 import org.accrete.verification.faults.history.History;
@@ -26,7 +26,7 @@ final class CompleteMeansExact implements Promise {
     Stream<Map<String, Answer>> announced =
         life.statuses().stream()
             .map(Seen::value)
-            .filter(status -> status.state() == State.COMPLETE)
+            .filter(status -> status.state() == QueryState.COMPLETE)
             .map(status -> answers(status.outputs(), CompleteMeansExact::answer));
     Stream<Map<String, Answer>> received =
         life.reads().stream()

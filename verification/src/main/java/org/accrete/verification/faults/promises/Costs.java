@@ -1,11 +1,11 @@
 package org.accrete.verification.faults.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
@@ -48,8 +48,8 @@ public final class Costs {
     Seen<QueryStatus> first = null;
     long last = 0;
     for (Seen<QueryStatus> seen : life.statuses()) {
-      State state = seen.value().state();
-      if (state == State.RECOVERING || state == State.STALLED) {
+      QueryState state = seen.value().state();
+      if (state == QueryState.RECOVERING || state == QueryState.STALLED) {
         first = first == null ? seen : first;
         last = Math.max(seen.sent(), first.answered());
       } else if (first != null) {
@@ -81,7 +81,7 @@ public final class Costs {
     long end = history.all(Exchange.class).mapToLong(Exchange::answered).max().orElse(0);
     long resumed =
         history.lives().stream()
-            .filter(life -> life.asked().at() > crash.begun() && life.endedAs(State.COMPLETE))
+            .filter(life -> life.asked().at() > crash.begun() && life.endedAs(QueryState.COMPLETE))
             .flatMap(life -> life.ending().stream())
             .mapToLong(Seen::answered)
             .min()

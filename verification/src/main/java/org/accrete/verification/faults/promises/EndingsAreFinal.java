@@ -1,8 +1,8 @@
 package org.accrete.verification.faults.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;
 import org.accrete.verification.faults.history.Seen;
@@ -16,7 +16,7 @@ final class EndingsAreFinal implements Promise {
   }
 
   private static Stream<String> breaches(Life life, Seen<QueryStatus> ending) {
-    State ended = ending.value().state();
+    QueryState ended = ending.value().state();
     return life.statuses().stream()
         .filter(seen -> seen.value().state() != ended)
         .filter(seen -> seen.value().state().ended() || seen.sent() > ending.answered())

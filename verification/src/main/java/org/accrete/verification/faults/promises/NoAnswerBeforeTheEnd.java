@@ -1,9 +1,9 @@
 package org.accrete.verification.faults.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.Output;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;
 import org.accrete.verification.faults.history.Seen;
@@ -25,7 +25,7 @@ final class NoAnswerBeforeTheEnd implements Promise {
             .min()
             .orElse(Long.MAX_VALUE);
     return life.statuses().stream()
-        .filter(seen -> seen.value().state() != State.COMPLETE)
+        .filter(seen -> seen.value().state() != QueryState.COMPLETE)
         .filter(seen -> !seen.value().outputs().isEmpty() || seen.sent() > firstPage)
         .map(seen ->
             "%s had given out an answer, but was %s %s"

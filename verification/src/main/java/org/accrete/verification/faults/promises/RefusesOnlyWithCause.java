@@ -1,8 +1,8 @@
 package org.accrete.verification.faults.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.Problem;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Refused;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;
@@ -39,7 +39,7 @@ final class RefusesOnlyWithCause implements Promise {
   }
 
   private static boolean hadComeToNothing(Life life, long time) {
-    return (life.endedAs(State.FAILED) || life.endedAs(State.CANCELLED))
+    return (life.endedAs(QueryState.FAILED) || life.endedAs(QueryState.CANCELLED))
         && life.statuses().stream()
             .allMatch(seen -> seen.sent() <= time || seen.value().state().ended());
   }

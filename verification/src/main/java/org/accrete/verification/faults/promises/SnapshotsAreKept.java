@@ -1,10 +1,10 @@
 package org.accrete.verification.faults.promises;
 
+import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;
@@ -24,7 +24,7 @@ final class SnapshotsAreKept implements Promise {
             .filter(page -> page.status() == NOT_FOUND && page.target().contains("&snapshot="))
             .toList();
     return history.lives().stream()
-        .filter(life -> !life.endedAs(State.FAILED) && !life.endedAs(State.CANCELLED))
+        .filter(life -> !life.endedAs(QueryState.FAILED) && !life.endedAs(QueryState.CANCELLED))
         .flatMap(life ->
             missed.stream()
                 .filter(page -> life.isTargetOf(page, "/outputs/"))

@@ -1,9 +1,9 @@
 package org.accrete.verification.faults.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.cluster.api.Output;
-import org.accrete.cluster.api.QueryStatus.State;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;
@@ -34,7 +34,7 @@ final class SnapshotsAreLabelled implements Promise {
     if (snapshot.complete()) {
       return life.statuses().stream()
           .anyMatch(
-              seen -> seen.sent() > snapshot.ended() && seen.value().state() != State.COMPLETE);
+              seen -> seen.sent() > snapshot.ended() && seen.value().state() != QueryState.COMPLETE);
     }
     return pages.stream()
         .map(Seen::exchange)

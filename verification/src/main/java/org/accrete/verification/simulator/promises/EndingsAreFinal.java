@@ -1,12 +1,13 @@
 package org.accrete.verification.simulator.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.HashMap;
 import java.util.Map;
 import org.accrete.control.api.QueryStatus;
 
 /** A query that was seen to end is never seen in another state, whoever leads. */
 final class EndingsAreFinal implements Promise {
-  private final Map<Long, QueryStatus.State> endings = new HashMap<>();
+  private final Map<Long, QueryState> endings = new HashMap<>();
 
   @Override
   public void check(Observation observation) {
@@ -18,7 +19,7 @@ final class EndingsAreFinal implements Promise {
   }
 
   private void see(QueryStatus status) {
-    QueryStatus.State ending = endings.getOrDefault(status.id(), status.state());
+    QueryState ending = endings.getOrDefault(status.id(), status.state());
     require(
         ending == status.state(),
         () -> "query %d was %s and is now %s".formatted(status.id(), ending, status.state()));

@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,7 +24,7 @@ final class FinishesOnceFaultsStop implements Promise {
       require(excused, () -> "still waiting for " + waiting);
       for (QueryStatus status : latest.values()) {
         require(
-            status.state().ended() || status.state() == QueryStatus.State.STALLED,
+            status.state().ended() || status.state() == QueryState.STALLED,
             () ->
                 "query %d cannot go on, but is %s: %s"
                     .formatted(status.id(), status.state(), status.reason()));

@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.promises;
 
+import org.accrete.base.query.QueryState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,7 +19,7 @@ final class MatchesFixpoint extends QueryPromise {
   void judge(Observation observation) {
     switch (observation) {
       case Observation.Reported(QueryStatus status)
-          when status.state() == QueryStatus.State.COMPLETE ->
+          when status.state() == QueryState.COMPLETE ->
           checkSummary(status);
       case Observation.Fetched fetched when fetched.answer().complete() -> checkRows(fetched);
       default -> {}

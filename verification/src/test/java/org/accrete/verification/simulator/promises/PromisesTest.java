@@ -1,11 +1,12 @@
 package org.accrete.verification.simulator.promises;
 
-import static org.accrete.control.api.QueryStatus.State.CANCELLED;
-import static org.accrete.control.api.QueryStatus.State.COMPLETE;
-import static org.accrete.control.api.QueryStatus.State.FAILED;
-import static org.accrete.control.api.QueryStatus.State.RUNNING;
+import static org.accrete.base.query.QueryState.CANCELLED;
+import static org.accrete.base.query.QueryState.COMPLETE;
+import static org.accrete.base.query.QueryState.FAILED;
+import static org.accrete.base.query.QueryState.RUNNING;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -112,7 +113,7 @@ final class PromisesTest {
   }
 
   private static Observation.Reported reported(
-      QueryStatus.State state, String reason, QueryStatus.Recovery... recoveries) {
+      QueryState state, String reason, QueryStatus.Recovery... recoveries) {
     return new Observation.Reported(
         new QueryStatus(
             1,

@@ -1,21 +1,19 @@
-package org.accrete.control;
+package org.accrete.base.world;
 
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
-import org.accrete.base.world.Agent;
-import org.accrete.base.world.Scheduler;
 
 /**
  * Tasks for one agent, from any thread. It needs no bound of its own: every sender has a bounded
- * number of messages unanswered, and repeats them only at a fixed rate.
+ * number of requests unanswered, and repeats them only at a fixed rate.
  */
-final class Mailbox implements Executor {
+public final class Mailbox implements Executor {
   private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
   private volatile Runnable waker = () -> {};
 
   /** Starts the agent that empties this mailbox. */
-  void open(Scheduler scheduler, String name, Agent agent) {
+  public void open(Scheduler scheduler, String name, Agent agent) {
     waker = scheduler.start(name, agent);
     waker.run();
   }
@@ -27,7 +25,7 @@ final class Mailbox implements Executor {
   }
 
   /** Runs up to so many tasks, and says how many. */
-  int run(int most) {
+  public int run(int most) {
     int done = 0;
     for (Runnable task; done < most && (task = tasks.poll()) != null; done++) {
       task.run();
