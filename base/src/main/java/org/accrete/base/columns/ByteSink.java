@@ -30,6 +30,11 @@ public final class ByteSink {
     return this;
   }
 
+  void putLongs(long[] values, int count) {
+    int at = claim(Math.multiplyExact(count, Long.BYTES));
+    buffer.position(at).asLongBuffer().put(values, 0, count);
+  }
+
   public ByteSink put(byte[] bytes) {
     int at = claim(bytes.length);
     buffer.put(at, bytes);

@@ -20,23 +20,31 @@ public final class Digest {
   }
 
   public static long of(RowBlock block) {
-    long[] hashes = new long[block.rows()];
+    return of(block, new long[block.rows()]);
+  }
+
+  /** The same, with {@code hashes} as room to work in. */
+  public static long of(RowBlock block, long[] hashes) {
     Arrays.fill(hashes, Hashing.SEED);
     for (int column = 0; column < block.columns().length; column++) {
       long[] values = block.columns()[column];
       if (block.types().get(column) == Type.SYMBOL) {
-        values =
-            Arrays.stream(values, 0, block.rows())
-                .map(id -> Hashing.bytes(block.symbols().bytes(id)))
-                .toArray();
+        for (int row = 0; row < block.rows(); row++) {
+          hashes[row] = Hashing.extend(hashes[row], block.symbols().hash(values[row]));
+        }
+      } else {
+        Hashing.extendAll(hashes, values, -1L, block.rows());
       }
-      Hashing.extendAll(hashes, values, -1L, block.rows());
     }
-    long digest = 0;
-    for (long hash : hashes) {
-      digest += hash;
+    return sum(hashes, block.rows());
+  }
+
+  private static long sum(long[] hashes, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += hashes[i];
     }
-    return digest;
+    return sum;
   }
 
   /** The form that users see. */

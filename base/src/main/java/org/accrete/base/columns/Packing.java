@@ -35,6 +35,14 @@ public final class Packing {
       }
       return;
     }
+    if (rows > 0 && width(Math.abs(values[rows - 1] - values[0])) == Long.BYTES) {
+      out.putByte(Long.BYTES).putLong(0).putLongs(values, rows);
+    } else {
+      writeNarrowed(out, values, rows);
+    }
+  }
+
+  private static void writeNarrowed(ByteSink out, long[] values, int rows) {
     // Two bounds on the range, each far cheaper than finding the least and the greatest: the bits
     // in which values differ from the first, and how far from it they lie.
     long first = rows == 0 ? 0 : values[0];
@@ -66,8 +74,17 @@ public final class Packing {
     if (width < 0 || width > Long.BYTES) {
       throw new IllegalArgumentException("a column cannot be " + width + " bytes wide");
     }
-    byte[] bytes = in.array();
     int at = skip(in, Math.multiplyExact(rows, width));
+    if (width == Long.BYTES && base == 0) {
+      in.slice(at, rows * width).order(in.order()).asLongBuffer().get(values, 0, rows);
+    } else {
+      readNarrowed(in.array(), at, width, base, values, rows);
+    }
+  }
+
+  private static void readNarrowed(
+      byte[] bytes, int start, int width, long base, long[] values, int rows) {
+    int at = start;
     long mask = mask(width);
     int room = bytes.length - Long.BYTES - at;
     int wholeWords = room < 0 || width == 0 ? 0 : Math.min(rows, room / width + 1);

@@ -1,5 +1,7 @@
 package org.accrete.base.columns;
 
+import java.util.Arrays;
+
 /** Picks rows out of columns without a branch for each, which would be mispredicted. */
 public final class Selection {
   private Selection() {}
@@ -12,6 +14,33 @@ public final class Selection {
       size += (int) ((values[i] | -values[i]) >>> 63);
     }
     return size;
+  }
+
+  /**
+   * Lists places in order of their keys, which are less than {@code ends.length}, and says in
+   * {@code ends} where each key's places end.
+   */
+  public static void sort(int[] keys, int count, int[] order, int[] ends) {
+    Arrays.fill(ends, 0);
+    tally(keys, count, ends);
+    for (int key = 0, start = 0; key < ends.length; key++) {
+      int places = ends[key];
+      ends[key] = start;
+      start += places;
+    }
+    deal(keys, count, order, ends);
+  }
+
+  private static void tally(int[] keys, int count, int[] tallies) {
+    for (int i = 0; i < count; i++) {
+      tallies[keys[i]]++;
+    }
+  }
+
+  private static void deal(int[] keys, int count, int[] order, int[] next) {
+    for (int i = 0; i < count; i++) {
+      order[next[keys[i]]++] = i;
+    }
   }
 
   /** Copies the chosen values. Copying a column onto itself needs the choice to be rising. */

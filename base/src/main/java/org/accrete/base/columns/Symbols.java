@@ -65,6 +65,12 @@ public final class Symbols {
     return pages.end((int) id) - SymbolPages.start((int) id);
   }
 
+  /** {@link Hashing#bytes} of the symbol's bytes. */
+  long hash(long id) {
+    int address = (int) id;
+    return Hashing.bytes(pages.page(address), SymbolPages.start(address), pages.end(address));
+  }
+
   /** Appends the symbol's bytes. */
   void write(long id, ByteSink out) {
     int address = (int) id;

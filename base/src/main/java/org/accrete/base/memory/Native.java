@@ -30,6 +30,14 @@ public final class Native {
     ALL.set(LONG, address, value);
   }
 
+  public static void getLongs(long address, long[] values, int count) {
+    MemorySegment.copy(ALL, LONG, address, values, 0, count);
+  }
+
+  public static void putLongs(long address, long[] values, int count) {
+    MemorySegment.copy(values, 0, ALL, LONG, address, count);
+  }
+
   public static int getInt(long address) {
     return ALL.get(INT, address);
   }

@@ -10,8 +10,7 @@ import java.util.Objects;
  * Rows of one width off the heap, numbered in order of arrival. A row's values are adjacent.
  *
  * <p>They lie in pages, so growing copies nothing and wastes at most a page; only the first page
- * starts small. Loops over one row's few columns are written out, because the compiler's general
- * loop costs several times what it does here.
+ * starts small.
  */
 public final class Rows implements AutoCloseable {
   /** Row numbers are ints, and hash tables need a spare bit or two beside them. */
@@ -90,6 +89,13 @@ public final class Rows implements AutoCloseable {
     }
   }
 
+  /** Reads every column of consecutive rows. */
+  public void read(int firstRow, int count, long[][] columns) {
+    for (int column = 0; column < width; column++) {
+      read(column, firstRow, count, columns[column]);
+    }
+  }
+
   /** Reads one column of the rows named. */
   public void gather(int column, int[] rows, int count, long[] out) {
     long offset = offset(column);
@@ -106,22 +112,38 @@ public final class Rows implements AutoCloseable {
     }
   }
 
-  /** Overwrites a row with one of {@code source}'s, which is as wide. */
-  public void copy(int row, Rows source, int sourceRow) {
-    long to = address(row);
-    long from = source.address(sourceRow);
-    if (width > 0) {
-      Native.putLong(to, Native.getLong(from));
+  /** Overwrites row {@code rows[i]} with {@code columns[..][i]}, using {@code room} to work in. */
+  public void scatter(long[][] columns, int[] rows, int count, long[] room) {
+    for (int i = 0; i < count; i++) {
+      room[i] = address(rows[i]);
     }
-    if (width > 1) {
-      Native.putLong(to + 8, Native.getLong(from + 8));
+    for (int column = 0; column < width; column++) {
+      scatter(columns[column], room, offset(column), count);
     }
-    if (width > 2) {
-      Native.putLong(to + 16, Native.getLong(from + 16));
+  }
+
+  private static void scatter(long[] values, long[] rowAddresses, long offset, int count) {
+    for (int i = 0; i < count; i++) {
+      Native.putLong(rowAddresses[i] + offset, values[i]);
     }
-    for (long at = 24; at < rowBytes; at += Long.BYTES) {
-      Native.putLong(to + at, Native.getLong(from + at));
+  }
+
+  public void swap(int row, int otherRow) {
+    for (int column = 0; column < width; column++) {
+      long value = get(row, column);
+      set(row, column, get(otherRow, column));
+      set(otherRow, column, value);
     }
+  }
+
+  /** The first row after {@code start} that differs from it in a column, or else {@code end}. */
+  public int endOfRun(int column, int start, int end) {
+    long value = get(start, column);
+    int row = start + 1;
+    while (row < end && get(row, column) == value) {
+      row++;
+    }
+    return row;
   }
 
   /** Returns a copy, which the caller must close. */
@@ -133,8 +155,9 @@ public final class Rows implements AutoCloseable {
       copy.close();
       throw e;
     }
-    for (int row = 0; row < size; row++) {
-      copy.copy(row, this, row);
+    for (int page = 0, row = 0; row < size; page++, row += PAGE_ROWS) {
+      long bytes = Math.min(PAGE_ROWS, size - row) * rowBytes;
+      MemorySegment.copy(pages.get(page), 0, copy.pages.get(page), 0, bytes);
     }
     return copy;
   }

@@ -31,6 +31,20 @@ public final class Span implements AutoCloseable {
     Native.putInt(address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES, value);
   }
 
+  /** Copies {@code values[0..count)} to the longs from {@code index} on. */
+  public void write(int index, long[] values, int count) {
+    Native.putLongs(addressOf(index, count), values, count);
+  }
+
+  /** Copies the longs from {@code index} on to {@code values[0..count)}. */
+  public void read(int index, int count, long[] values) {
+    Native.getLongs(addressOf(index, count), values, count);
+  }
+
+  private long addressOf(int index, int count) {
+    return address + (long) Objects.checkFromIndexSize(index, count, longs) * Long.BYTES;
+  }
+
   /** Adds one to an int, and returns what it was. */
   public int increment(int index) {
     int before = getInt(index);

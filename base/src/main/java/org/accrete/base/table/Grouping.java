@@ -1,6 +1,8 @@
 package org.accrete.base.table;
 
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.Rows;
@@ -12,42 +14,57 @@ import org.accrete.base.memory.Span;
  *
  * <p>One pass deals the rows into bins that fit the processor's cache. Each bin is then finished on
  * its own with a hash table and a counting sort, so no comparison sort is needed however large a
- * key's group is.
+ * key's group is. Rows go through every step a block at a time and column by column, in loops that
+ * are short enough for the compiler to vectorise and for the processor to overlap their misses.
  */
 public final class Grouping implements AutoCloseable {
   private static final int BLOCK_ROWS = 512;
   private static final int BIN_ROWS = 1 << 14;
   private static final int MAX_BIN_BITS = 10;
-  private static final int REPEAT = -1;
 
-  private final Key key;
-  private final Key wholeRow;
+  private final int[] key;
+
+  /** The columns that choose a row's bucket, and the others. */
   private final Key spread;
+
+  private final Key rest;
   private final Rows dealt;
   private final int bucketBits;
   private final int binBits;
   private final int bucketsPerBin;
-  private final long[] values;
+
+  /** A block of rows, with their hashes or buckets as one more column. */
+  private final long[][] block;
+
   private final long[] hashes;
-  private final Rows bin;
-  private final Span slots;
-  private final Span bucketOfRow;
+  private final long[] buckets;
+  private final int[] places;
+
+  /** The bin that is being finished, in the same columns as a block. */
+  private final List<Span> bin = new ArrayList<>();
+
   private final Span bucketEnds;
+  private final Repeats repeats;
 
   private Grouping(List<Type> types, List<Integer> keyColumns, int rows, Rows into, Memory memory) {
-    key = new Key(types, keyColumns);
-    wholeRow = Key.leading(types, types.size());
-    spread = keyColumns.isEmpty() ? wholeRow : key;
+    List<Integer> all = IntStream.range(0, types.size()).boxed().toList();
+    List<Integer> spreading = keyColumns.isEmpty() ? all : keyColumns;
+    key = new Key(types, keyColumns).columns();
+    spread = new Key(types, spreading);
+    rest = new Key(types, all.stream().filter(column -> !spreading.contains(column)).toList());
     dealt = into;
     bucketBits = Key.bitsFor(rows);
     binBits = Math.min(Key.bitsFor(rows / BIN_ROWS), MAX_BIN_BITS);
     bucketsPerBin = 1 << (bucketBits - binBits);
-    values = new long[Math.min(rows, BLOCK_ROWS)];
-    hashes = new long[values.length];
-    bin = new Rows(memory, types.size());
-    slots = new Span(memory);
-    bucketOfRow = new Span(memory);
+    places = new int[Math.min(rows, BLOCK_ROWS)];
+    hashes = new long[places.length];
+    block = new long[types.size() + 1][places.length];
+    buckets = block[types.size()];
+    while (bin.size() < block.length) {
+      bin.add(new Span(memory));
+    }
     bucketEnds = new Span(memory);
+    repeats = new Repeats(into, memory);
   }
 
   /**
@@ -62,12 +79,8 @@ public final class Grouping implements AutoCloseable {
       int written = 0;
       int start = 0;
       for (int end : grouping.deal(rows)) {
-        grouping.findBuckets(start, end);
-        if (!distinct) {
-          grouping.markRepeats(start, end);
-        }
-        grouping.sortIntoBin(start, end);
-        written = grouping.emptyBin(written);
+        grouping.fillBin(start, end, distinct);
+        written += grouping.emptyBin(end - start, written);
         start = end;
       }
       grouped.truncate(written);
@@ -82,132 +95,121 @@ public final class Grouping implements AutoCloseable {
   private int[] deal(Rows rows) {
     int[] next = new int[1 << binBits];
     for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
-      countBlock(hashBlock(spread, rows, first, rows.size()), next);
+      int count = Math.min(BLOCK_ROWS, rows.size() - first);
+      spread.hashAll(rows, first, count, buckets, hashes);
+      placeInBins(count, next);
     }
     for (int i = 0; i < next.length; i++) {
       next[i] = dealt.extend(next[i]);
     }
     for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
-      dealBlock(rows, first, hashBlock(spread, rows, first, rows.size()), next);
+      int count = readAndHash(rows, first, rows.size());
+      placeInBins(count, next);
+      dealt.scatter(block, places, count, hashes);
     }
     return next;
   }
 
-  private void countBlock(int count, int[] sizes) {
+  private int readAndHash(Rows rows, int first, int end) {
+    int count = Math.min(BLOCK_ROWS, end - first);
+    rows.read(first, count, block);
+    spread.hashAll(block, count, hashes);
+    return count;
+  }
+
+  private void placeInBins(int count, int[] next) {
     for (int i = 0; i < count; i++) {
-      sizes[Key.bucket(hashes[i], binBits)]++;
+      places[i] = next[Key.bucket(hashes[i], binBits)]++;
     }
   }
 
-  private void dealBlock(Rows rows, int first, int count, int[] next) {
+  /** Copies a bin aside and counts its buckets. Repeats go to one more bucket, after the last. */
+  private void fillBin(int start, int end, boolean distinct) {
+    bin.forEach(column -> column.reserve(end - start));
+    bucketEnds.clearInts(bucketsPerBin + 1);
+    repeats.begin(start, distinct ? start : end);
+    for (int first = start; first < end; first += BLOCK_ROWS) {
+      int count = readAndHash(dealt, first, end);
+      findBuckets(count);
+      if (!distinct) {
+        rest.extendAll(block, count, hashes);
+        repeats.mark(first, hashes, count, buckets, bucketsPerBin);
+      }
+      placeInBuckets(count);
+      for (int column = 0; column < block.length; column++) {
+        bin.get(column).write(first - start, block[column], count);
+      }
+    }
+  }
+
+  private void findBuckets(int count) {
     for (int i = 0; i < count; i++) {
-      dealt.copy(next[Key.bucket(hashes[i], binBits)]++, rows, first + i);
+      buckets[i] = (hashes[i] >>> (Integer.SIZE - bucketBits)) & (bucketsPerBin - 1);
     }
   }
 
-  private void findBuckets(int start, int end) {
-    bucketOfRow.reserveInts(end - start);
-    for (int first = start; first < end; first += BLOCK_ROWS) {
-      int count = hashBlock(spread, dealt, first, end);
-      for (int i = 0; i < count; i++) {
-        bucketOfRow.setInt(
-            first - start + i, Key.bucket(hashes[i], bucketBits) & (bucketsPerBin - 1));
-      }
+  private void placeInBuckets(int count) {
+    for (int i = 0; i < count; i++) {
+      places[i] = bucketEnds.increment((int) buckets[i]);
     }
   }
 
-  /** A slot holds a row's place in the bin plus one, under the spare bits of its hash. */
-  private void markRepeats(int start, int end) {
-    int mask = (1 << Math.min(30, Key.bitsFor(end - start) + 2)) - 1;
-    slots.clearInts(mask + 1);
-    for (int first = start; first < end; first += BLOCK_ROWS) {
-      int count = hashBlock(wholeRow, dealt, first, end);
-      for (int i = 0; i < count; i++) {
-        // Where the key is the whole row, bits of both halves are alike throughout a bin.
-        markIfRepeat(start, first - start + i, (int) (hashes[i] ^ (hashes[i] >>> 20)), mask);
+  /** Writes the bin back in order from {@code written} on, and says how many rows are to stay. */
+  private int emptyBin(int rows, int written) {
+    int size = startBuckets(written) - written;
+    for (int first = 0; first < rows; first += BLOCK_ROWS) {
+      int count = Math.min(BLOCK_ROWS, rows - first);
+      for (int column = 0; column < block.length; column++) {
+        bin.get(column).read(first, count, block[column]);
       }
+      placeInBuckets(count);
+      dealt.scatter(block, places, count, hashes);
     }
+    separateKeys(written);
+    return size;
   }
 
-  private void markIfRepeat(int start, int row, int hash, int mask) {
-    for (int slot = hash & mask; ; slot = (slot + 1) & mask) {
-      int entry = slots.getInt(slot);
-      if (entry == 0) {
-        slots.setInt(slot, (hash & ~mask) | (row + 1));
-        return;
-      } else if (((entry ^ hash) & ~mask) == 0
-          && dealt.agree(start + row, start + (entry & mask) - 1, wholeRow.columns())) {
-        bucketOfRow.setInt(row, REPEAT);
-        return;
-      }
-    }
-  }
-
-  private void sortIntoBin(int start, int end) {
-    bucketEnds.clearInts(bucketsPerBin);
-    for (int row = 0; row < end - start; row++) {
-      if (bucketOfRow.getInt(row) != REPEAT) {
-        bucketEnds.increment(bucketOfRow.getInt(row));
-      }
-    }
-    int size = 0;
+  /** Turns each bucket's count into its first row, and returns the first row of the repeats. */
+  private int startBuckets(int firstRow) {
+    int next = firstRow;
     for (int bucket = 0; bucket < bucketsPerBin; bucket++) {
       int rows = bucketEnds.getInt(bucket);
-      bucketEnds.setInt(bucket, size);
-      size += rows;
+      bucketEnds.setInt(bucket, next);
+      next += rows;
     }
-    bin.truncate(0);
-    bin.extend(size);
-    for (int row = 0; row < end - start; row++) {
-      if (bucketOfRow.getInt(row) != REPEAT) {
-        bin.copy(bucketEnds.increment(bucketOfRow.getInt(row)), dealt, start + row);
-      }
-    }
+    bucketEnds.setInt(bucketsPerBin, next);
+    return next;
   }
 
-  /** Writes the bin back from {@code written} on, and returns where it ends. */
-  private int emptyBin(int written) {
-    for (int row = 0; row < bin.size(); row++) {
-      dealt.copy(written + row, bin, row);
-    }
-    for (int bucket = 0, start = 0; bucket < bucketsPerBin; bucket++) {
+  private void separateKeys(int firstRow) {
+    for (int bucket = 0, start = firstRow; bucket < bucketsPerBin; bucket++) {
       int end = bucketEnds.getInt(bucket);
       // It takes three rows for one key to come between the rows of another.
       while (end - start >= 3) {
-        start = gatherFirstKey(written + start, written + end) - written;
+        start = gatherFirstKey(start, end);
       }
       start = end;
     }
-    return written + bin.size();
   }
 
   /** Moves the rows that share the first one's key to the front; returns where the others start. */
   private int gatherFirstKey(int start, int end) {
-    int others = start + 1;
-    for (int row = others; row < end; row++) {
-      if (dealt.agree(start, row, key.columns())) {
-        if (others < row) {
-          bin.copy(0, dealt, others);
-          dealt.copy(others, dealt, row);
-          dealt.copy(row, bin, 0);
-        }
-        others++;
+    int others = end;
+    for (int column : key) {
+      others = dealt.endOfRun(column, start, others);
+    }
+    for (int row = others + 1; row < end; row++) {
+      if (dealt.agree(start, row, key)) {
+        dealt.swap(others++, row);
       }
     }
     return others;
   }
 
-  private int hashBlock(Key columns, Rows rows, int first, int end) {
-    int count = Math.min(BLOCK_ROWS, end - first);
-    columns.hashAll(rows, first, count, values, hashes);
-    return count;
-  }
-
   @Override
   public void close() {
-    bin.close();
-    slots.close();
-    bucketOfRow.close();
+    bin.forEach(Span::close);
     bucketEnds.close();
+    repeats.close();
   }
 }

@@ -39,6 +39,11 @@ public final class Key {
   /** Hashes the rows {@code values[..][0..count)}. */
   public void hashAll(long[][] values, int count, long[] hashes) {
     Arrays.fill(hashes, 0, count, Hashing.SEED);
+    extendAll(values, count, hashes);
+  }
+
+  /** Extends hashes of other columns by these. */
+  void extendAll(long[][] values, int count, long[] hashes) {
     for (int i = 0; i < columns.length; i++) {
       Hashing.extendAll(hashes, values[columns[i]], portableBits[i], count);
     }

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.base.columns.Packing;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Selection;
@@ -33,9 +34,35 @@ public final class TableWriter {
 
   private final int[] leaders;
   private final long[] numbers;
+  private final Survey survey;
   private long size;
 
   private record Extent(long base, int width) {}
+
+  /** The least and greatest values so far, until they need a whole word anyway. */
+  private static final class Range {
+    private long least = Long.MAX_VALUE;
+    private long greatest = Long.MIN_VALUE;
+
+    void widen(long[] values, int count) {
+      if (extent().width() == Long.BYTES) {
+        return;
+      }
+      for (int i = 0; i < count; i++) {
+        // These branches are almost never taken, which makes them quicker than min and max.
+        if (values[i] < least) {
+          least = values[i];
+        }
+        if (values[i] > greatest) {
+          greatest = values[i];
+        }
+      }
+    }
+
+    Extent extent() {
+      return new Extent(least, Packing.width(greatest - least));
+    }
+  }
 
   private TableWriter(Rows rows, List<Type> types, List<Integer> keyColumns, Symbols symbols) {
     this.rows = rows;
@@ -48,6 +75,7 @@ public final class TableWriter {
     block = new long[types.size()][blockRows];
     leaders = new int[blockRows];
     numbers = new long[blockRows];
+    survey = new Survey(rows.size(), types.size(), blockRows);
     size = Header.bytes(types.size(), keyColumns.size());
   }
 
@@ -55,8 +83,7 @@ public final class TableWriter {
   public static TableImage segment(RowBlock block, Memory memory) {
     try (Rows rows = new Rows(memory, block.types().size())) {
       rows.append(block.columns(), block.rows());
-      Statistics statistics = Survey.of(rows, block.types(), block.symbols());
-      return write(rows, block.types(), List.of(), statistics, block.symbols(), memory);
+      return write(rows, block.types(), List.of(), block.symbols(), memory);
     }
   }
 
@@ -65,7 +92,6 @@ public final class TableWriter {
       Rows rows,
       List<Type> types,
       List<Integer> key,
-      Statistics statistics,
       Symbols symbols,
       Memory memory) {
     TableWriter writer = new TableWriter(rows, types, key, symbols);
@@ -74,37 +100,22 @@ public final class TableWriter {
     header.write(file);
     writer.fill(header, file.address());
     writer.writeSymbols(header.symbolStarts(), file);
-    return new TableImage(file, statistics, memory);
+    return new TableImage(file, writer.survey.result(), memory);
   }
 
-  /** The first pass counts the groups, and finds each column's range. */
+  /** The first pass surveys the rows, counts the groups, and finds each column's range. */
   private Header measure() {
-    long[] least = new long[block.length];
-    long[] greatest = new long[block.length];
-    Arrays.fill(least, Long.MAX_VALUE);
-    Arrays.fill(greatest, Long.MIN_VALUE);
+    List<Range> ranges = Stream.generate(Range::new).limit(block.length).toList();
     int groups = 0;
     for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
       int count = readBlock(first);
+      survey.add(new RowBlock(types, block, count, symbols));
       groups += findLeaders(first, count);
       for (int column = 0; column < block.length; column++) {
-        long[] values = stored(column, count);
-        for (int i = 0; i < count; i++) {
-          // These branches are almost never taken, which makes them quicker than min and max.
-          if (values[i] < least[column]) {
-            least[column] = values[i];
-          }
-          if (values[i] > greatest[column]) {
-            greatest[column] = values[i];
-          }
-        }
+        ranges.get(column).widen(stored(column, count), count);
       }
     }
-    return layOut(
-        groups,
-        IntStream.range(0, block.length)
-            .mapToObj(c -> new Extent(least[c], Packing.width(greatest[c] - least[c])))
-            .toList());
+    return layOut(groups, ranges.stream().map(Range::extent).toList());
   }
 
   private Header layOut(int groups, List<Extent> extents) {
@@ -193,9 +204,7 @@ public final class TableWriter {
 
   private int readBlock(int first) {
     int count = Math.min(BLOCK_ROWS, rows.size() - first);
-    for (int column = 0; column < block.length; column++) {
-      rows.read(column, first, count, block[column]);
-    }
+    rows.read(first, count, block);
     return count;
   }
 

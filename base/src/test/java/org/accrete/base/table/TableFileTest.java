@@ -90,9 +90,8 @@ class TableFileTest {
     Rows rows = new Rows(memory, block.types().size());
     rows.append(block.columns(), block.rows());
     Rows grouped = Grouping.of(rows, block.types(), key, false, memory);
-    Statistics counted = Statistics.counted(grouped.size());
     return TableFile.open(
-        TableWriter.write(grouped, block.types(), key, counted, symbols, memory).bytes(), symbols);
+        TableWriter.write(grouped, block.types(), key, symbols, memory).bytes(), symbols);
   }
 
   private static int find(TableFile file, List<Integer> key, List<Long> row) {

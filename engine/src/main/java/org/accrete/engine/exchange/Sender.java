@@ -1,55 +1,63 @@
 package org.accrete.engine.exchange;
 
 import java.util.Arrays;
+import org.accrete.base.columns.Selection;
 import org.accrete.base.memory.Memory;
 import org.accrete.engine.port.Sizing;
 import org.accrete.language.plan.Route;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Sorts one channel's rows into a buffer for each partition, and ships a buffer when it is full.
+ * Gathers one channel's rows, and ships them partition by partition when there are enough.
  * Everything buffered is of one generation.
+ *
+ * <p>All partitions share one buffer, which is filled in order and stays in the processor's cache.
  */
 final class Sender implements AutoCloseable {
-  private static final long[] NO_BUFFER = new long[0];
+  /** The least and the most that the buffer holds, in vectors, however many partitions exist. */
+  private static final int LEAST_VECTORS = 16;
 
-  /**
-   * The rows that all of a sender's buffers may hold, in vectors, however many partitions exist.
-   */
-  private static final int BUFFERED_VECTORS = 128;
+  private static final int MOST_VECTORS = 160;
+
+  /** Between those, a batch is about this fraction of a vector. */
+  private static final int BATCHES_PER_VECTOR = 4;
 
   private final int number;
   private final Channel channel;
   private final Shipper shipper;
   private final Partitioner partitioner;
   private final @Nullable SentCache cache;
-  private final int width;
-  private final int batchRows;
-  private final long[][] buffers;
-  private final int[] counts;
+  private final int vectorRows;
+  private final int capacity;
   private final int[] targets;
+  private final int[] chosen;
+  private final int[] ends;
+  private final long[][] buffer;
+
+  /** For each buffered row, its partition. */
+  private int[] partitions = new int[0];
+
+  private int[] order = new int[0];
+  private int size;
   private int generation;
-  private boolean holdsRows;
 
   Sender(
       int number, Channel channel, Shipper shipper, int partitions, Sizing sizing, Memory memory) {
     this.number = number;
     this.channel = channel;
     this.shipper = shipper;
-    int vectorRows = sizing.vectorRows();
+    vectorRows = sizing.vectorRows();
     partitioner = new Partitioner(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
     cache =
         channel.route() instanceof Route.Anywhere
             ? null
             : new SentCache(channel, vectorRows, sizing.cacheAfterRows(), memory);
-    width = channel.types().size();
-    batchRows =
-        Math.clamp(
-            (long) vectorRows * BUFFERED_VECTORS / partitions, vectorRows / 16 + 1, vectorRows);
-    buffers = new long[partitions][];
-    Arrays.fill(buffers, NO_BUFFER);
-    counts = new int[partitions];
+    capacity =
+        vectorRows * Math.clamp(partitions / BATCHES_PER_VECTOR, LEAST_VECTORS, MOST_VECTORS);
+    buffer = new long[channel.types().size()][0];
+    ends = new int[partitions];
+    chosen = new int[vectorRows];
     targets = new int[vectorRows];
   }
 
@@ -70,65 +78,84 @@ final class Sender implements AutoCloseable {
       generation = rowsGeneration;
     }
     if (siftable && cache != null && cache.wants(count)) {
-      sort(cache.survivors(), cache.sift(columns, count), from, wanted);
+      add(cache.survivors(), cache.sift(columns, count), from, wanted);
     } else {
-      sort(columns, count, from, wanted);
+      add(columns, count, from, wanted);
     }
   }
 
-  private void sort(long[][] columns, int count, int from, boolean[] wanted) {
-    holdsRows |= count > 0;
+  private void add(long[][] columns, int count, int from, boolean[] wanted) {
     partitioner.route(columns, count, from, targets);
+    if (!eachHasOneWanted(count, wanted)) {
+      addOneByOne(columns, count, from, wanted);
+      return;
+    }
+    makeRoom(count);
+    System.arraycopy(targets, 0, partitions, size, count);
+    for (int column = 0; column < buffer.length; column++) {
+      System.arraycopy(columns[column], 0, buffer[column], size, count);
+    }
+    size += count;
+  }
+
+  private boolean eachHasOneWanted(int count, boolean[] wanted) {
+    for (int row = 0; row < count; row++) {
+      if (targets[row] < 0 || !wanted[targets[row]]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void addOneByOne(long[][] columns, int count, int from, boolean[] wanted) {
     for (int row = 0; row < count; row++) {
       if (targets[row] == Partitioner.ALL) {
-        for (int partition = 0; partition < counts.length; partition++) {
+        for (int partition = 0; partition < ends.length; partition++) {
           if (partition != from || !channel.hubsOnly()) {
-            buffer(partition, columns, row);
+            addOne(partition, columns, row);
           }
         }
       } else if (targets[row] != Partitioner.NOWHERE && wanted[targets[row]]) {
-        buffer(targets[row], columns, row);
+        addOne(targets[row], columns, row);
       }
+    }
+  }
+
+  private void addOne(int partition, long[][] columns, int row) {
+    makeRoom(1);
+    for (int column = 0; column < buffer.length; column++) {
+      buffer[column][size] = columns[column][row];
+    }
+    partitions[size++] = partition;
+  }
+
+  /** The buffer starts empty, since most channels of most stages carry few rows. */
+  private void makeRoom(int count) {
+    if (size + count > capacity) {
+      flush();
+    }
+    if (size + count > partitions.length) {
+      int rows = Math.min(capacity, 4 * (size + count));
+      Arrays.setAll(buffer, column -> Arrays.copyOf(buffer[column], rows));
+      partitions = Arrays.copyOf(partitions, rows);
+      order = new int[rows];
     }
   }
 
   void flush() {
-    for (int partition = 0; holdsRows && partition < counts.length; partition++) {
-      if (counts[partition] > 0) {
-        ship(partition);
+    if (size == 0) {
+      return;
+    }
+    Selection.sort(partitions, size, order, ends);
+    for (int partition = 0, start = 0; start < size; partition++) {
+      while (start < ends[partition]) {
+        int count = Math.min(vectorRows, ends[partition] - start);
+        System.arraycopy(order, start, chosen, 0, count);
+        shipper.ship(partition, number, channel, generation, buffer, chosen, count);
+        start += count;
       }
     }
-    holdsRows = false;
-  }
-
-  private void buffer(int partition, long[][] columns, int row) {
-    long[] buffer = buffers[partition];
-    int at = counts[partition] * width;
-    if (at == buffer.length && width > 0) {
-      buffer = Arrays.copyOf(buffer, Math.min(batchRows * width, at * 4 + 8 * width));
-      buffers[partition] = buffer;
-    }
-    // Written out, since a general loop over so few columns costs more than the copying.
-    if (width > 0) {
-      buffer[at] = columns[0][row];
-    }
-    if (width > 1) {
-      buffer[at + 1] = columns[1][row];
-    }
-    if (width > 2) {
-      buffer[at + 2] = columns[2][row];
-    }
-    for (int column = 3; column < width; column++) {
-      buffer[at + column] = columns[column][row];
-    }
-    if (++counts[partition] == batchRows) {
-      ship(partition);
-    }
-  }
-
-  private void ship(int partition) {
-    shipper.ship(partition, number, channel, generation, buffers[partition], counts[partition]);
-    counts[partition] = 0;
+    size = 0;
   }
 
   @Override

@@ -3,6 +3,7 @@ package org.accrete.engine.exchange;
 import java.util.BitSet;
 import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Packing;
+import org.accrete.base.columns.Selection;
 import org.accrete.base.columns.Symbols;
 import org.accrete.engine.termination.Ledger;
 
@@ -28,16 +29,14 @@ final class Shipper {
     column = new long[vectorRows];
   }
 
-  /** Ships {@code count} rows whose values are adjacent in {@code rows}. */
-  void ship(int partition, int number, Channel channel, int generation, long[] rows, int count) {
+  /** Ships the first {@code count} of the rows that are chosen. */
+  void ship(
+      int partition, int number, Channel channel, int generation, long[][] rows, int[] chosen, int count) {
     int member = routes.owners()[partition];
     ByteSink frame = frameFor(member);
     int start = Frames.beginBatch(frame, partition, number, generation, count);
-    int width = channel.types().size();
-    for (int c = 0; c < width; c++) {
-      for (int i = 0; i < count; i++) {
-        column[i] = rows[i * width + c];
-      }
+    for (int c = 0; c < rows.length; c++) {
+      Selection.gather(rows[c], chosen, count, column);
       Packing.write(frame, channel.types().get(c), column, count, symbols);
     }
     credits.spend(member, channel.level(), Frames.endBatch(frame, start));

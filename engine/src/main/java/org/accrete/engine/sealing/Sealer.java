@@ -6,7 +6,6 @@ import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.table.Grouping;
-import org.accrete.base.table.Survey;
 import org.accrete.base.table.TableFile;
 import org.accrete.base.table.TableImage;
 import org.accrete.base.table.TableWriter;
@@ -70,6 +69,6 @@ public record Sealer(Memory memory, Symbols symbols) {
   }
 
   private TableImage writeGrouped(Rows rows, List<Type> types, List<Integer> key) {
-    return TableWriter.write(rows, types, key, Survey.of(rows, types, symbols), symbols, memory);
+    return TableWriter.write(rows, types, key, symbols, memory);
   }
 }
