@@ -7,4 +7,9 @@ public final class MemoryExhausted extends RuntimeException {
   public MemoryExhausted(String reason) {
     super(reason);
   }
+
+  /** For rows that have run out of numbers. */
+  public static MemoryExhausted ofRows() {
+    return new MemoryExhausted("one partition cannot hold more than " + Rows.MAX_ROWS + " rows");
+  }
 }

@@ -30,12 +30,12 @@ public final class Native {
     ALL.set(LONG, address, value);
   }
 
-  public static void getLongs(long address, long[] values, int count) {
-    MemorySegment.copy(ALL, LONG, address, values, 0, count);
+  public static void getLongs(long address, long[] values, int from, int count) {
+    MemorySegment.copy(ALL, LONG, address, values, from, count);
   }
 
-  public static void putLongs(long address, long[] values, int count) {
-    MemorySegment.copy(values, 0, ALL, LONG, address, count);
+  public static void putLongs(long address, long[] values, int from, int count) {
+    MemorySegment.copy(values, from, ALL, LONG, address, count);
   }
 
   public static int getInt(long address) {

@@ -12,7 +12,7 @@ import java.util.Objects;
  * <p>They lie in pages, so growing copies nothing and wastes at most a page; only the first page
  * starts small.
  */
-public final class Rows implements AutoCloseable {
+public final class Rows implements RowList, AutoCloseable {
   /** Row numbers are ints, and hash tables need a spare bit or two beside them. */
   public static final int MAX_ROWS = 1 << 29;
 
@@ -33,14 +33,17 @@ public final class Rows implements AutoCloseable {
     rowBytes = (long) width * Long.BYTES;
   }
 
+  @Override
   public int size() {
     return size;
   }
 
+  @Override
   public int width() {
     return width;
   }
 
+  @Override
   public long bytes() {
     return capacity * rowBytes;
   }
@@ -77,7 +80,7 @@ public final class Rows implements AutoCloseable {
     }
   }
 
-  /** Reads one column of consecutive rows. */
+  @Override
   public void read(int column, int firstRow, int count, long[] out) {
     Objects.checkFromIndexSize(firstRow, count, size);
     for (int done = 0, run; done < count; done += run) {
@@ -86,13 +89,6 @@ public final class Rows implements AutoCloseable {
       for (int i = done; i < done + run; i++, at += rowBytes) {
         out[i] = Native.getLong(at);
       }
-    }
-  }
-
-  /** Reads every column of consecutive rows. */
-  public void read(int firstRow, int count, long[][] columns) {
-    for (int column = 0; column < width; column++) {
-      read(column, firstRow, count, columns[column]);
     }
   }
 
@@ -110,66 +106,6 @@ public final class Rows implements AutoCloseable {
     for (int i = 0; i < count; i++) {
       Native.putLong(address(firstRow + i) + offset, values[chosen[i]]);
     }
-  }
-
-  /** Overwrites row {@code rows[i]} with {@code columns[..][i]}, using {@code room} to work in. */
-  public void scatter(long[][] columns, int[] rows, int count, long[] room) {
-    for (int i = 0; i < count; i++) {
-      room[i] = address(rows[i]);
-    }
-    for (int column = 0; column < width; column++) {
-      scatter(columns[column], room, offset(column), count);
-    }
-  }
-
-  private static void scatter(long[] values, long[] rowAddresses, long offset, int count) {
-    for (int i = 0; i < count; i++) {
-      Native.putLong(rowAddresses[i] + offset, values[i]);
-    }
-  }
-
-  public void swap(int row, int otherRow) {
-    for (int column = 0; column < width; column++) {
-      long value = get(row, column);
-      set(row, column, get(otherRow, column));
-      set(otherRow, column, value);
-    }
-  }
-
-  /** The first row after {@code start} that differs from it in a column, or else {@code end}. */
-  public int endOfRun(int column, int start, int end) {
-    long value = get(start, column);
-    int row = start + 1;
-    while (row < end && get(row, column) == value) {
-      row++;
-    }
-    return row;
-  }
-
-  /** Returns a copy, which the caller must close. */
-  public Rows copy(Memory into) {
-    Rows copy = new Rows(into, width);
-    try {
-      copy.extend(size);
-    } catch (MemoryExhausted e) {
-      copy.close();
-      throw e;
-    }
-    for (int page = 0, row = 0; row < size; page++, row += PAGE_ROWS) {
-      long bytes = Math.min(PAGE_ROWS, size - row) * rowBytes;
-      MemorySegment.copy(pages.get(page), 0, copy.pages.get(page), 0, bytes);
-    }
-    return copy;
-  }
-
-  /** Whether two rows agree in the given columns. */
-  public boolean agree(int row, int otherRow, int[] columns) {
-    for (int column : columns) {
-      if (get(row, column) != get(otherRow, column)) {
-        return false;
-      }
-    }
-    return true;
   }
 
   /** Forgets all but the first rows, and keeps the memory and what is in it. */
@@ -199,7 +135,7 @@ public final class Rows implements AutoCloseable {
 
   private void grow(int more) {
     if (more > MAX_ROWS - size) {
-      throw new MemoryExhausted("one partition cannot hold more than " + MAX_ROWS + " rows");
+      throw MemoryExhausted.ofRows();
     }
     int needed = size + more;
     if (capacity < PAGE_ROWS) {

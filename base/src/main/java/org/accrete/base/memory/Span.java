@@ -31,14 +31,14 @@ public final class Span implements AutoCloseable {
     Native.putInt(address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES, value);
   }
 
-  /** Copies {@code values[0..count)} to the longs from {@code index} on. */
-  public void write(int index, long[] values, int count) {
-    Native.putLongs(addressOf(index, count), values, count);
+  /** Copies {@code values[from..from + count)} to the longs from {@code index} on. */
+  public void write(int index, long[] values, int from, int count) {
+    Native.putLongs(addressOf(index, count), values, from, count);
   }
 
-  /** Copies the longs from {@code index} on to {@code values[0..count)}. */
-  public void read(int index, int count, long[] values) {
-    Native.getLongs(addressOf(index, count), values, count);
+  /** Copies the longs from {@code index} on to {@code values[from..from + count)}. */
+  public void read(int index, int count, long[] values, int from) {
+    Native.getLongs(addressOf(index, count), values, from, count);
   }
 
   private long addressOf(int index, int count) {

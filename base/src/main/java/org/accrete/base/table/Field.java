@@ -14,12 +14,20 @@ import org.accrete.base.memory.Native;
 record Field(long offset, int stride, int count, long base, int width) {
   /** A field in memory. Files end in a spare word, so that whole words can be read. */
   static final class Placed {
+    private static final int CACHE_LINE_BYTES = 64;
+
     private final long address;
     private final long stride;
     private final long base;
     private final long mask;
     private final int count;
     private final int width;
+
+    /**
+     * Holds the result of reads that are made only to warm the cache, so that they are not elided.
+     */
+    @SuppressWarnings("unused")
+    private long touched;
 
     Placed(Field field, long fileAddress) {
       address = fileAddress + field.offset;
@@ -37,6 +45,10 @@ record Field(long offset, int stride, int count, long base, int width) {
     /** Reads consecutive values. */
     void read(int from, int length, long[] out, int outStart) {
       long at = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      if (isPlain()) {
+        Native.getLongs(at, out, outStart, length);
+        return;
+      }
       for (int i = outStart; i < outStart + length; i++, at += stride) {
         out[i] = base + (Native.getLong(at) & mask);
       }
@@ -45,11 +57,29 @@ record Field(long offset, int stride, int count, long base, int width) {
     /** Writes consecutive values, in as few stores each as their width allows. */
     void write(int from, long[] values, int length) {
       long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      if (isPlain()) {
+        Native.putLongs(start, values, 0, length);
+        return;
+      }
       for (int done = 0, size = Long.BYTES; size > 0; done += width & size, size /= 2) {
         if ((width & size) != 0) {
           writeBytes(start + done, values, length, done * Byte.SIZE, size);
         }
       }
+    }
+
+    /** Begins to bring consecutive values into the processor's cache. */
+    void prefetch(int from, int length) {
+      long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      long sum = 0;
+      for (long at = start; at < start + length * stride; at += CACHE_LINE_BYTES) {
+        sum += Native.getLong(at);
+      }
+      touched = sum;
+    }
+
+    private boolean isPlain() {
+      return width == Long.BYTES && stride == Long.BYTES && base == 0;
     }
 
     private void writeBytes(long start, long[] values, int length, int shift, int size) {

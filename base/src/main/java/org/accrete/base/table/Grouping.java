@@ -2,188 +2,144 @@ package org.accrete.base.table;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
-import org.accrete.base.memory.Rows;
-import org.accrete.base.memory.Span;
+import org.accrete.base.memory.RowList;
 
 /**
  * Puts rows in a table's order: no repeats, equal keys together, keys in order of {@link
  * Key#bucket}.
  *
- * <p>One pass deals the rows into bins that fit the processor's cache. Each bin is then finished on
+ * <p>A {@link Pile} has the rows in bins that fit the processor's cache. Each bin is finished on
  * its own with a hash table and a counting sort, so no comparison sort is needed however large a
- * key's group is. Rows go through every step a block at a time and column by column, in loops that
- * are short enough for the compiler to vectorise and for the processor to overlap their misses.
+ * key's group is, and is handed on while it is still in the cache.
  */
 public final class Grouping implements AutoCloseable {
-  private static final int BLOCK_ROWS = 512;
   private static final int BIN_ROWS = 1 << 14;
-  private static final int MAX_BIN_BITS = 10;
 
   private final int[] key;
+  private final boolean distinct;
 
   /** The columns that choose a row's bucket, and the others. */
   private final Key spread;
 
   private final Key rest;
-  private final Rows dealt;
-  private final int bucketBits;
   private final int binBits;
-  private final int bucketsPerBin;
-
-  /** A block of rows, with their hashes or buckets as one more column. */
+  private final Tray bin;
+  private final Repeats repeats;
   private final long[][] block;
-
   private final long[] hashes;
   private final long[] buckets;
-  private final int[] places;
 
-  /** The bin that is being finished, in the same columns as a block. */
-  private final List<Span> bin = new ArrayList<>();
+  /** The bin has {@code 2^bucketBits} buckets, and after them one for repeats. */
+  private final int bucketBits;
 
-  private final Span bucketEnds;
-  private final Repeats repeats;
-
-  private Grouping(List<Type> types, List<Integer> keyColumns, int rows, Rows into, Memory memory) {
-    List<Integer> all = IntStream.range(0, types.size()).boxed().toList();
-    List<Integer> spreading = keyColumns.isEmpty() ? all : keyColumns;
-    key = new Key(types, keyColumns).columns();
-    spread = new Key(types, spreading);
-    rest = new Key(types, all.stream().filter(column -> !spreading.contains(column)).toList());
-    dealt = into;
-    bucketBits = Key.bitsFor(rows);
-    binBits = Math.min(Key.bitsFor(rows / BIN_ROWS), MAX_BIN_BITS);
-    bucketsPerBin = 1 << (bucketBits - binBits);
-    places = new int[Math.min(rows, BLOCK_ROWS)];
-    hashes = new long[places.length];
-    block = new long[types.size() + 1][places.length];
-    buckets = block[types.size()];
-    while (bin.size() < block.length) {
-      bin.add(new Span(memory));
-    }
-    bucketEnds = new Span(memory);
-    repeats = new Repeats(into, memory);
+  private Grouping(List<Type> types, List<Integer> key, boolean distinct, int rows, Memory memory) {
+    this.key = new Key(types, key).columns();
+    this.distinct = distinct;
+    spread = Key.orWholeRow(types, key);
+    rest = new Key(types, key.isEmpty() ? List.of() : Key.others(types.size(), key));
+    binBits = rows <= Pile.RUN_ROWS ? 0 : Math.min(Key.bitsFor(rows / BIN_ROWS), Run.BIN_BITS);
+    bucketBits = Key.bitsFor(rows) - binBits;
+    bin = new Tray(types.size(), memory);
+    repeats = new Repeats(bin, types.size(), memory);
+    hashes = new long[Math.min(rows, RowList.BLOCK_ROWS)];
+    buckets = new long[hashes.length];
+    block = new long[types.size()][hashes.length];
   }
 
   /**
-   * Returns a grouped copy of the rows, which the caller must close.
+   * Hands the rows to the sink in order. They are only read.
    *
+   * @param rows if a {@link Pile}, one with this key
    * @param distinct whether the rows are known to have no repeats
    */
-  public static Rows of(
-      Rows rows, List<Type> types, List<Integer> key, boolean distinct, Memory memory) {
-    Rows grouped = new Rows(memory, rows.width());
-    try (Grouping grouping = new Grouping(types, key, rows.size(), grouped, memory)) {
-      int written = 0;
-      int start = 0;
-      for (int end : grouping.deal(rows)) {
-        grouping.fillBin(start, end, distinct);
-        written += grouping.emptyBin(end - start, written);
-        start = end;
+  public static void of(
+      RowList rows,
+      List<Type> types,
+      List<Integer> key,
+      boolean distinct,
+      Memory memory,
+      RowList.Sink sink) {
+    try (Grouping grouping = new Grouping(types, key, distinct, rows.size(), memory);
+        Pile unsettled = new Pile(types, key, Pile.RUN_ROWS, memory)) {
+      List<Run> runs = new ArrayList<>(rows instanceof Pile pile ? pile.runs() : List.of());
+      if (runs.isEmpty() && grouping.binBits == 0) {
+        grouping.beginBin(rows.size());
+        rows.forEachBlock(0, grouping::addToBin);
+        grouping.emptyBin(sink);
+        return;
       }
-      grouped.truncate(written);
-      return grouped;
-    } catch (RuntimeException e) {
-      grouped.close();
-      throw e;
-    }
-  }
-
-  /** Copies the rows bin by bin, and returns where each bin ends. */
-  private int[] deal(Rows rows) {
-    int[] next = new int[1 << binBits];
-    for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
-      int count = Math.min(BLOCK_ROWS, rows.size() - first);
-      spread.hashAll(rows, first, count, buckets, hashes);
-      placeInBins(count, next);
-    }
-    for (int i = 0; i < next.length; i++) {
-      next[i] = dealt.extend(next[i]);
-    }
-    for (int first = 0; first < rows.size(); first += BLOCK_ROWS) {
-      int count = readAndHash(rows, first, rows.size());
-      placeInBins(count, next);
-      dealt.scatter(block, places, count, hashes);
-    }
-    return next;
-  }
-
-  private int readAndHash(Rows rows, int first, int end) {
-    int count = Math.min(BLOCK_ROWS, end - first);
-    rows.read(first, count, block);
-    spread.hashAll(block, count, hashes);
-    return count;
-  }
-
-  private void placeInBins(int count, int[] next) {
-    for (int i = 0; i < count; i++) {
-      places[i] = next[Key.bucket(hashes[i], binBits)]++;
-    }
-  }
-
-  /** Copies a bin aside and counts its buckets. Repeats go to one more bucket, after the last. */
-  private void fillBin(int start, int end, boolean distinct) {
-    bin.forEach(column -> column.reserve(end - start));
-    bucketEnds.clearInts(bucketsPerBin + 1);
-    repeats.begin(start, distinct ? start : end);
-    for (int first = start; first < end; first += BLOCK_ROWS) {
-      int count = readAndHash(dealt, first, end);
-      findBuckets(count);
-      if (!distinct) {
-        rest.extendAll(block, count, hashes);
-        repeats.mark(first, hashes, count, buckets, bucketsPerBin);
+      rows.forEachBlock(rows instanceof Pile pile ? pile.settled() : 0, unsettled::append);
+      unsettled.settle();
+      runs.addAll(unsettled.runs());
+      int step = 1 << (Run.BIN_BITS - grouping.binBits);
+      for (int first = 0; first < 1 << Run.BIN_BITS; first += step) {
+        grouping.fillBin(runs, first, first + step);
+        grouping.emptyBin(sink);
       }
-      placeInBuckets(count);
+    }
+  }
+
+  /** One bin here is several of the runs' when the rows are few. */
+  private void fillBin(List<Run> runs, int firstBin, int endBin) {
+    int rows = 0;
+    for (Run run : runs) {
+      int count = run.start(endBin) - run.start(firstBin);
+      run.prefetch(run.start(firstBin), count);
+      rows += count;
+    }
+    beginBin(rows);
+    int filled = 0;
+    for (Run run : runs) {
+      for (int row = run.start(firstBin), count; row < run.start(endBin); row += count) {
+        count = Math.min(run.start(endBin) - row, hashes.length - filled);
+        for (int column = 0; column < block.length; column++) {
+          run.read(column, row, count, block[column], filled);
+        }
+        filled += count;
+        if (filled == hashes.length) {
+          addToBin(block, filled);
+          filled = 0;
+        }
+      }
+    }
+    addToBin(block, filled);
+  }
+
+  private void beginBin(int rows) {
+    bin.clear((1 << bucketBits) + 1);
+    bin.reserve(rows);
+    repeats.clear(distinct ? 0 : rows);
+  }
+
+  private void addToBin(long[][] columns, int count) {
+    bin.add(columns, 0, count);
+    spread.hashAll(columns, count, hashes);
+    Key.bucketAll(hashes, count, binBits + bucketBits, bucketBits, buckets);
+    if (!distinct) {
+      rest.extendAll(columns, count, hashes);
+      repeats.mark(hashes, count, buckets, 1 << bucketBits);
+    }
+    bin.assign(buckets, 0, count);
+  }
+
+  private void emptyBin(RowList.Sink sink) {
+    bin.sort();
+    separateKeys();
+    int rows = bin.end((1 << bucketBits) - 1);
+    for (int first = 0; first < rows; first += hashes.length) {
+      int count = Math.min(hashes.length, rows - first);
       for (int column = 0; column < block.length; column++) {
-        bin.get(column).write(first - start, block[column], count);
+        bin.readSorted(column, first, count, block[column]);
       }
+      sink.add(block, count);
     }
   }
 
-  private void findBuckets(int count) {
-    for (int i = 0; i < count; i++) {
-      buckets[i] = (hashes[i] >>> (Integer.SIZE - bucketBits)) & (bucketsPerBin - 1);
-    }
-  }
-
-  private void placeInBuckets(int count) {
-    for (int i = 0; i < count; i++) {
-      places[i] = bucketEnds.increment((int) buckets[i]);
-    }
-  }
-
-  /** Writes the bin back in order from {@code written} on, and says how many rows are to stay. */
-  private int emptyBin(int rows, int written) {
-    int size = startBuckets(written) - written;
-    for (int first = 0; first < rows; first += BLOCK_ROWS) {
-      int count = Math.min(BLOCK_ROWS, rows - first);
-      for (int column = 0; column < block.length; column++) {
-        bin.get(column).read(first, count, block[column]);
-      }
-      placeInBuckets(count);
-      dealt.scatter(block, places, count, hashes);
-    }
-    separateKeys(written);
-    return size;
-  }
-
-  /** Turns each bucket's count into its first row, and returns the first row of the repeats. */
-  private int startBuckets(int firstRow) {
-    int next = firstRow;
-    for (int bucket = 0; bucket < bucketsPerBin; bucket++) {
-      int rows = bucketEnds.getInt(bucket);
-      bucketEnds.setInt(bucket, next);
-      next += rows;
-    }
-    bucketEnds.setInt(bucketsPerBin, next);
-    return next;
-  }
-
-  private void separateKeys(int firstRow) {
-    for (int bucket = 0, start = firstRow; bucket < bucketsPerBin; bucket++) {
-      int end = bucketEnds.getInt(bucket);
+  private void separateKeys() {
+    for (int bucket = 0, start = 0; bucket < 1 << bucketBits; bucket++) {
+      int end = bin.end(bucket);
       // It takes three rows for one key to come between the rows of another.
       while (end - start >= 3) {
         start = gatherFirstKey(start, end);
@@ -196,11 +152,11 @@ public final class Grouping implements AutoCloseable {
   private int gatherFirstKey(int start, int end) {
     int others = end;
     for (int column : key) {
-      others = dealt.endOfRun(column, start, others);
+      others = bin.endOfAlike(column, start, others);
     }
-    for (int row = others + 1; row < end; row++) {
-      if (dealt.agree(start, row, key)) {
-        dealt.swap(others++, row);
+    for (int place = others + 1; place < end; place++) {
+      if (bin.agree(bin.rowAt(start), bin.rowAt(place), key)) {
+        bin.swap(others++, place);
       }
     }
     return others;
@@ -208,8 +164,7 @@ public final class Grouping implements AutoCloseable {
 
   @Override
   public void close() {
-    bin.forEach(Span::close);
-    bucketEnds.close();
+    bin.close();
     repeats.close();
   }
 }

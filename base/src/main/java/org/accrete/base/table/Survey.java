@@ -8,9 +8,6 @@ import java.util.stream.Stream;
 import org.accrete.base.columns.Digest;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.memory.Rows;
 
 /** Takes the {@link Statistics} of one part's rows, a block at a time. */
 final class Survey {
@@ -21,20 +18,15 @@ final class Survey {
 
   private static final int SAMPLE_ONE_IN = 16;
 
-  private final int rows;
   private final List<byte[]> sketches;
   private final List<Statistics.Sampled> sample = new ArrayList<>();
-  private final long winningTicket;
   private final long[] hashes;
   private final long[] places;
+  private int rows;
   private long digest;
 
-  Survey(int rows, int arity, int blockRows) {
-    this.rows = rows;
+  Survey(int arity, int blockRows) {
     sketches = Stream.generate(() -> new byte[1 << Statistics.SKETCH_BITS]).limit(arity).toList();
-    // A lone row is always sampled, which lets the planner read a table of one row.
-    int oneIn = rows == 1 ? 1 : Math.max(SAMPLE_ONE_IN, rows / PART_SAMPLE_ROWS);
-    winningTicket = Long.MAX_VALUE / oneIn;
     hashes = new long[blockRows];
     places = LongStream.range(0, blockRows).toArray();
   }
@@ -50,11 +42,17 @@ final class Survey {
     digest += Digest.of(block, hashes);
     Arrays.fill(hashes, digest);
     Hashing.extendAll(hashes, places, -1L, block.rows());
+    rows += block.rows();
     draw(block);
   }
 
   Statistics result() {
-    return new Statistics(rows, digest, sketches, sample);
+    return new Statistics(rows, digest, sketches, sample).upTo(winningTicket());
+  }
+
+  /** It only falls as rows come. A lone row always wins, which lets the planner read it. */
+  private long winningTicket() {
+    return Long.MAX_VALUE / (rows == 1 ? 1 : Math.max(SAMPLE_ONE_IN, rows / PART_SAMPLE_ROWS));
   }
 
   private void sketch(int count, byte[] registers) {
@@ -68,19 +66,19 @@ final class Survey {
   }
 
   private void draw(RowBlock block) {
+    long winning = winningTicket();
     for (int i = 0; i < block.rows(); i++) {
-      long ticket = hashes[i] >>> 1;
-      if (ticket < winningTicket) {
-        sample.add(new Statistics.Sampled(ticket, portableRow(block.columns(), i, block.types())));
+      if (hashes[i] >>> 1 <= winning) {
+        sample.add(sampled(block, i));
       }
     }
   }
 
-  private static long[] portableRow(long[][] block, int row, List<Type> types) {
-    long[] values = new long[block.length];
+  private Statistics.Sampled sampled(RowBlock block, int row) {
+    long[] values = new long[sketches.size()];
     for (int column = 0; column < values.length; column++) {
-      values[column] = block[column][row] & types.get(column).portableBits();
+      values[column] = block.columns()[column][row] & block.types().get(column).portableBits();
     }
-    return values;
+    return new Statistics.Sampled(hashes[row] >>> 1, values);
   }
 }

@@ -48,7 +48,7 @@ class TableFileTest {
           new ArrayList<>(IntStream.range(0, block.types().size()).boxed().toList());
       Collections.shuffle(columns, random);
       List<Integer> key = columns.subList(0, random.nextInt(columns.size() + 1));
-      TableFile file = index(block, key);
+      TableFile file = index(block, key, random.nextInt(3) == 0 ? 0 : 1 << random.nextInt(4, 16));
 
       Map<List<Long>, Set<List<Long>>> expected =
           rowsOf(block).stream()
@@ -86,12 +86,18 @@ class TableFileTest {
     assertTrue(Math.abs(hits * 4.0 / total.sample().size() - 1) < 0.15, hits + " hits");
   }
 
-  private TableFile index(RowBlock block, List<Integer> key) {
-    Rows rows = new Rows(memory, block.types().size());
-    rows.append(block.columns(), block.rows());
-    Rows grouped = Grouping.of(rows, block.types(), key, false, memory);
-    return TableFile.open(
-        TableWriter.write(grouped, block.types(), key, symbols, memory).bytes(), symbols);
+  /** Groups plain rows if {@code runRows} is 0, and otherwise a pile. */
+  private TableFile index(RowBlock block, List<Integer> key, int runRows) {
+    try (Rows rows = new Rows(memory, block.types().size());
+        Pile pile = new Pile(block.types(), key, runRows, memory);
+        TableWriter writer = new TableWriter(block.types(), key, block.rows(), symbols, memory)) {
+      rows.append(block.columns(), block.rows());
+      if (runRows > 0) {
+        rows.forEachBlock(0, pile::append);
+      }
+      Grouping.of(runRows > 0 ? pile : rows, block.types(), key, false, memory, writer);
+      return TableFile.open(writer.finish().bytes(), symbols);
+    }
   }
 
   private static int find(TableFile file, List<Integer> key, List<Long> row) {

@@ -31,7 +31,13 @@ final class Shipper {
 
   /** Ships the first {@code count} of the rows that are chosen. */
   void ship(
-      int partition, int number, Channel channel, int generation, long[][] rows, int[] chosen, int count) {
+      int partition,
+      int number,
+      Channel channel,
+      int generation,
+      long[][] rows,
+      int[] chosen,
+      int count) {
     int member = routes.owners()[partition];
     ByteSink frame = frameFor(member);
     int start = Frames.beginBatch(frame, partition, number, generation, count);

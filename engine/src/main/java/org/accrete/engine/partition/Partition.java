@@ -8,6 +8,7 @@ import java.util.Set;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Rows;
 import org.accrete.base.table.TableFile;
 import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Site;
@@ -50,12 +51,11 @@ public final class Partition implements Site, AutoCloseable {
     this.number = number;
     this.inputs = inputs;
     for (Store store : blueprint.plan().stores()) {
-      StoreState state =
-          StoreState.of(store.merge(), store.types(), blueprint.fires(stores.size()), scratch);
+      StoreState state = StoreState.of(store, blueprint.fires(stores.size()), scratch);
       stores.add(state);
       lookups.add(
           store.lookups().stream()
-              .map(columns -> new Lookup(state.facts(), store.readTypes(), columns, scratch))
+              .map(columns -> new Lookup((Rows) state.facts(), store.readTypes(), columns, scratch))
               .toList());
     }
     while (stores.size() < blueprint.channels().size()) {

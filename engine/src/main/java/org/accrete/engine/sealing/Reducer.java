@@ -1,93 +1,121 @@
 package org.accrete.engine.sealing;
 
 import java.math.BigInteger;
-import java.util.stream.IntStream;
 import org.accrete.base.columns.Type;
+import org.accrete.base.memory.RowList;
 import org.accrete.base.memory.Rows;
 import org.accrete.language.plan.Fault;
 import org.accrete.language.plan.Reduction;
 
 /** Applies a {@link Reduction} to distinct rows that are grouped by their leading columns. */
-final class Reducer {
+final class Reducer implements RowList.Sink {
   private final Reduction reduction;
-  private final int[] key;
+  private final int last;
   private final int partition;
-  private final Rows grouped;
   private final Rows reduced;
   private final ExactSum sum;
 
-  private Reducer(Reduction reduction, int keyWidth, int partition, Rows grouped, Rows reduced) {
+  /** Of the group that is being accumulated, if {@link #begun}. */
+  private final long[] key;
+
+  private boolean begun;
+
+  /** Appends to {@code reduced}, keeping the groups' order. */
+  Reducer(Reduction reduction, int keyWidth, int width, int partition, Rows reduced) {
     this.reduction = reduction;
-    this.key = IntStream.range(0, keyWidth).toArray();
     this.partition = partition;
-    this.grouped = grouped;
     this.reduced = reduced;
+    key = new long[keyWidth];
+    last = width - 1;
     sum = new ExactSum(reduction.type());
   }
 
-  /** Appends to {@code reduced}, keeping the groups' order. */
-  static void reduce(Reduction reduction, int keyWidth, int partition, Rows grouped, Rows reduced) {
-    Reducer reducer = new Reducer(reduction, keyWidth, partition, grouped, reduced);
-    for (int start = 0; start < grouped.size(); ) {
-      int end = reducer.accumulate(start);
-      if (reduction.phase() == Reduction.Phase.PARTIAL) {
-        reducer.putPartial(start);
+  @Override
+  public void add(long[][] columns, int count) {
+    for (int start = 0, end; start < count; start = end) {
+      end = begun ? endOfGroup(columns, start, count) : start;
+      if (end > start) {
+        accumulate(columns, start, end);
       } else {
-        reducer.putResult(start);
+        finish();
+        begin(columns, start);
       }
-      start = end;
     }
   }
 
-  private int accumulate(int start) {
-    sum.clear();
-    int last = grouped.width() - 1;
-    int row = start;
-    for (; row < grouped.size() && grouped.agree(start, row, key); row++) {
-      if (reduction.phase() == Reduction.Phase.TOTAL) {
-        sum.addLimb((int) grouped.get(row, last - 1), grouped.get(row, last));
-      } else {
-        sum.count(1);
-        if (reduction.function() != Reduction.Function.COUNT) {
-          sum.add(grouped.get(row, last));
-        }
-      }
+  /** Ends the last group. */
+  void finish() {
+    if (begun && reduction.phase() == Reduction.Phase.PARTIAL) {
+      putPartial();
+    } else if (begun) {
+      putResult();
     }
-    return row;
+  }
+
+  private void begin(long[][] columns, int row) {
+    for (int column = 0; column < key.length; column++) {
+      key[column] = columns[column][row];
+    }
+    sum.clear();
+    begun = true;
+  }
+
+  private int endOfGroup(long[][] columns, int start, int count) {
+    int end = count;
+    for (int column = 0; column < key.length; column++) {
+      int row = start;
+      while (row < end && columns[column][row] == key[column]) {
+        row++;
+      }
+      end = row;
+    }
+    return end;
+  }
+
+  private void accumulate(long[][] columns, int start, int end) {
+    if (reduction.phase() == Reduction.Phase.TOTAL) {
+      for (int row = start; row < end; row++) {
+        sum.addLimb((int) columns[last - 1][row], columns[last][row]);
+      }
+      return;
+    }
+    sum.count(end - start);
+    for (int row = start; row < end && reduction.function() != Reduction.Function.COUNT; row++) {
+      sum.add(columns[last][row]);
+    }
   }
 
   /** The partition's number keeps equal partials apart, and makes a repeated one count once. */
-  private void putPartial(int group) {
+  private void putPartial() {
     for (int limb = 0; limb < sum.limbs(); limb++) {
       if (sum.limb(limb) != 0) {
-        put(group, partition, limb, sum.limb(limb));
+        put(partition, limb, sum.limb(limb));
       }
     }
   }
 
-  private void putResult(int group) {
+  private void putResult() {
     boolean isMean = reduction.function() == Reduction.Function.MEAN;
     if (reduction.function() == Reduction.Function.COUNT) {
-      put(group, sum.count(), 0);
+      put(sum.count(), 0);
     } else if (isMean || reduction.type() == Type.FLOAT) {
       double value = sum.dividedBy(isMean ? sum.count() : 1);
-      putUnless(
-          Double.isNaN(value), Fault.Kind.NOT_A_NUMBER, group, Double.doubleToLongBits(value));
+      putUnless(Double.isNaN(value), Fault.Kind.NOT_A_NUMBER, Double.doubleToLongBits(value));
     } else {
       BigInteger value = sum.integer();
       int room = reduction.type() == Type.UNSIGNED ? Long.SIZE : Long.SIZE - 1;
-      putUnless(value.bitLength() > room, Fault.Kind.OVERFLOW, group, value.longValue());
+      putUnless(value.bitLength() > room, Fault.Kind.OVERFLOW, value.longValue());
     }
   }
 
-  private void putUnless(boolean faulted, Fault.Kind fault, int group, long value) {
-    put(group, faulted ? 0 : value, faulted ? fault.code() : 0);
+  private void putUnless(boolean faulted, Fault.Kind fault, long value) {
+    put(faulted ? 0 : value, faulted ? fault.code() : 0);
   }
 
-  private void put(int group, long... values) {
+  private void put(long... values) {
     int row = reduced.extend(1);
-    for (int column : key) {
-      reduced.set(row, column, grouped.get(group, column));
+    for (int column = 0; column < key.length; column++) {
+      reduced.set(row, column, key[column]);
     }
     for (int i = 0; i < values.length; i++) {
       reduced.set(row, key.length + i, values[i]);

@@ -4,6 +4,7 @@ import java.util.List;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
+import org.accrete.base.memory.RowList;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.table.Grouping;
 import org.accrete.base.table.TableFile;
@@ -17,10 +18,8 @@ import org.accrete.language.plan.Store;
 
 /** Turns one partition's facts into a table file. It keeps no state, so any thread may use it. */
 public record Sealer(Memory memory, Symbols symbols) {
-  private static final int MERGE_ROWS = 1024;
-
   /** The facts must not change meanwhile. */
-  TableImage seal(Store store, Rows facts, int partition) {
+  TableImage seal(Store store, RowList facts, int partition) {
     Seal seal = store.seal().orElseThrow();
     List<Type> types = store.readTypes();
     boolean distinct = store.merge() != Store.Merge.COLLECT;
@@ -29,29 +28,23 @@ public record Sealer(Memory memory, Symbols symbols) {
     }
     Reduction reduction = seal.reduction().get();
     List<Type> reducedTypes = reduction.reducedTypes(types.subList(0, seal.key().size()));
-    try (Rows grouped = Grouping.of(facts, types, seal.key(), distinct, memory);
-        Rows reduced = new Rows(memory, reducedTypes.size())) {
-      Reducer.reduce(reduction, seal.key().size(), partition, grouped, reduced);
-      return writeGrouped(reduced, reducedTypes, seal.key());
+    try (Rows reduced = new Rows(memory, reducedTypes.size())) {
+      Reducer reducer = new Reducer(reduction, seal.key().size(), types.size(), partition, reduced);
+      Grouping.of(facts, types, seal.key(), distinct, memory, reducer);
+      reducer.finish();
+      return TableWriter.write(reduced, reducedTypes, seal.key(), symbols, memory);
     }
   }
 
   /** Merges the facts with the previous snapshot's, so the result is at least as good as either. */
-  TableImage snapshot(Store store, Rows facts, List<TableFile> previous) {
+  TableImage snapshot(Store store, RowList facts, List<TableFile> previous) {
     Store.Merge merge = store.merge() == Store.Merge.COUNT ? Store.Merge.MAX : store.merge();
-    Scratch scratch = new Scratch(memory, symbols, MERGE_ROWS);
+    Scratch scratch = new Scratch(memory, symbols, RowList.BLOCK_ROWS);
     try (StoreState merged = StoreState.of(merge, store.readTypes(), false, scratch)) {
-      long[][] columns = scratch.columns(facts.width());
-      for (int first = 0; first < facts.size(); first += MERGE_ROWS) {
-        int count = Math.min(MERGE_ROWS, facts.size() - first);
-        for (int column = 0; column < facts.width(); column++) {
-          facts.read(column, first, count, columns[column]);
-        }
-        merged.merge(columns, count);
-      }
+      facts.forEachBlock(0, merged::merge);
       for (TableFile file : previous) {
-        for (int first = 0; first < file.rows(); first += MERGE_ROWS) {
-          int count = Math.min(MERGE_ROWS, file.rows() - first);
+        for (int first = 0; first < file.rows(); first += RowList.BLOCK_ROWS) {
+          int count = Math.min(RowList.BLOCK_ROWS, file.rows() - first);
           merged.merge(file.read(first, count).columns(), count);
         }
       }
@@ -59,16 +52,13 @@ public record Sealer(Memory memory, Symbols symbols) {
     }
   }
 
-  private TableImage write(Rows facts, List<Type> types, List<Integer> key, boolean distinct) {
+  private TableImage write(RowList facts, List<Type> types, List<Integer> key, boolean distinct) {
     if (distinct && key.isEmpty()) {
-      return writeGrouped(facts, types, key);
+      return TableWriter.write(facts, types, key, symbols, memory);
     }
-    try (Rows grouped = Grouping.of(facts, types, key, distinct, memory)) {
-      return writeGrouped(grouped, types, key);
+    try (TableWriter writer = new TableWriter(types, key, facts.size(), symbols, memory)) {
+      Grouping.of(facts, types, key, distinct, memory, writer);
+      return writer.finish();
     }
-  }
-
-  private TableImage writeGrouped(Rows rows, List<Type> types, List<Integer> key) {
-    return TableWriter.write(rows, types, key, symbols, memory);
   }
 }

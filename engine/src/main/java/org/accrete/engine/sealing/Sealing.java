@@ -9,6 +9,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.Supplier;
+import org.accrete.base.memory.RowList;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.table.Statistics;
 import org.accrete.base.table.TableFile;
@@ -44,7 +45,7 @@ public final class Sealing {
     Sealing sealing = new Sealing(stores, number, publisher);
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
-      Rows facts = from.stores().get(i).facts();
+      RowList facts = from.stores().get(i).facts();
       long table = firstTable + i;
       if (store.seal().isPresent()) {
         sealing.start(
@@ -73,7 +74,7 @@ public final class Sealing {
       if (store.seal().filter(Sealing::isShown).isEmpty()) {
         continue;
       }
-      Rows facts = from.stores().get(i).facts();
+      RowList facts = from.stores().get(i).facts();
       List<TableFile> before = previous.getOrDefault(i, List.of());
       if (facts.size() == 0 && before.isEmpty()) {
         sealing.results.put(i, Publisher.NOTHING);

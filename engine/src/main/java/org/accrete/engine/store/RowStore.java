@@ -77,17 +77,9 @@ final class RowStore implements StoreState, Feed {
 
   @Override
   public boolean save(ByteSink out) {
-    int count = Math.min(scratch.vectorRows, cutEnd - saved);
-    if (count == 0) {
-      return false;
-    }
-    out.putInt(count);
-    for (int column = 0; column < rows.width(); column++) {
-      rows.read(column, saved, count, scratch.values);
-      scratch.packValues(out, types.get(column), count);
-    }
+    int count = scratch.packRows(out, rows, types, saved, cutEnd);
     saved += count;
-    return true;
+    return count > 0;
   }
 
   @Override

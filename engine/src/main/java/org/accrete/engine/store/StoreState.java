@@ -4,14 +4,15 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Type;
-import org.accrete.base.memory.Rows;
+import org.accrete.base.memory.RowList;
 import org.accrete.language.plan.Store;
 
 /**
  * One partition's share of a {@link Store}. Merging is idempotent and commutative, so a row may
  * arrive twice, late or out of order.
  */
-public sealed interface StoreState extends AutoCloseable permits RowStore, ValueStore, CountStore {
+public sealed interface StoreState extends AutoCloseable
+    permits RowStore, PileStore, ValueStore, CountStore {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, Scratch scratch) {
     return switch (merge) {
@@ -21,11 +22,19 @@ public sealed interface StoreState extends AutoCloseable permits RowStore, Value
     };
   }
 
+  /** An empty store as planned. Rows that are merely collected are piled up for their seal. */
+  static StoreState of(Store store, boolean fires, Scratch scratch) {
+    boolean onlySealed = !fires && store.lookups().isEmpty() && store.seal().isPresent();
+    return store.merge() == Store.Merge.COLLECT && onlySealed
+        ? new PileStore(store.types(), store.seal().orElseThrow().key(), scratch)
+        : of(store.merge(), store.types(), fires, scratch);
+  }
+
   /** Merges at most a vector of rows. The arrays may be overwritten. */
   void merge(long[][] columns, int count);
 
-  /** What firing, probing and sealing read. A fact's number never changes. */
-  Rows facts();
+  /** What sealing reads. A store that is fired or probed has numbered {@code Rows}. */
+  RowList facts();
 
   Pending pending();
 

@@ -6,6 +6,8 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -132,6 +134,35 @@ class StoreStateTest {
     sections(store).forEach(backup::restore);
     backup.pending().rewind(99, 99);
     assertEquals(Map.of(7L, 10L), fire(backup, 1, 100));
+  }
+
+  @Test
+  void aPileThatReordersItsRowsDuringCutsStillSavesEveryOne() {
+    List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
+    StoreState store = new PileStore(types, List.of(0), scratch);
+    StoreState backup = new PileStore(types, List.of(0), scratch);
+    Random random = new Random(1);
+    long merged = 0;
+    for (int cut = 0; cut < 60; cut++) {
+      long due = merged;
+      store.beginCut();
+      for (ByteSink out = new ByteSink(); merged == due || store.save(out); ) {
+        if (out.size() > 0) {
+          backup.restore(Packing.reader(out.take()));
+        }
+        for (int rows = 1 + random.nextInt(3 * VECTOR / 2); rows > 0; rows--) {
+          merge(store, random.nextInt(500), merged++);
+        }
+      }
+
+      BitSet saved = new BitSet();
+      backup
+          .facts()
+          .forEachBlock(
+              0,
+              (rows, count) -> Arrays.stream(rows[1], 0, count).forEach(v -> saved.set((int) v)));
+      assertTrue(saved.nextClearBit(0) >= due, "cut " + cut);
+    }
   }
 
   private StoreState store(Merge merge) {

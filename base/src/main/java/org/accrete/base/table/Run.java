@@ -1,0 +1,62 @@
+package org.accrete.base.table;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import org.accrete.base.memory.Memory;
+import org.accrete.base.memory.RowList;
+
+/** Some rows of a {@link Pile}, in order of their bins, each column in as few bytes as it needs. */
+final class Run {
+  static final int BIN_BITS = 9;
+
+  /** So that a full run is never among the small blocks that stay in memory whatever happens. */
+  private static final int LEAST_ROW_BYTES = 2;
+
+  final MemorySegment bytes;
+  private final Field.Placed[] columns;
+  private final char[] starts = new char[(1 << BIN_BITS) + 1];
+
+  /** Packs a tray whose buckets are bins, and which has been sorted. */
+  Run(Tray tray, List<Extent> extents, Memory memory) {
+    int rows = tray.size();
+    long rowBytes = extents.stream().mapToInt(Extent::width).sum();
+    bytes = memory.allocate(rows * Math.max(LEAST_ROW_BYTES, rowBytes) + Long.BYTES);
+    columns = new Field.Placed[extents.size()];
+    long[] values = new long[RowList.BLOCK_ROWS];
+    long offset = 0;
+    for (int column = 0; column < columns.length; column++) {
+      int width = extents.get(column).width();
+      columns[column] =
+          new Field.Placed(extents.get(column).field(offset, width, rows), bytes.address());
+      offset += (long) width * rows;
+      for (int first = 0; first < rows; first += values.length) {
+        int count = Math.min(values.length, rows - first);
+        tray.readSorted(column, first, count, values);
+        columns[column].write(first, values, count);
+      }
+    }
+    noteStarts(tray);
+  }
+
+  private void noteStarts(Tray tray) {
+    for (int bin = 1; bin < starts.length; bin++) {
+      starts[bin] = (char) tray.end(bin - 1);
+    }
+  }
+
+  /** A bin's first row. The bin after the last starts where the run ends. */
+  int start(int bin) {
+    return starts[bin];
+  }
+
+  void read(int column, int firstRow, int count, long[] out, int outStart) {
+    columns[column].read(firstRow, count, out, outStart);
+  }
+
+  /** Begins to bring rows into the processor's cache. */
+  void prefetch(int firstRow, int count) {
+    for (Field.Placed column : columns) {
+      column.prefetch(firstRow, count);
+    }
+  }
+}
