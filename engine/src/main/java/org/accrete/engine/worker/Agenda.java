@@ -28,14 +28,18 @@ import org.jspecify.annotations.Nullable;
 final class Agenda {
   private static final class Origin {
     final int number;
-    final List<Chain> chains;
+    final List<Segment> segments;
+
+    /** Made at the first firing, since most exchanges never park a row. */
+    final List<Chain> chains = new ArrayList<>();
+
     final long[][] facts;
     int limit = 1;
     @Nullable Settling settling;
 
-    Origin(int number, List<Chain> chains, long[][] facts) {
+    Origin(int number, List<Segment> segments, long[][] facts) {
       this.number = number;
-      this.chains = chains;
+      this.segments = segments;
       this.facts = facts;
     }
   }
@@ -60,6 +64,7 @@ final class Agenda {
 
   private final List<Partition> partitions;
   private final Outbox outbox;
+  private final Function<Segment, Chain> chainOf;
   private final int vectorRows;
   private final int firingRows;
   private final List<Origin> inputs = new ArrayList<>();
@@ -78,12 +83,13 @@ final class Agenda {
       LongSupplier clock) {
     this.partitions = partitions;
     this.outbox = outbox;
+    chainOf = chains;
     this.vectorRows = vectorRows;
     this.firingRows = firingRows;
     for (Blueprint.Origin origin : blueprint.origins()) {
       Source source = origin.source();
       int number = inputs.size() + stores.size();
-      List<Chain> started = origin.segments().stream().map(chains).toList();
+      List<Segment> started = origin.segments();
       if (source instanceof Source.Fired parked && blueprint.isExchange(parked.store())) {
         inputs.addFirst(
             new Origin(number, started, new long[parked.bindings().size()][vectorRows]));
@@ -163,6 +169,9 @@ final class Agenda {
       }
     }
     if (best != null) {
+      if (origin.chains.isEmpty()) {
+        origin.segments.stream().map(chainOf).forEach(origin.chains::add);
+      }
       Pending pending = best.origins().get(origin.number);
       int facts = pending.take(origin.limit, origin.facts);
       if (settling != null && pending instanceof Stamps stamps) {
