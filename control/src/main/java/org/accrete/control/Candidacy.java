@@ -3,8 +3,10 @@ package org.accrete.control;
 import java.util.Optional;
 import java.util.OptionalLong;
 import org.accrete.control.leader.Leader;
+import org.accrete.control.membership.Succession;
 import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.tree.Relay;
+import org.accrete.control.tree.Vigil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +15,7 @@ import org.jspecify.annotations.Nullable;
 final class Candidacy {
   private final LeaderContext context;
   private final Relay relay;
+  private final Vigil vigil;
   private @Nullable Leader leader;
   private long term;
   private long reigns;
@@ -21,13 +24,19 @@ final class Candidacy {
   Candidacy(LeaderContext context, Relay relay) {
     this.context = context;
     this.relay = relay;
+    this.vigil = new Vigil(context.consensus()::suspect, context.timings(), context.scheduler());
   }
 
   Optional<Leader> leader() {
     return Optional.ofNullable(leader);
   }
 
+  Vigil vigil() {
+    return vigil;
+  }
+
   void step() {
+    vigil.step();
     OptionalLong leading = context.consensus().leadingTerm();
     long now = context.scheduler().nanos();
     if (leader != null && (leader.isDeposed() || !leading.equals(OptionalLong.of(term)))) {
@@ -38,7 +47,11 @@ final class Candidacy {
       term = leading.getAsLong();
       OptionalLong silentNanos = relay.pingedAt().stream().map(at -> now - at).findAny();
       leader =
-          new Leader(context, context.self().incarnation() + ++reigns, silentNanos, relay::update);
+          new Leader(
+              context,
+              context.self().incarnation() + ++reigns,
+              new Succession(silentNanos, vigil.handOver()),
+              relay::update);
     }
     if (leader != null) {
       leader.step();

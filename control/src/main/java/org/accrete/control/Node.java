@@ -168,6 +168,10 @@ public final class Node implements Network.Receiver {
       case Message.Pong pong -> relay.pong(from, pong);
       case Message.Update update -> relay.update(update);
       case Message.Probe _ -> post.send(from, new Message.Echo(self.incarnation()));
+      case Message.Roll roll -> {
+        post.send(from, new Message.Echo(self.incarnation()));
+        candidacy.ifPresent(coordinator -> coordinator.vigil().called(from, roll));
+      }
       case Message.Echo(long incarnation) -> {
         if (relay.replica().state().roster().isLive(from, incarnation)) {
           watch.heard(from);

@@ -73,6 +73,14 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     }
   }
 
+  @Override
+  public void suspect(NodeId leader, long silentNanos) {
+    Watch current = watch;
+    if (current != null && current.overdue(leader, silentNanos)) {
+      LockSupport.unpark(watcher);
+    }
+  }
+
   /** Whether this coordinator has caught up since the process started. */
   public boolean caughtUp() {
     caughtUp = caughtUp || proven().isPresent();

@@ -86,6 +86,12 @@ final class Watch {
     return fellows.others().contains(node) && broken.add(node);
   }
 
+  /** Takes the node for lost if it has not answered for so long, and says whether that is news. */
+  boolean overdue(NodeId node, long silentNanos) {
+    Heard last = heard.get(node);
+    return last != null && System.nanoTime() - last.atNanos() >= silentNanos && unreachable(node);
+  }
+
   /** Does one round, and says how soon the next is due. */
   long round() throws IOException {
     long now = System.nanoTime();

@@ -4,7 +4,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.ClusterStatus;
@@ -13,6 +12,7 @@ import org.accrete.control.data.Loads;
 import org.accrete.control.data.Sweeper;
 import org.accrete.control.membership.Membership;
 import org.accrete.control.membership.Seating;
+import org.accrete.control.membership.Succession;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Reply;
@@ -53,12 +53,11 @@ public final class Leader {
    * Begins a reign.
    *
    * @param author different for every reign of every node
-   * @param leaderSilentNanos for how long this node has not heard the last leader, if it ever did
    */
   public Leader(
       LeaderContext context,
       long author,
-      OptionalLong leaderSilentNanos,
+      Succession succession,
       Consumer<Message.Update> publisher) {
     this.context = context;
     journal = new Journal(context, author, publisher);
@@ -68,8 +67,7 @@ public final class Leader {
     loads = new Loads(journal, census, seating, datasets);
     queries = new Queries(context, journal, census, seating, datasets);
     sweeper = new Sweeper(journal);
-    membership =
-        new Membership(context, journal, census, seating, queries::setBack, leaderSilentNanos);
+    membership = new Membership(context, journal, census, seating, queries::setBack, succession);
     decisions =
         queries.decisions(_ -> membership.startEpoch("a message was lost", journal.millis()));
     requests = new OpenRequests(journal, context.post());

@@ -24,7 +24,7 @@ final class Applicants {
 
   private record Applicant(Identity identity, long answeredAtMillis) {}
 
-  private record Eviction(int strikes, long atMillis) {
+  private record Eviction(int strikes, long atMillis, long silentNanos) {
     long waitMillis() {
       return strikes <= 1 ? 0 : Math.min(LONGEST_WAIT_MILLIS, 250L << Math.min(strikes, 10));
     }
@@ -56,13 +56,22 @@ final class Applicants {
     int earlier =
         last == null || nowMillis - last.atMillis > FORGIVEN_AFTER_MILLIS ? 0 : last.strikes;
     int strikes = Math.max(earlier + 1, loss.disputed() ? STRIKES_FOR_DISPUTE : 1);
-    evictions.put(loss.node(), new Eviction(strikes, nowMillis));
+    evictions.put(loss.node(), new Eviction(strikes, nowMillis, loss.agoNanos()));
   }
 
-  /** How long ago this leader evicted the node, if it did. */
-  OptionalLong millisOut(NodeId node, long nowMillis) {
+  /**
+   * How long the node has been away, if it has been out for less time than it was waited for. It
+   * was then probably never gone.
+   */
+  OptionalLong briefAbsenceNanos(NodeId node, long nowMillis) {
     Eviction last = evictions.get(node);
-    return last == null ? OptionalLong.empty() : OptionalLong.of(nowMillis - last.atMillis);
+    if (last == null) {
+      return OptionalLong.empty();
+    }
+    long outNanos = (nowMillis - last.atMillis) * 1_000_000;
+    return outNanos < last.silentNanos
+        ? OptionalLong.of(last.silentNanos + outNanos)
+        : OptionalLong.empty();
   }
 
   boolean isWaiting(NodeId node) {

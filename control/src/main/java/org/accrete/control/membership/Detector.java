@@ -32,7 +32,11 @@ final class Detector {
    *
    * @param agoNanos how long ago it was last known to be well
    */
-  record Loss(NodeId node, String cause, long agoNanos, boolean disputed) {}
+  record Loss(NodeId node, String cause, long agoNanos, boolean disputed) {
+    static Loss silent(NodeId node, long agoNanos) {
+      return new Loss(node, "node " + node + " went silent", agoNanos, false);
+    }
+  }
 
   private static final class Suspect {
     final long probedSince;
@@ -189,8 +193,11 @@ final class Detector {
         && !isSilent(node, suspect, now, limit - timings.heartbeatNanos())) {
       return Optional.empty();
     }
-    String cause = suspect.refusedAt <= now ? " died" : " went silent";
-    return Optional.of(new Loss(node, "node " + node + cause, now - suspect.silentSince, false));
+    long agoNanos = now - suspect.silentSince;
+    return Optional.of(
+        suspect.refusedAt <= now
+            ? new Loss(node, "node " + node + " died", agoNanos, false)
+            : Loss.silent(node, agoNanos));
   }
 
   private boolean answersPromptly(NodeId node) {

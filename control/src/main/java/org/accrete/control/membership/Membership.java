@@ -17,6 +17,8 @@ import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
+import org.accrete.control.state.Submission;
+import org.accrete.control.state.Work;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,9 +35,6 @@ public final class Membership {
   /** Joining costs a running stage an epoch, so nodes that start together join together. */
   private static final long MILLIS_BETWEEN_ADMISSIONS = 50;
 
-  /** A node that is back this soon after its eviction was probably never away. */
-  private static final long MISJUDGED_WITHIN_MILLIS = 1_500;
-
   /** Is told of each fault that may have cost work. */
   public interface Faults {
     void occurred(String cause, long atMillis);
@@ -50,6 +49,7 @@ public final class Membership {
   private final Seating seating;
   private final Faults faults;
   private final Detector detector;
+  private final RollCall rollCall;
   private final Applicants applicants;
   private final NodeId predecessor;
   private final long takeoverFaultMillis;
@@ -58,18 +58,14 @@ public final class Membership {
   private long admitAtMillis;
   private @Nullable BrokenLink brokenLink;
 
-  /**
-   * Takes over.
-   *
-   * @param leaderSilentNanos for how long this node has not heard the last leader, if it ever did
-   */
+  /** Takes over. */
   public Membership(
       LeaderContext context,
       Journal journal,
       Census census,
       Seating seating,
       Faults faults,
-      OptionalLong leaderSilentNanos) {
+      Succession succession) {
     this.context = context;
     this.journal = journal;
     this.state = journal.state();
@@ -78,10 +74,19 @@ public final class Membership {
     this.faults = faults;
     this.detector =
         new Detector(state::roster, context.timings(), context.scheduler(), context.post());
+    this.rollCall =
+        new RollCall(
+            state::roster,
+            () -> census.underReplicated() == 0,
+            context.timings(),
+            context.scheduler(),
+            context.post(),
+            succession.rollLimitNanos());
     this.applicants = new Applicants(context.post());
     Epoch last = state.epoch();
     predecessor = last.leader();
     journal.put(new Epoch(last.number(), context.self().id(), last.audit(), last.redundant()));
+    OptionalLong leaderSilentNanos = succession.silentNanos();
     long silentNanos = predecessor.equals(context.self().id()) ? 0 : leaderSilentNanos.orElse(0);
     boolean restarted = !isMember(context.self());
     takeoverFaultMillis =
@@ -92,6 +97,9 @@ public final class Membership {
         journal.millis()
             + (restarted ? SILENCES_TO_MUSTER * context.timings().silenceNanos() / 1_000_000 : 0);
     detector.accuse(predecessor, silentNanos);
+    if (succession.rollLimitNanos().isPresent() && silentNanos > 0) {
+      rollCall.succeed(predecessor, silentNanos);
+    }
     if (restarted) {
       state.roster().liveIds().forEach(detector::probe);
     }
@@ -111,7 +119,9 @@ public final class Membership {
   public void echo(NodeId from, long incarnation) {
     if (state.roster().isLive(from, incarnation)) {
       detector.heard(from);
+      rollCall.heard(from);
     } else {
+      rollCall.heardTooLate();
       applicants.echo(from, incarnation, journal.millis());
     }
   }
@@ -145,7 +155,9 @@ public final class Membership {
   }
 
   public void step() {
-    List<Detector.Loss> losses = detector.judge();
+    List<Detector.Loss> overdue = rollCall.step(oldestQueryNanos());
+    List<Detector.Loss> judged = detector.judge();
+    List<Detector.Loss> losses = judged.isEmpty() ? overdue : judged;
     if (mustering) {
       muster(losses);
       return;
@@ -205,14 +217,15 @@ public final class Membership {
 
   private void admit(Identity joiner) {
     Optional<Member> earlier = state.find(Member.class, joiner.id().address());
-    long outMillis = applicants.millisOut(joiner.id(), journal.millis()).orElse(Long.MAX_VALUE);
-    if (outMillis < MISJUDGED_WITHIN_MILLIS
-        && earlier.map(Member::identity).equals(Optional.of(joiner))) {
-      detector.misjudged(joiner.id(), context.timings().silenceNanos() + outMillis * 1_000_000);
+    if (earlier.map(Member::identity).equals(Optional.of(joiner))) {
+      applicants
+          .briefAbsenceNanos(joiner.id(), journal.millis())
+          .ifPresent(nanos -> detector.misjudged(joiner.id(), nanos));
     }
     journal.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
     journal.announce("node " + joiner.id() + " joined");
     detector.forget(joiner.id());
+    rollCall.forget(joiner.id());
     census.forget(joiner.id());
     admitAtMillis = journal.millis() + MILLIS_BETWEEN_ADMISSIONS;
   }
@@ -225,9 +238,17 @@ public final class Membership {
       journal.put(new Member(member.identity(), false, member.draining()));
     }
     detector.forget(loss.node());
+    rollCall.forget(loss.node());
     census.forget(loss.node());
     applicants.evicted(loss, journal.millis());
     fault(loss.cause(), journal.millis() - loss.agoNanos() / 1_000_000);
+  }
+
+  private OptionalLong oldestQueryNanos() {
+    return state.all(Work.class).stream()
+        .mapToLong(work -> state.get(Submission.class, work.query()).atMillis())
+        .map(atMillis -> (journal.millis() - atMillis) * 1_000_000)
+        .max();
   }
 
   private void fault(String cause, long atMillis) {

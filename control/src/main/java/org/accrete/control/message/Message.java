@@ -42,7 +42,14 @@ public sealed interface Message {
   /** Asks for an {@link Echo}. Only a round trip shows that a link works both ways. */
   record Probe() implements Message {}
 
-  /** The answer to a {@link Probe}. */
+  /**
+   * A {@link Probe} from a leader that is calling the roll.
+   *
+   * @param limitNanos the silence that it will bear from now on, and asks to be borne with
+   */
+  record Roll(long limitNanos) implements Message {}
+
+  /** The answer to a {@link Probe} or a {@link Roll}. */
   record Echo(long incarnation) implements Message {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */

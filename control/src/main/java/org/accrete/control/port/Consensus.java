@@ -2,6 +2,7 @@ package org.accrete.control.port;
 
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.base.world.NodeId;
 
 /** A coordinator's part in the replicated log. Safe for any thread, and never blocks. */
 public interface Consensus {
@@ -35,4 +36,10 @@ public interface Consensus {
    * committed anywhere before the call. It fails or never completes without a quorum.
    */
   CompletableFuture<Void> confirm();
+
+  /**
+   * Says that the leader is overdue. If the log has not heard from it for as long either, this
+   * coordinator need wait no longer to elect another. Only speed depends on it.
+   */
+  default void suspect(NodeId leader, long silentNanos) {}
 }

@@ -15,8 +15,13 @@ public final class WakingClock {
 
   /** Makes a clock that must be read at least once a heartbeat. */
   public WakingClock(Scheduler scheduler, Timings timings) {
+    this(scheduler, timings.heartbeatNanos());
+  }
+
+  /** Makes a clock that counts only so much of the time between two readings. */
+  public WakingClock(Scheduler scheduler, long longestStepNanos) {
     this.scheduler = scheduler;
-    this.longestStepNanos = timings.heartbeatNanos();
+    this.longestStepNanos = longestStepNanos;
     this.readAt = scheduler.nanos();
   }
 

@@ -25,6 +25,7 @@ import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryStatus;
+import org.accrete.control.membership.Succession;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
@@ -225,14 +226,15 @@ final class LeaderFixture implements Consensus {
   }
 
   private Leader nextLeader() {
-    return new Leader(context, ++serial, OptionalLong.empty(), _ -> {});
+    return new Leader(context, ++serial, Succession.UNKNOWN, _ -> {});
   }
 
   private void deliver(NodeId to, Message message) {
     Identity node = up.get(to);
     if (message instanceof Message.Tell(long id, Reply reply)) {
       replies.put(id, reply);
-    } else if (message instanceof Message.Probe && node != null) {
+    } else if ((message instanceof Message.Probe || message instanceof Message.Roll)
+        && node != null) {
       leader.membership().echo(to, node.incarnation());
     }
   }

@@ -1,12 +1,12 @@
 package org.accrete.control.membership;
 
+import static org.accrete.control.state.Members.ids;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.IntStream;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
@@ -117,9 +117,5 @@ class DetectorTest {
       }
     }
     return List.of();
-  }
-
-  private static List<NodeId> ids(int... nodes) {
-    return IntStream.of(nodes).mapToObj(Members::id).toList();
   }
 }

@@ -20,6 +20,10 @@ public final class Members {
         .toList();
   }
 
+  public static List<NodeId> ids(int... nodes) {
+    return IntStream.of(nodes).mapToObj(Members::id).toList();
+  }
+
   public static Roster roster(List<Member> members) {
     return new Roster(new Epoch(1, members.getFirst().id(), 1, true), members, List.of());
   }

@@ -59,6 +59,11 @@ public final class SimulatedLog {
     leader = null;
   }
 
+  /** Elects another at the next tick, if the leader has lost its quorum by then. */
+  void hasten() {
+    patience = 0;
+  }
+
   /** Whether the replica could commit an entry now. */
   boolean leads(LogReplica replica, long inTerm) {
     return replica.equals(leader) && inTerm == term && hasQuorum(replica);

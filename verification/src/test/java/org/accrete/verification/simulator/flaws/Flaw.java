@@ -98,7 +98,13 @@ enum Flaw {
       engine(
           "sealing/Sealer",
           "for (TableFile file : previous)",
-          "for (TableFile file : List.<TableFile>of())"));
+          "for (TableFile file : List.<TableFile>of())")),
+
+  SNAPSHOT_GOES_WITH_ITS_HOLDERS(
+      new Edit(
+          "control/src/main/java/org/accrete/control/query/Losses.java",
+          "state.all(Shown.class).forEach(shown -> shown.tables().values().forEach(lost::remove));",
+          ""));
 
   // The lists are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
