@@ -1,6 +1,5 @@
 package org.accrete.control;
 
-import org.accrete.base.world.Mailbox;
 import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import org.accrete.base.wire.Codec;
 import org.accrete.base.wire.MalformedMessage;
 import org.accrete.base.world.Agent;
 import org.accrete.base.world.Disk;
+import org.accrete.base.world.Mailbox;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.NodeId;
 import org.accrete.base.world.Scheduler;

@@ -1,8 +1,8 @@
 package org.accrete.control.api;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Optional;
+import org.accrete.base.query.QueryState;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.Strain;
 
@@ -30,8 +30,6 @@ public record QueryStatus(
     List<Recovery> recoveries,
     List<Output> outputs,
     List<Stage> stages) {
-
-  
 
   /**
    * One fault that the query met.

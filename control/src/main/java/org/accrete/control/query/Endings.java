@@ -1,12 +1,11 @@
 package org.accrete.control.query;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.accrete.base.query.QueryState;
 import org.accrete.base.rows.Heading;
-import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.Datasets;
 import org.accrete.control.reign.Journal;

@@ -1,6 +1,5 @@
 package org.accrete.control.query;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,9 +7,9 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.accrete.base.columns.RowBlock;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.Datasets;
 import org.accrete.control.membership.Seating;
@@ -124,8 +123,7 @@ public final class Queries {
   public Reply cancel(Caller caller, long query) {
     caller.mustOwn(submission(query).caller().analyst(), "query " + query);
     runs.find(query)
-        .ifPresent(
-            run -> runs.stop(run, QueryState.CANCELLED, "cancelled by " + caller.analyst()));
+        .ifPresent(run -> runs.stop(run, QueryState.CANCELLED, "cancelled by " + caller.analyst()));
     return status(query);
   }
 

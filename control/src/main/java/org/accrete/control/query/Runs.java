@@ -1,6 +1,5 @@
 package org.accrete.control.query;
 
-import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -10,7 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.membership.Seating;
 import org.accrete.control.reign.Census;

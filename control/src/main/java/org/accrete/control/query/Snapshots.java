@@ -1,6 +1,5 @@
 package org.accrete.control.query;
 
-import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,11 +7,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import org.accrete.base.query.QueryState;
 import org.accrete.base.rows.Heading;
 import org.accrete.base.table.Part;
 import org.accrete.base.table.Statistics;
 import org.accrete.control.api.Answer;
-import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Reply;
 import org.accrete.control.reign.Census;

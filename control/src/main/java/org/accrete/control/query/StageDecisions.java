@@ -1,10 +1,9 @@
 package org.accrete.control.query;
 
-import org.accrete.base.query.QueryState;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.state.Stage;
 import org.accrete.engine.port.Decisions;
 import org.accrete.engine.port.Rewind;
@@ -39,9 +38,7 @@ record StageDecisions(Stages stages, Runs runs, Snapshots snapshots, Consumer<St
 
   @Override
   public void failed(long id, long epoch, String reason) {
-    stages
-        .current(id, epoch)
-        .ifPresent(stage -> runs.stop(run(stage), QueryState.FAILED, reason));
+    stages.current(id, epoch).ifPresent(stage -> runs.stop(run(stage), QueryState.FAILED, reason));
   }
 
   @Override

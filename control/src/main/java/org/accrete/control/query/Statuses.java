@@ -1,9 +1,9 @@
 package org.accrete.control.query;
 
-import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import org.accrete.base.query.QueryState;
 import org.accrete.base.table.Statistics;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.control.reign.Journal;

@@ -1,8 +1,7 @@
 package org.accrete.control.state;
 
-import org.accrete.base.query.QueryState;
 import java.util.Map;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.base.query.QueryState;
 
 /**
  * How a query ended. It never changes.

@@ -4,7 +4,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -13,9 +12,9 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.control.api.QueryStatus;
 import org.accrete.control.message.Post;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;

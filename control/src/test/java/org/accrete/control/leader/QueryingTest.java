@@ -7,13 +7,13 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.accrete.base.query.QueryState;
 import org.accrete.base.rows.Heading;
 import org.accrete.control.api.Answer;
 import org.accrete.control.api.Caller;
