@@ -96,12 +96,14 @@ public record Testbed(Client client, Optional<LocalCluster> processes, Terminal 
     List<QueryStatus.Stage> stages = status.stages();
     double work = stages.stream().mapToLong(QueryStatus.Stage::work).sum();
     double busiest = stages.stream().mapToLong(QueryStatus.Stage::busiestWork).sum();
+    long givenUp = stages.stream().filter(stage -> !stage.sealed()).count();
     long peakBytes = stages.stream().mapToLong(QueryStatus.Stage::peakMemoryBytes).max().orElse(0);
     return String.format(
         Locale.ROOT,
-        "busiest worker %.2fx, peak %s",
+        "busiest worker %.2fx, peak %s%s",
         busiest * workers / work,
-        Units.bytes(peakBytes));
+        Units.bytes(peakBytes),
+        givenUp == 0 ? "" : ", " + givenUp + " given up");
   }
 
   private static void signal(String name, Member node) throws IOException, InterruptedException {

@@ -38,18 +38,31 @@ record Hubs(Laboratory laboratory) {
   private static final String FEEDBACK =
       "member(0, i) :- found(i), i = 0, i = strlen(to_string(i)).\n";
 
+  /** Makes the count part of a recursion. */
+  private static final String THRESHOLD = "member(0, 0) :- size(_, n), n > 1000000000000.\n";
+
+  /** The set is passed along a link, for which it is stored by its group. */
+  private static final String HANDED_ON =
+      """
+      .decl heir(group: number, to: number)
+      heir(g, -1 - g) :- g = range(0, 100000).
+      .decl held(group: number, union id: number)
+      .output held
+      held(g, i) :- member(g, i).
+      held(h, i) :- held(g, i), heir(g, h).
+      """;
+
   void run() throws InterruptedException {
     improving();
     long rows = laboratory.rows() / SMALL_GROUP * SMALL_GROUP;
     String items = laboratory.load(Formula.of("item position id", rows, p -> p, Formula::scatter));
     Answer ids = Formula.of("found id", rows, Formula::scatter).answer();
     contrast("one key's set", SET, items, rows, size -> held(rows, size));
-    contrast(
-        "one key's count",
-        COUNT,
-        items,
-        rows,
-        size -> Formula.of("size group id", rows / size, group -> group, _ -> size).answer());
+    contrast("a set handed on in a recursion", HANDED_ON, items, rows, size -> held(rows, size));
+    LongFunction<Answer> sizes =
+        size -> Formula.of("size group id", rows / size, group -> group, _ -> size).answer();
+    contrast("one key's count", COUNT, items, rows, sizes);
+    contrast("a count in a recursion", COUNT + THRESHOLD, items, rows, sizes);
     contrast("derived before a join", JOIN, items, rows, _ -> ids);
     contrast("derived in the recursion", JOIN + FEEDBACK, items, rows, _ -> ids);
     laboratory.client().drop(items);

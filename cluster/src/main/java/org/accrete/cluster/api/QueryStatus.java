@@ -37,8 +37,9 @@ public record QueryStatus(
   public record Recovery(String cause, double lostSeconds, double atSeconds) {}
 
   /**
-   * A stage that has sealed, or the one that is running.
+   * A stage that has sealed, was given up, or is running.
    *
+   * @param hubs how many keys it slices
    * @param work rows joined and merged by all workers
    * @param busiestWork those of the worker that had most
    * @param peakMemoryBytes the most that it held, on all nodes together
@@ -48,6 +49,7 @@ public record QueryStatus(
       double atSeconds,
       double seconds,
       boolean sealed,
+      int hubs,
       long work,
       long busiestWork,
       long peakMemoryBytes,

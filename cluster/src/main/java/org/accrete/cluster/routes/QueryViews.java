@@ -50,6 +50,7 @@ final class QueryViews {
         stage.atSeconds(),
         stage.seconds(),
         stage.sealed(),
+        stage.hubs(),
         stage.strain().work(),
         stage.strain().busiestWork(),
         stage.strain().peakBytes(),

@@ -48,6 +48,7 @@ public record QueryStatus(
   /**
    * One stage.
    *
+   * @param hubs how many keys it slices
    * @param progress the last wave's view, while the stage runs
    */
   public record Stage(
@@ -55,6 +56,7 @@ public record QueryStatus(
       double atSeconds,
       double seconds,
       boolean sealed,
+      int hubs,
       List<Count> joinedByRule,
       List<Count> rowsByRelation,
       Strain strain,

@@ -102,6 +102,7 @@ final class Histories {
             (stage.startedAtMillis() - run.submission.atMillis()) / 1e3,
             (journal.millis() - stage.startedAtMillis()) / 1e3,
             sealed,
+            plan.hubs(),
             counts(joined),
             counts(rows),
             progress.map(Progress::strain).orElse(Strain.NONE),

@@ -3,7 +3,6 @@ package org.accrete.control.query;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import org.accrete.base.columns.RowBlock;
@@ -99,10 +98,7 @@ public final class Queries {
             .plan(() -> Compiled.of(request))
             .thenCompose(compiled -> {
               Situation situation =
-                  runs.situation(
-                      compiled,
-                      inputsToExplain(request, compiled),
-                      new Work(0, Map.of(), Set.of()));
+                  runs.situation(compiled, inputsToExplain(request, compiled), Work.none(0));
               return context.plan(() -> Planner.explain(compiled.program(), situation));
             }),
         Reply.Text::new);

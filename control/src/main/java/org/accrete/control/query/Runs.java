@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.base.query.QueryState;
@@ -22,6 +21,8 @@ import org.accrete.control.state.Showing;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Submission;
 import org.accrete.control.state.Work;
+import org.accrete.engine.port.Progress;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.StagePlan;
 import org.accrete.language.plan.Table;
 import org.accrete.language.planner.Next;
@@ -82,7 +83,7 @@ final class Runs {
     long query = submission.query();
     journal.announce("query " + query + " of " + submission.caller().analyst() + " was submitted");
     journal.put(submission);
-    journal.put(new Work(query, Map.of(), Set.of()));
+    journal.put(Work.none(query));
     journal.put(History.empty(query));
     journal.put(Showing.nothing(query));
     runs.put(query, new Run(submission, CompletableFuture.completedFuture(compiled)));
@@ -115,7 +116,9 @@ final class Runs {
                 + "; raise it, or narrow the query");
       } else if (stage.isPresent()) {
         histories.observe(run, stage.get());
-        turnBackIfHeavy(run, stage.get());
+        if (!turnBackIfHeavy(run, stage.get())) {
+          replanIfSkewed(run, stage.get());
+        }
       } else if (run.admitted) {
         advance(run);
       } else {
@@ -139,19 +142,41 @@ final class Runs {
         compiled.supplied(),
         sealed,
         work.faults(),
+        work.hubs(),
         context.thresholds());
   }
 
   /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
-  private void turnBackIfHeavy(Run run, Stage stage) {
+  private boolean turnBackIfHeavy(Run run, Stage stage) {
     long work = context.progress().apply(stage.id()).map(seen -> seen.strain().work()).orElse(0L);
-    boolean untouched =
-        stage.snapshot().isEmpty()
-            && stage.rewinds().size() == 1
-            && state.get(Showing.class, run.id()).latest().values().stream()
-                .noneMatch(latest -> latest.stage() == stage.id());
+    boolean untouched = !stages.isShown(stage) && stage.rewinds().size() == 1;
     long ageMillis = untouched ? journal.millis() - stage.startedAtMillis() : Long.MAX_VALUE;
-    if (Admission.turnsBack(run, work, ageMillis, runs.values())) {
+    boolean turnsBack = Admission.turnsBack(run, work, ageMillis, runs.values());
+    if (turnsBack) {
+      stages.end(run, stage, false);
+    }
+    return turnsBack;
+  }
+
+  private void replanIfSkewed(Run run, Stage stage) {
+    Optional<Progress> progress = context.progress().apply(stage.id());
+    if (progress.isEmpty() || progress.get().hubs().isEmpty() || stages.isShown(stage)) {
+      return;
+    }
+    Work work = state.get(Work.class, run.id());
+    int workers = state.roster().live().stream().mapToInt(each -> each.identity().workers()).sum();
+    long ageMillis = journal.millis() - stage.startedAtMillis();
+    List<Hub> hubs =
+        new Imbalance(progress.get(), workers, ageMillis)
+            .worthSlicing(work.hubs(), context.thresholds());
+    if (!hubs.isEmpty()) {
+      journal.announce(
+          "query "
+              + run.id()
+              + " met a hub in "
+              + hubs.getFirst().relation()
+              + ", and plans that stage again");
+      journal.put(work.withHubs(hubs));
       stages.end(run, stage, false);
     }
   }

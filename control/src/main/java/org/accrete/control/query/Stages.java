@@ -64,6 +64,13 @@ final class Stages {
         .toList();
   }
 
+  /** Whether a snapshot shows its rows, or is about to. A successor could not build on that. */
+  boolean isShown(Stage stage) {
+    return stage.snapshot().isPresent()
+        || state.get(Showing.class, stage.query()).latest().values().stream()
+            .anyMatch(latest -> latest.stage() == stage.id());
+  }
+
   void start(Run run, Next.Run next) {
     journal.put(state.get(Work.class, run.id()).without((name, _) -> next.spent().contains(name)));
     StagePlan plan = next.stage();
@@ -106,7 +113,7 @@ final class Stages {
     }
     Set<Fault> all = new LinkedHashSet<>(work.faults());
     all.addAll(faults);
-    journal.put(new Work(run.id(), tables, all));
+    journal.put(new Work(run.id(), tables, all, work.hubs()));
     end(run, stage, true);
   }
 

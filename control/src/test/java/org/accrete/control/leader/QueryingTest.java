@@ -28,6 +28,7 @@ import org.accrete.control.state.Stage;
 import org.accrete.control.state.Submission;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.Strain;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Seal;
 import org.junit.jupiter.api.Test;
 
@@ -41,6 +42,14 @@ class QueryingTest {
       reach(1).
       reach(y) :- reach(x), edge(x, y).
       """;
+
+  private static final String COUNTING =
+      REACH
+          + """
+          .decl size(x: number, count y: number)
+          size(x, y) :- reach(x), edge(x, y).
+          reach(-1) :- size(_, n), n > 5.
+          """;
 
   private final LeaderFixture cluster = new LeaderFixture();
   private final long edges = cluster.load("sky", 10_000_000);
@@ -190,15 +199,36 @@ class QueryingTest {
     finish(submit(ADA, request(REACH)));
     List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
     assertEquals(10, cluster.state().count(Stage.class));
-    Strain heavy = new Strain(1 << 30, 1 << 28, 0);
-    cluster.progress =
-        Optional.of(
-            new Progress(
-                0, Progress.Phase.RUNNING, false, 0, 0, 0, List.of(), List.of(), List.of(), heavy));
-    cluster.pass(50);
+    show(new Strain(1 << 30, 1 << 28, 0), List.of());
     assertEquals(8, cluster.state().count(Stage.class));
     assertEquals(QueryState.QUEUED, cluster.status(queries.getLast()).state());
     queries.forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
+  }
+
+  @Test
+  void aStageIsPlannedAgainOnceForAKeyWithMoreThanAWorkersShare() {
+    long query = submit(ADA, request(COUNTING));
+    Stage first = outputStage(query);
+    showHub(2_000_000, 1L << 30);
+    showHub(500_000, 500_000);
+    assertEquals(first.id(), stage(query).id());
+
+    showHub(2_000_000, 2_000_000);
+    Stage second = stage(query);
+    assertEquals(1, second.plan().hubs());
+    cluster.replaceLeader();
+    showHub(2_000_000, 2_000_000);
+    assertEquals(second.id(), stage(query).id());
+    assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void aStageThatASnapshotShowsKeepsItsHub() {
+    long query = submit(ADA, request(COUNTING));
+    Stage first = outputStage(query);
+    snapshot(query, List.of());
+    showHub(2_000_000, 2_000_000);
+    assertEquals(first.id(), stage(query).id());
   }
 
   @Test
@@ -251,6 +281,28 @@ class QueryingTest {
     long epoch = cluster.state().epoch().number();
     cluster.decide(engine -> engine.snapshotTaken(stage.id(), epoch, order.firstTable(), stores));
     return ((Reply.Outputs) reply.get().orElseThrow()).answer();
+  }
+
+  private void showHub(long rows, long allWork) {
+    show(new Strain(allWork, rows, 0), List.of(new Hub("size", List.of(0), 42, rows, 0)));
+  }
+
+  private void show(Strain strain, List<Hub> hubs) {
+    cluster.progress =
+        Optional.of(
+            new Progress(
+                0,
+                Progress.Phase.RUNNING,
+                false,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                strain,
+                hubs));
+    cluster.pass(50);
   }
 
   private Stage outputStage(long query) {

@@ -4,7 +4,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
@@ -14,11 +16,13 @@ import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Site;
 import org.accrete.engine.port.Rewind;
 import org.accrete.engine.store.Cursor;
+import org.accrete.engine.store.HubWatch;
 import org.accrete.engine.store.Lookup;
 import org.accrete.engine.store.Pending;
 import org.accrete.engine.store.Scratch;
 import org.accrete.engine.store.StoreState;
 import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Source;
 import org.accrete.language.plan.Store;
 import org.jspecify.annotations.Nullable;
@@ -36,6 +40,7 @@ public final class Partition implements Site, AutoCloseable {
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
   private final List<List<Lookup>> lookups = new ArrayList<>();
+  private final List<Optional<HubWatch>> watches = new ArrayList<>();
   private final List<Pending> origins = new ArrayList<>();
   private final Set<Fault> faults = new LinkedHashSet<>();
   private int attempt;
@@ -52,6 +57,7 @@ public final class Partition implements Site, AutoCloseable {
     this.inputs = inputs;
     for (Store store : blueprint.plan().stores()) {
       StoreState state = StoreState.of(store, blueprint.fires(stores.size()), scratch);
+      watches.add(HubWatch.of(store, blueprint.fires(stores.size()), scratch.vectorRows()));
       stores.add(state);
       lookups.add(
           store.lookups().stream()
@@ -88,6 +94,12 @@ public final class Partition implements Site, AutoCloseable {
     return stores;
   }
 
+  /** Merges rows into one of the plan's stores. */
+  public void merge(int store, long[][] columns, int count) {
+    watches.get(store).ifPresent(watch -> watch.merging(columns, count));
+    stores.get(store).merge(columns, count);
+  }
+
   /** What is pending at each of the blueprint's origins. */
   public List<Pending> origins() {
     return origins;
@@ -109,6 +121,18 @@ public final class Partition implements Site, AutoCloseable {
   @Override
   public Lookup lookup(int store, int lookup) {
     return lookups.get(store).get(lookup);
+  }
+
+  @Override
+  public Optional<HubWatch> watch(int store) {
+    return watches.get(store);
+  }
+
+  /** The keys of its stores that have at least this much work, and are not sliced. */
+  public Stream<Hub> hubs(long leastWork) {
+    return watches.stream()
+        .flatMap(Optional::stream)
+        .flatMap(each -> each.hubs(leastWork).stream());
   }
 
   @Override

@@ -179,7 +179,7 @@ public final class Blueprint {
       case Step.Range range -> List.of(range.from(), range.to(), range.step());
       case Step.Exchange(Route.Hashed hashed) -> hashed.key();
       case Step.Exchange(Route.Sliced sliced) -> sliced.key();
-      case Step.Exchange _ -> List.of();
+      case Step.Exchange _, Step.Here _ -> List.of();
       case Step.Emit emit -> emit.registers();
     };
   }
@@ -190,6 +190,7 @@ public final class Blueprint {
       case Step.ProbeStore probe -> probe.bindings().stream().map(Binding::register).toList();
       case Step.Exists exists -> List.of(exists.register());
       case Step.Compute compute -> List.of(compute.register());
+      case Step.Here here -> List.of(here.register());
       case Step.Range range -> List.of(range.register());
       case Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
     };

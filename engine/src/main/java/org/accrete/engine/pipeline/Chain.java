@@ -1,6 +1,7 @@
 package org.accrete.engine.pipeline;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
@@ -122,6 +123,7 @@ public final class Chain {
           exists(new TableSearch(exists.table(), exists.key(), types, input), input, exists);
       case Step.Compute compute ->
           calculation(input, compute.value(), input.register(compute.register()), false, liveAfter);
+      case Step.Here here -> here(input, input.register(here.register()));
       case Step.Filter filter ->
           calculation(input, filter.test(), new long[input.capacity], true, liveAfter);
       case Step.Exchange _ -> send(segment.exit(), input, input.select(liveAfter));
@@ -146,6 +148,13 @@ public final class Chain {
       for (int row = 0; row < vector.rows; row++) {
         result[row] = search.groups[row] == TableFile.ABSENT ? 0 : 1;
       }
+      return false;
+    };
+  }
+
+  private static Operator here(Vector vector, long[] result) {
+    return (site, _) -> {
+      Arrays.fill(result, 0, vector.rows, site.number());
       return false;
     };
   }

@@ -1,6 +1,8 @@
 package org.accrete.engine.pipeline;
 
+import java.util.Optional;
 import org.accrete.base.table.TableFile;
+import org.accrete.engine.store.HubWatch;
 import org.accrete.engine.store.Lookup;
 import org.accrete.language.plan.Fault;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +15,8 @@ public interface Site {
   @Nullable TableFile index(long table);
 
   Lookup lookup(int store, int lookup);
+
+  Optional<HubWatch> watch(int store);
 
   void record(Fault fault);
 }

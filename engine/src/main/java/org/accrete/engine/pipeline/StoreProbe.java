@@ -1,6 +1,7 @@
 package org.accrete.engine.pipeline;
 
 import java.util.Collection;
+import org.accrete.engine.store.HubWatch;
 import org.accrete.engine.store.Lookup;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Step;
@@ -13,6 +14,7 @@ final class StoreProbe extends Expansion {
   private final int[] next;
   private final int[] facts;
   private @Nullable Lookup lookup;
+  private @Nullable HubWatch watch;
 
   StoreProbe(Vector input, Vector output, Collection<Integer> carried, Step.ProbeStore step) {
     super(input, output, carried);
@@ -25,6 +27,7 @@ final class StoreProbe extends Expansion {
   @Override
   public void open(Site site) {
     lookup = site.lookup(step.store(), step.lookup());
+    watch = site.watch(step.store()).orElse(null);
     lookup.first(keys, input.rows, next);
     current = 0;
   }
@@ -46,6 +49,9 @@ final class StoreProbe extends Expansion {
     }
     for (Binding binding : step.bindings()) {
       lookup.facts().gather(binding.column(), facts, count, output.register(binding.register()));
+    }
+    if (watch != null) {
+      watch.joining(lookup, facts, count);
     }
     return count;
   }

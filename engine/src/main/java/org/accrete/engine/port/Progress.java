@@ -2,6 +2,7 @@ package org.accrete.engine.port;
 
 import java.util.List;
 import org.accrete.base.world.NodeId;
+import org.accrete.language.plan.Hub;
 
 /**
  * A stage as the last wave saw it. Counts include work that was done twice, and work of nodes that
@@ -10,6 +11,7 @@ import org.accrete.base.world.NodeId;
  * @param redoing whether facts that a rewind made pending are still to be fired again
  * @param joinedByPipeline rows that each pipeline's probes produced
  * @param rowsByStore facts that each store holds
+ * @param hubs the keys with most work that are not sliced, the heaviest first
  */
 public record Progress(
     long epoch,
@@ -21,7 +23,8 @@ public record Progress(
     List<Long> joinedByPipeline,
     List<Long> rowsByStore,
     List<NodeLoad> nodes,
-    Strain strain) {
+    Strain strain,
+    List<Hub> hubs) {
 
   /** Where the stage is in this epoch. */
   public enum Phase {

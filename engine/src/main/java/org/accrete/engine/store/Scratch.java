@@ -35,6 +35,10 @@ public final class Scratch {
     chosen = new int[vectorRows];
   }
 
+  public int vectorRows() {
+    return vectorRows;
+  }
+
   /** At least this many columns of a vector's length. */
   public long[][] columns(int width) {
     if (columns.length < width) {

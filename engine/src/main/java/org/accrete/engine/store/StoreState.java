@@ -12,13 +12,14 @@ import org.accrete.language.plan.Store;
  * arrive twice, late or out of order.
  */
 public sealed interface StoreState extends AutoCloseable
-    permits RowStore, PileStore, ValueStore, CountStore {
+    permits RowStore, PileStore, ValueStore, DerivedCounts {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, Scratch scratch) {
     return switch (merge) {
       case SET, FIRST, COLLECT -> new RowStore(types, merge, scratch);
       case MIN, MAX -> new ValueStore(types, merge, fires, scratch);
       case COUNT -> new CountStore(types, fires, scratch);
+      case TOTAL -> new TotalStore(types, fires, scratch);
     };
   }
 

@@ -88,6 +88,29 @@ final class ValueStore implements StoreState {
     }
   }
 
+  /** Adds an amount, which may be zero, to each key's value. */
+  void add(long[][] keys, long[] amounts, int count) {
+    findOrAdd(keys, count);
+    for (int i = 0; i < count; i++) {
+      if (amounts[i] > 0) {
+        improve(scratch.rows[i], rows.get(scratch.rows[i], valueColumn) + amounts[i]);
+      }
+    }
+  }
+
+  /** Merges positive counts, and replaces each by how much it raised its key's. */
+  void raise(long[][] columns, int count) {
+    long[] values = columns[valueColumn];
+    findOrAdd(columns, count);
+    for (int i = 0; i < count; i++) {
+      long rise = Math.max(0, values[i] - rows.get(scratch.rows[i], valueColumn));
+      if (rise > 0) {
+        improve(scratch.rows[i], values[i]);
+      }
+      values[i] = rise;
+    }
+  }
+
   private int findOrAdd(long[][] keys, int count) {
     int added = index.findOrAdd(keys, count, scratch.rows);
     unsaved.reserve(rows.size());
@@ -158,7 +181,7 @@ final class ValueStore implements StoreState {
   @Override
   public void restore(ByteBuffer section) {
     int count = section.getInt();
-    long[][] columns = scratch.unpack(section, savedTypes, count);
+    long[][] columns = unpackSaved(section, count);
     int[] found = scratch.rows;
     if (merge == Store.Merge.COUNT) {
       index.find(columns, count, found);
@@ -173,6 +196,11 @@ final class ValueStore implements StoreState {
         stamps.restore(found[i], (int) columns[valueColumn + 1][i]);
       }
     }
+  }
+
+  /** The facts of a section, and then their stamps. */
+  long[][] unpackSaved(ByteBuffer section, int count) {
+    return scratch.unpack(section, savedTypes, count);
   }
 
   @Override

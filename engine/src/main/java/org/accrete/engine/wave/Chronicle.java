@@ -38,7 +38,8 @@ final class Chronicle {
         total.joinedByPipeline(),
         load.rowsByStore(),
         nodes,
-        new Strain(total.joined() + total.merged(), total.busiestWork(), peakBytes));
+        new Strain(total.joined() + total.merged(), total.busiestWork(), peakBytes),
+        total.hubs());
   }
 
   private static Progress.NodeLoad load(NodeId node, Usage used) {

@@ -1,13 +1,16 @@
 package org.accrete.engine.wave;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.sealing.Harvest;
 import org.accrete.engine.termination.Activity;
+import org.accrete.language.plan.Hub;
 
 /**
  * What some workers answer to a wave. Reports add up in any order.
@@ -79,6 +82,7 @@ public record Report(
    * What a node has done for the stage, over all epochs.
    *
    * @param busiestWork the most rows that one of its workers joined and merged
+   * @param hubs the keys with most work that are not sliced
    */
   public record Usage(
       List<Long> joinedByPipeline,
@@ -86,8 +90,10 @@ public record Report(
       long busiestWork,
       long busyNanos,
       long bytesSent,
-      long pending) {
-    public static final Usage NONE = new Usage(List.of(), 0, 0, 0, 0, 0);
+      long pending,
+      List<Hub> hubs) {
+    public static final Usage NONE = new Usage(List.of(), 0, 0, 0, 0, 0, List.of());
+    private static final int MOST_HUBS = 32;
 
     long joined() {
       return joinedByPipeline.stream().mapToLong(Long::longValue).sum();
@@ -100,7 +106,11 @@ public record Report(
           Math.max(busiestWork, other.busiestWork),
           busyNanos + other.busyNanos,
           bytesSent + other.bytesSent,
-          pending + other.pending);
+          pending + other.pending,
+          Stream.concat(hubs.stream(), other.hubs.stream())
+              .sorted(Comparator.comparingLong(Hub::work).reversed())
+              .limit(MOST_HUBS)
+              .toList());
     }
   }
 

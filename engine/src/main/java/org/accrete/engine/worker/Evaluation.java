@@ -156,7 +156,7 @@ final class Evaluation implements AutoCloseable {
     for (Batch batch; work < budgetRows && (batch = inbox.pollForStores()) != null; ) {
       Partition partition = byNumber[batch.partition()];
       if (!partition.isFinished()) {
-        partition.stores().get(batch.channel()).merge(unpack(batch), batch.rows());
+        partition.merge(batch.channel(), unpack(batch), batch.rows());
       }
       outbox.consumed(batch);
       meter.merged += batch.rows();

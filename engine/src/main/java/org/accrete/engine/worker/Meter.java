@@ -1,7 +1,9 @@
 package org.accrete.engine.worker;
 
 import java.util.Arrays;
+import java.util.List;
 import org.accrete.engine.wave.Report;
+import org.accrete.language.plan.Hub;
 
 /** What one worker has done for one stage, over all epochs. */
 final class Meter {
@@ -15,13 +17,18 @@ final class Meter {
     joinedByPipeline = new long[pipelines];
   }
 
-  Report.Usage usage(long pending) {
+  long work() {
+    return Arrays.stream(joinedByPipeline).sum() + merged;
+  }
+
+  Report.Usage usage(long pending, List<Hub> hubs) {
     return new Report.Usage(
         Arrays.stream(joinedByPipeline).boxed().toList(),
         merged,
-        Arrays.stream(joinedByPipeline).sum() + merged,
+        work(),
         busyNanos,
         bytesSent,
-        pending);
+        pending,
+        hubs);
   }
 }

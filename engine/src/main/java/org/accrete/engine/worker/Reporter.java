@@ -19,12 +19,16 @@ import org.accrete.engine.wave.Report;
 import org.accrete.engine.wave.Report.Roll;
 import org.accrete.engine.wave.WaveMessage.Gather;
 import org.accrete.engine.wave.WaveMessage.Wave;
+import org.accrete.language.plan.Hub;
 import org.jspecify.annotations.Nullable;
 
 /** Passes a wave's news to one {@link Share}'s partitions, and answers for them. */
 final class Reporter {
   private static final System.Logger LOG = System.getLogger(Reporter.class.getName());
   private static final long SNAPSHOT_WAIT_NANOS = 10_000_000_000L;
+
+  /** A key is reported if it has one part in this many of the worker's work. */
+  private static final int MOST_HUBS = 16;
 
   private final Surroundings around;
   private final Collection<Holding> holdings;
@@ -67,7 +71,7 @@ final class Reporter {
             load,
             wave.gather() == Gather.NOTHING
                 ? Map.of()
-                : Map.of(around.self(), meter.usage(pending)),
+                : Map.of(around.self(), meter.usage(pending, hubs())),
             Harvest.NONE,
             Optional.empty(),
             Optional.empty());
@@ -75,6 +79,11 @@ final class Reporter {
       report = report.plus(answerFor(holding, wave, assignment));
     }
     return report;
+  }
+
+  private List<Hub> hubs() {
+    long leastWork = meter.work() / MOST_HUBS;
+    return holdings.stream().flatMap(holding -> holding.partition.hubs(leastWork)).toList();
   }
 
   private Report answerFor(Holding holding, Wave wave, Assignment assignment) {

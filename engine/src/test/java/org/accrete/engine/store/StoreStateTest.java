@@ -120,6 +120,25 @@ class StoreStateTest {
   }
 
   @Test
+  void aTotalTakesEachSlicesGreatestCountOnceHoweverItIsReplayed() {
+    List<Type> types = List.of(Type.NUMBER, Type.NUMBER, Type.NUMBER);
+    StoreState store = StoreState.of(Merge.TOTAL, types, true, scratch);
+    store.merge(new long[][] {{7, 7, 7, 7, 8}, {0, 1, 0, 0, 0}, {5, 2, 9, 3, 1}}, 5);
+    assertEquals(Map.of(7L, 11L, 8L, 1L), fire(store, VECTOR, 1));
+    store.merge(new long[][] {{7}, {1}, {2}}, 1);
+    assertEquals(0, store.pending().count());
+
+    StoreState restored = StoreState.of(Merge.TOTAL, types, true, scratch);
+    store.beginCut();
+    sections(store).forEach(restored::restore);
+    store.merge(new long[][] {{7}, {1}, {4}}, 1);
+    store.beginCut();
+    sections(store).forEach(restored::restore);
+    restored.pending().rewind(1, 1);
+    assertEquals(Map.of(7L, 13L), fire(restored, VECTOR, 2));
+  }
+
+  @Test
   void aRewindReachesTheBackup() {
     StoreState store = store(Merge.MIN);
     StoreState backup = store(Merge.MIN);

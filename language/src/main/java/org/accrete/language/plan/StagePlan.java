@@ -1,6 +1,7 @@
 package org.accrete.language.plan;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * The unit that the engine runs to a fixpoint, recovers and seals: a stratum, an index build, or a
@@ -15,5 +16,20 @@ public record StagePlan(
 
   public boolean recursive() {
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
+  }
+
+  /** How many keys its stores and exchanges treat as hubs. */
+  public int hubs() {
+    Stream<Route> exchanges =
+        pipelines.stream()
+            .flatMap(pipeline -> pipeline.steps().stream())
+            .flatMap(step ->
+                step instanceof Step.Exchange(Route route) ? Stream.of(route) : Stream.empty());
+    return (int)
+        Stream.concat(stores.stream().map(Store::route), exchanges)
+            .flatMap(route ->
+                route instanceof Route.Sliced sliced ? sliced.hubs().stream() : Stream.empty())
+            .distinct()
+            .count();
   }
 }

@@ -20,6 +20,9 @@ public sealed interface Step {
   /** Sets the register. A row that faults is dropped, and the {@link Fault} recorded. */
   record Compute(int register, Expression value) implements Step {}
 
+  /** Sets the register to the number of the partition that the row is in. */
+  record Here(int register) implements Step {}
+
   /** Keeps the rows where the test is not 0. Faults are treated as by {@link Compute}. */
   record Filter(Expression test) implements Step {}
 

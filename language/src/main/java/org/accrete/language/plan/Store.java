@@ -35,12 +35,22 @@ public record Store(
     /** Its last column is a witness, and the key's value is how many distinct ones it has. */
     COUNT,
     /**
+     * Its last two columns are a slice and how far that has counted. The key's value is the sum of
+     * each slice's greatest count.
+     */
+    TOTAL,
+    /**
      * It is kept if no row has its key, whatever its last column. Which row that is depends on the
      * schedule, so only the planner uses this, where any will do.
      */
     FIRST,
     /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */
-    COLLECT
+    COLLECT;
+
+    /** How the facts that such a store holds merge with older ones. */
+    public Merge ofFacts() {
+      return this == COUNT || this == TOTAL ? MAX : this;
+    }
   }
 
   /** The types of the table that it becomes. */
@@ -53,7 +63,9 @@ public record Store(
 
   /** The types of the rows that firing, probing and sealing read. */
   public List<Type> readTypes() {
-    if (merge != Merge.COUNT) {
+    if (merge == Merge.TOTAL) {
+      return types.subList(0, types.size() - 1);
+    } else if (merge != Merge.COUNT) {
       return types;
     }
     Type[] read = types.toArray(Type[]::new);

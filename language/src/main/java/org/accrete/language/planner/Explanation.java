@@ -63,6 +63,7 @@ final class Explanation {
             real.supplied(),
             sealed,
             Set.of(),
+            real.hubs(),
             real.thresholds());
     for (int number = 1; number <= MOST_STAGES + program.rules().size() * 4; number++) {
       Optional<StageBuilder> stage = Planner.stage(program, imagined);

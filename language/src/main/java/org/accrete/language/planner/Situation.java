@@ -6,6 +6,7 @@ import java.util.Objects;
 import java.util.Set;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Table;
 
 /**
@@ -15,6 +16,7 @@ import org.accrete.language.plan.Table;
  * @param supplied by relation, rows given with the query
  * @param sealed by {@code Seal} name, this query's intact tables and those kept by any query
  * @param faults all that this query's sealed stages have reported
+ * @param hubs those for which one of its stages was given up
  */
 public record Situation(
     int partitions,
@@ -23,12 +25,13 @@ public record Situation(
     Map<String, List<RowBlock>> supplied,
     Map<String, Table> sealed,
     Set<Fault> faults,
+    List<Hub> hubs,
     Thresholds thresholds) {
 
   /** A cluster with no data, for explaining a program by itself. */
   public static Situation withoutData(int partitions, int nodes) {
     return new Situation(
-        partitions, nodes, Map.of(), Map.of(), Map.of(), Set.of(), Thresholds.DEFAULT);
+        partitions, nodes, Map.of(), Map.of(), Map.of(), Set.of(), List.of(), Thresholds.DEFAULT);
   }
 
   public Table table(String name) {

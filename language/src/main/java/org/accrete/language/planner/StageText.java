@@ -133,6 +133,7 @@ final class StageText {
       case Step.Exists(long table, var key, int register) ->
           "%s = %s has (%s)".formatted(names.get(register), stage.inputName(table), named(key));
       case Step.Compute(int register, var value) -> names.get(register) + " = " + describe(value);
+      case Step.Here(int register) -> names.get(register) + " = this partition";
       case Step.Filter(Expression test) -> "keep if " + describe(test);
       case Step.Range(int register, int from, int to, int stride) ->
           "%s = range(%s)"

@@ -15,4 +15,12 @@ public record Thresholds(
     long copiedRows, long hubRows, long wholeRows, long propagatedEdges, long hoistedRows) {
   public static final Thresholds DEFAULT =
       new Thresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20);
+
+  /**
+   * The least work under one key for which a running stage is given up: as much as it takes to join
+   * two keys of half a hub each.
+   */
+  public long hubWork() {
+    return hubRows * hubRows / 4;
+  }
 }

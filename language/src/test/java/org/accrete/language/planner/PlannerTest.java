@@ -25,6 +25,7 @@ import org.accrete.base.table.TableImage;
 import org.accrete.base.table.TableWriter;
 import org.accrete.language.Compiler;
 import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Source;
 import org.accrete.language.plan.StagePlan;
@@ -47,6 +48,7 @@ final class PlannerTest {
       """;
 
   private final Map<String, List<Table>> stored = new HashMap<>();
+  private final List<Hub> met = new ArrayList<>();
   private final Map<String, Table> sealed = new HashMap<>();
   private final Set<Fault> faults = new HashSet<>();
   private long nextTable;
@@ -119,6 +121,41 @@ final class PlannerTest {
     assertTrue(
         stages(rules).getFirst().stores().stream()
             .anyMatch(store -> store.route() instanceof Route.Sliced));
+  }
+
+  @Test
+  void theLargerSideOfAHubIsSlicedAndOnlyTheOtherIsCopied() {
+    load("a", LARGE, row -> row);
+    met.add(new Hub("out", List.of(0), 42, 1_000_000, 0));
+    met.add(new Hub("side", List.of(0), 42, 1_000, 0));
+    StagePlan stage =
+        stages(
+                """
+                .decl side(x: number, y: number)
+                side(x, y) :- a(x, y) ; out(y, x), y < 0.
+                out(x, y) :- a(x, y).
+                out(y, z) :- out(x, y), side(x, z).
+                """)
+            .getLast();
+    List<String> copied =
+        stage.pipelines().stream()
+            .filter(each ->
+                each.steps().getLast() instanceof Step.Emit emit
+                    && stage.stores().get(emit.store()).route() instanceof Route.Everywhere)
+            .map(each -> stage.stores().get(((Source.Fired) each.source()).store()).name())
+            .toList();
+    assertEquals(List.of("side"), copied);
+  }
+
+  @Test
+  void aSlicedSetMeetsItsKeysRowsOfATableWithoutAnExchange() {
+    load("a", LARGE, row -> row);
+    load("b", LARGE, row -> row);
+    met.add(new Hub("out", List.of(0), 42, 1_000_000, 0));
+    StagePlan stage =
+        stages("out(x, y) :- b(x, y). out(z, y) :- out(x, y), a(x, z), z != y.").getLast();
+    assertInstanceOf(Route.Sliced.class, stage.stores().getFirst().route());
+    assertEquals(2, steps(stage, Step.ProbeStore.class).size());
   }
 
   @Test
@@ -234,7 +271,7 @@ final class PlannerTest {
   }
 
   private Situation situation() {
-    return new Situation(24, 4, stored, Map.of(), sealed, faults, Thresholds.DEFAULT);
+    return new Situation(24, 4, stored, Map.of(), sealed, faults, met, Thresholds.DEFAULT);
   }
 
   private static Program compile(String rules) {

@@ -15,6 +15,7 @@ import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;
+import org.accrete.verification.faults.history.Seen;
 import org.accrete.verification.faults.promises.Costs;
 import org.accrete.verification.faults.promises.Promise;
 
@@ -33,6 +34,13 @@ final class Verdict {
     out.println("complete: " + tally(complete(history).map(Verdict::kind)));
     out.println(
         "seconds that those took: " + spread(complete(history).mapToDouble(Verdict::seconds)));
+    out.println(
+        "stages with hubs: "
+            + tally(
+                history.lives().stream()
+                    .flatMap(life -> life.ending().stream())
+                    .map(Seen::value)
+                    .flatMap(Verdict::slices)));
     out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
     out.println("seconds that a query lost to a crash: " + spread(Costs.reported(history)));
     out.println("seconds from a crash to a new answer: " + spread(Costs.felt(history)));
@@ -80,6 +88,26 @@ final class Verdict {
     }
     String state = status.state().name().toLowerCase(Locale.ROOT);
     return status.recoveries().isEmpty() ? state : state + " after a recovery";
+  }
+
+  private static Stream<String> slices(QueryStatus status) {
+    return status.stages().stream()
+        .filter(stage -> stage.hubs() > 0)
+        .map(stage ->
+            origin(stage, status.stages()) + (isStruck(stage, status) ? " and recovered" : ""));
+  }
+
+  private static String origin(QueryStatus.Stage stage, List<QueryStatus.Stage> stages) {
+    int before = stages.indexOf(stage) - 1;
+    return before >= 0 && !stages.get(before).sealed() && stages.get(before).hubs() < stage.hubs()
+        ? "planned again"
+        : "foreseen";
+  }
+
+  private static boolean isStruck(QueryStatus.Stage stage, QueryStatus status) {
+    return status.recoveries().stream()
+        .map(recovery -> recovery.atSeconds() - stage.atSeconds())
+        .anyMatch(seconds -> seconds > 0 && seconds < stage.seconds());
   }
 
   private static String tally(Stream<String> outcomes) {

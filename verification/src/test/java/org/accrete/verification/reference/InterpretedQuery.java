@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNull;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -17,6 +18,7 @@ import java.util.stream.Stream;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.StagePlan;
 import org.accrete.language.plan.Store;
@@ -39,7 +41,12 @@ final class InterpretedQuery {
   private final Map<String, List<RowBlock>> supplied = new HashMap<>();
   private final Map<String, Table> sealed = new TreeMap<>();
   private final Set<Fault> faults = new HashSet<>();
+  private final List<Hub> hubs = new ArrayList<>();
   int stages;
+
+  /** So many stages are given up for keys that are picked at random and called hubs. */
+  int replannings;
+
   long joined;
 
   InterpretedQuery(int partitions, Thresholds thresholds, Random random) {
@@ -67,7 +74,7 @@ final class InterpretedQuery {
   }
 
   Situation situation() {
-    return new Situation(partitions, 1, stored, supplied, sealed, faults, thresholds);
+    return new Situation(partitions, 1, stored, supplied, sealed, faults, hubs, thresholds);
   }
 
   /** Runs the query to its end, losing so many derived tables along the way. */
@@ -80,7 +87,7 @@ final class InterpretedQuery {
       }
       spent.forEach(sealed::remove);
       interpret(stage);
-      if (lost < losses && random.nextBoolean()) {
+      if (lost < losses && !sealed.isEmpty() && random.nextBoolean()) {
         sealed.remove(List.copyOf(sealed.keySet()).get(random.nextInt(sealed.size())));
         lost++;
       }
@@ -92,6 +99,7 @@ final class InterpretedQuery {
   void forget() {
     sealed.keySet().removeIf(name -> !name.startsWith("kept:"));
     faults.clear();
+    hubs.clear();
     joined = 0;
   }
 
@@ -109,6 +117,13 @@ final class InterpretedQuery {
   private void interpret(StagePlan stage) {
     StageInterpreter interpreter = new StageInterpreter(stage, partitions, tables, random);
     interpreter.run();
+    if (replannings > 0 && stage.recursive()) {
+      replannings--;
+      List<Hub> keys = interpreter.keys();
+      Collections.shuffle(keys, random);
+      hubs.addAll(keys.subList(0, Math.min(keys.size(), 1 + random.nextInt(12))));
+      return;
+    }
     faults.addAll(interpreter.faults);
     joined += interpreter.joined;
     for (int index = 0; index < stage.stores().size(); index++) {

@@ -46,7 +46,7 @@ class PlansAgreeTest {
     IntStream.range(0, 20).forEach(seed -> check(example, seed));
   }
 
-  /** Runs it three times, so that later runs find what earlier ones kept. */
+  /** Runs it three times, so that later runs find what earlier ones kept, and meet hubs. */
   static void check(Example example, long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     Thresholds thresholds =
@@ -56,6 +56,7 @@ class PlansAgreeTest {
     try {
       Planner.explain(example.program(), query.situation());
       for (int run = 0; run < 3; run++) {
+        query.replannings = run * 2;
         compare(example.expected(), query.run(example.program(), random.nextInt(3)), query);
         query.forget();
       }

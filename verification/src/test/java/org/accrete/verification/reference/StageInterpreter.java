@@ -20,6 +20,7 @@ import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Pipeline;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Source;
@@ -42,6 +43,7 @@ final class StageInterpreter {
   private final List<Runnable> waiting = new ArrayList<>();
   private final Map<Place, Map<List<Value>, List<Value>>> facts = new HashMap<>();
   private final Map<Place, Map<List<Value>, Set<Value>>> witnesses = new HashMap<>();
+  private final Map<Place, Map<List<Value>, Map<Value, Long>>> slices = new HashMap<>();
   final Set<Fault> faults = new HashSet<>();
   long joined;
 
@@ -124,6 +126,7 @@ final class StageInterpreter {
       }
       case Step.Compute(int register, var value) ->
           List.of(with(row, register, evaluate(value, row)));
+      case Step.Here(int register) -> List.of(with(row, register, Value.of(partition)));
       case Step.Filter(var test) -> evaluate(test, row).equals(ZERO) ? List.of() : List.of(row);
       case Step.Range(int register, int from, int to, int stride) -> {
         Optional<Value> by = Optional.of(stride).filter(at -> at >= 0).map(row::get);
@@ -148,8 +151,9 @@ final class StageInterpreter {
     return found.stream().map(each -> bind(row, bindings, each)).toList();
   }
 
-  private void merge(Place place, List<Value> arrived) {
+  private void merge(Place place, List<Value> emitted) {
     Store.Merge merge = plan.stores().get(place.store()).merge();
+    List<Value> arrived = merge == Store.Merge.TOTAL ? total(place, emitted) : emitted;
     boolean whole = merge == Store.Merge.SET || merge == Store.Merge.COLLECT;
     List<Value> key = whole ? arrived : arrived.subList(0, arrived.size() - 1);
     List<Value> fact = merge == Store.Merge.COUNT ? count(place, key, arrived) : arrived;
@@ -171,6 +175,38 @@ final class StageInterpreter {
             .computeIfAbsent(key, _ -> new LinkedHashSet<>());
     seen.add(arrived.getLast());
     return with(arrived, key.size(), Value.of(seen.size()));
+  }
+
+  private List<Value> total(Place place, List<Value> report) {
+    List<Value> key = report.subList(0, report.size() - 2);
+    Map<Value, Long> counts =
+        slices
+            .computeIfAbsent(place, _ -> new HashMap<>())
+            .computeIfAbsent(key, _ -> new HashMap<>());
+    counts.merge(report.get(key.size()), report.getLast().encode(symbols), Math::max);
+    long sum = counts.values().stream().mapToLong(Long::longValue).sum();
+    return with(report.subList(0, key.size() + 1), key.size(), Value.of(sum));
+  }
+
+  /** The keys under which the stores hold facts, each of which might have been taken for a hub. */
+  List<Hub> keys() {
+    List<Hub> keys = new ArrayList<>();
+    for (int index = 0; index < plan.stores().size(); index++) {
+      Store store = plan.stores().get(index);
+      List<Integer> key =
+          switch (store.route()) {
+            case Route.Hashed hashed -> hashed.key();
+            case Route.Sliced sliced -> sliced.key();
+            case Route.Everywhere _, Route.Anywhere _ -> List.of();
+          };
+      for (int partition = 0; partition < partitions; partition++) {
+        for (List<Value> fact : rows(index, partition)) {
+          long hash = hash(pick(fact, key), pick(store.types(), key));
+          keys.add(new Hub(store.name(), key, hash, 1 + random.nextInt(3), 0));
+        }
+      }
+    }
+    return keys;
   }
 
   private void fire(Place place, List<Value> fact) {

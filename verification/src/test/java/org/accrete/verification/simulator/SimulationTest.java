@@ -28,6 +28,8 @@ final class SimulationTest {
     assertAtLeast(2_000, tally, "queries complete");
     assertAtLeast(1_000, tally, "recoveries");
     assertAtLeast(500, tally, "partial snapshots with rows");
+    assertAtLeast(200, tally, "recoveries in stages planned with hubs");
+    assertAtLeast(15, tally, "recoveries in stages planned again for a hub");
     for (Mishap mishap : Mishap.values()) {
       assertAtLeast(20, tally, "faults: " + mishap);
     }

@@ -196,10 +196,14 @@ final class Draft {
     }
   }
 
+  /** The rows may be anywhere, because they come from a store that slices or copies its hubs. */
+  void scatter() {
+    location = null;
+  }
+
   /** Takes the rows to wherever the index holds their key. */
   void goTo(Atom atom, Index index, int partitions) {
     use(index);
-    List<Register> key = atom.at(index.key());
     switch (index.table().route()) {
       case Route.Everywhere _ -> {}
       case Route.Hashed hashed when index.table().key().containsAll(hashed.key()) -> {
@@ -209,11 +213,13 @@ final class Draft {
               new Route.Hashed(registersOf(wanted)), flow.imbalance(wanted, partitions), wanted);
         }
       }
-      case Route.Sliced sliced ->
-          exchange(
-              new Route.Sliced(registersOf(key), sliced.hubs(), List.of()),
-              key.equals(location) ? 0 : 1,
-              null);
+      case Route.Sliced sliced -> {
+        List<Register> wanted = atom.at(index.inRelation(sliced.key()));
+        exchange(
+            new Route.Sliced(registersOf(wanted), sliced.hubs(), List.of()),
+            wanted.equals(location) ? 0 : 1,
+            null);
+      }
       case Route.Hashed _, Route.Anywhere _ -> exchange(new Route.Everywhere(), partitions, null);
     }
   }

@@ -2,11 +2,14 @@ package org.accrete.language.planner.stage;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Source;
@@ -26,21 +29,23 @@ public final class GroupPlan {
   private final Indexes indexes;
   private final Map<String, Definition> relations;
   private final List<Trigger> firings;
-  private final StoreRoutes placement;
+  private final Slicing placement;
   private final List<Copy> copies = new ArrayList<>();
   private final List<Draft> drafts = new ArrayList<>();
   private final int firstStore;
 
   private record Copy(String relation, List<Integer> route) {}
 
-  private GroupPlan(List<Definition> group, Moves moves, Indexes indexes, int firstStore) {
+  private GroupPlan(
+      List<Definition> group, List<Hub> hubs, Moves moves, Indexes indexes, int firstStore) {
     this.moves = moves;
     this.indexes = indexes;
     this.firstStore = firstStore;
     Splitting splitting = new Splitting(group, moves);
-    relations = splitting.relations();
-    firings = splitting.firings();
-    placement = new StoreRoutes(relations, firings, moves);
+    StoreRoutes routes = new StoreRoutes(splitting.relations(), splitting.firings(), moves);
+    placement = new Slicing(splitting, routes, hubs);
+    relations = placement.relations();
+    firings = placement.firings();
     for (String name : relations.keySet()) {
       placement.routes(name).forEach(route -> copies.add(new Copy(name, route)));
     }
@@ -57,10 +62,11 @@ public final class GroupPlan {
   public static void plan(
       List<Definition> group,
       Set<String> wanted,
+      List<Hub> hubs,
       Moves moves,
       Indexes indexes,
       StageBuilder stage) {
-    GroupPlan plan = new GroupPlan(group, moves, indexes, stage.nextStore());
+    GroupPlan plan = new GroupPlan(group, hubs, moves, indexes, stage.nextStore());
     if (plan.drafts.stream().flatMap(draft -> draft.indexes().stream()).allMatch(Index::isBuilt)) {
       plan.addTo(stage, wanted);
     }
@@ -73,7 +79,7 @@ public final class GroupPlan {
           keep(
               JoinOrder.cheapest(
                   placement.routes(match.atom().relation()).stream()
-                      .map(route -> moves.fired(clause, match, store(match, route), route))
+                      .map(route -> fired(clause, match, route))
                       .toList(),
                   moves));
       case Trigger.Symmetric join -> {
@@ -84,10 +90,36 @@ public final class GroupPlan {
   }
 
   private Draft side(Trigger.Symmetric join, Goal.Match fired, Goal.Match other) {
-    List<Integer> route = join.key(fired);
-    Draft draft = moves.fired(join.clause(), fired, store(fired, route), route);
+    Draft draft = fired(join.clause(), fired, join.key(fired));
     draft.meet(other, store(other, join.key(other)), join.key(other));
+    if (isScattered(fired, join.key(fired)) || isScattered(other, join.key(other))) {
+      draft.scatter();
+    }
     return JoinOrder.cheapest(List.of(draft), moves);
+  }
+
+  private Draft fired(Clause clause, Goal.Match match, List<Integer> route) {
+    Draft draft = moves.fired(clause, match, store(match, route), route);
+    if (isScattered(match, route)) {
+      draft.scatter();
+    }
+    return draft;
+  }
+
+  private boolean isScattered(Goal.Match match, List<Integer> route) {
+    return !(placement.route(match.atom().relation(), route) instanceof Route.Hashed);
+  }
+
+  /** A copy is searched by the columns that it is routed by, if it is searched at all. */
+  private List<List<Integer>> lookups(String relation, List<Integer> route) {
+    for (Trigger.Symmetric join : Lists.ofKind(Trigger.Symmetric.class, firings)) {
+      for (Goal.Match side : List.of(join.left(), join.right())) {
+        if (side.atom().relation().equals(relation) && join.key(side).equals(route)) {
+          return List.of(route);
+        }
+      }
+    }
+    return List.of();
   }
 
   private void keep(Draft draft) {
@@ -99,23 +131,29 @@ public final class GroupPlan {
     return firstStore + copies.indexOf(new Copy(match.atom().relation(), route));
   }
 
-  private int firstStoreOf(String relation) {
-    return firstStore + copies.indexOf(new Copy(relation, placement.routes(relation).getFirst()));
-  }
-
   private void addTo(StageBuilder stage, Set<String> wanted) {
+    Map<String, Integer> intakes = new HashMap<>();
     for (Definition relation : relations.values()) {
       List<List<Integer>> routes = placement.routes(relation.name());
       int first = addFirstCopy(stage, relation, wanted.contains(relation.name()));
       routes.stream().skip(1).forEach(route -> addOtherCopy(stage, relation, first, route));
+      intakes.put(relation.name(), first);
     }
-    drafts.forEach(draft -> draft.finish(stage, firstStoreOf(draft.clause().head().relation())));
+    for (Definition relation : relations.values()) {
+      placement
+          .count(relation)
+          .ifPresent(count ->
+              intakes.computeIfPresent(
+                  relation.name(), (_, total) -> count.addTo(stage, total, moves.growingRows())));
+    }
+    drafts.forEach(draft ->
+        draft.finish(stage, Objects.requireNonNull(intakes.get(draft.clause().head().relation()))));
   }
 
   private int addFirstCopy(StageBuilder stage, Definition relation, boolean wanted) {
     String name = relation.name();
     List<Integer> columns = placement.routes(name).getFirst();
-    Route route = new Route.Hashed(columns);
+    Route route = placement.route(name, columns);
     List<Integer> key = relation.merge() == Merge.SET ? columns : relation.keyColumns();
     Seal seal = new Seal(name, key, relation.role(), Optional.empty());
     if (relation.form() instanceof Definition.Keyed keyed) {
@@ -137,13 +175,15 @@ public final class GroupPlan {
     boolean fewRepeats = derived < Math.min(possible * Moves.MANY_REPEATS, moves.growingRows() * 2);
     boolean collects =
         relation.merge() == Merge.SET && !fires && (fewRepeats || seal.reduction().isPresent());
+    Optional<SlicedCount> count = placement.count(relation);
+    Merge merge = count.isPresent() ? Merge.TOTAL : relation.merge();
     return stage.add(
         new Store(
             StageBuilder.shown(name),
-            relation.types(),
-            collects ? Merge.COLLECT : relation.merge(),
+            count.map(SlicedCount::totalTypes).orElse(relation.types()),
+            collects ? Merge.COLLECT : merge,
             route,
-            placement.isJoined(name) ? List.of(columns) : List.of(),
+            lookups(name, columns),
             wanted ? Optional.of(seal) : Optional.empty()),
         fires ? moves.growingRows() : Math.min(derived, possible));
   }
@@ -156,8 +196,8 @@ public final class GroupPlan {
         new Store(
             StageBuilder.shown(relation.name()),
             types,
-            relation.merge() == Merge.COUNT ? Merge.MAX : relation.merge(),
-            new Route.Hashed(route),
+            relation.merge().ofFacts(),
+            placement.route(relation.name(), route),
             List.of(route),
             Optional.empty());
     stage.copy(

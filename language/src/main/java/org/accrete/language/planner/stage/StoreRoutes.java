@@ -56,7 +56,7 @@ final class StoreRoutes {
     return joined.getOrDefault(relation, List.of(Objects.requireNonNull(chosen.get(relation))));
   }
 
-  boolean isJoined(String relation) {
+  private boolean isJoined(String relation) {
     return joined.containsKey(relation);
   }
 

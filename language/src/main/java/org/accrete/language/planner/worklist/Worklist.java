@@ -160,7 +160,7 @@ public final class Worklist {
     StageBuilder stage = new StageBuilder();
     for (Job job : jobs.values()) {
       Moves moves = new Moves(job.inputs(), indexes, situation.partitions());
-      GroupPlan.plan(job.group(), job.wanted(), moves, indexes, stage);
+      GroupPlan.plan(job.group(), job.wanted(), situation.hubs(), moves, indexes, stage);
     }
     indexes.requested().forEach(stage::build);
     return stage;

@@ -59,7 +59,7 @@ final class Shorthand {
     status.put("program", fields.getOrDefault("name", "q.dl"));
     status.put("owner", "vera");
     status.put("sizes", Map.of());
-    QueryStatus.Stage stage = new QueryStatus.Stage("", 0, 0, true, 0, 0, 0, List.of());
+    QueryStatus.Stage stage = new QueryStatus.Stage("", 0, 0, true, 0, 0, 0, 0, List.of());
     status.put("stages", Collections.nCopies(number(fields, "stages"), stage));
     int lost = number(fields, "lost");
     status.put(
