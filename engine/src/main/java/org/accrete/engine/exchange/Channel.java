@@ -1,7 +1,9 @@
 package org.accrete.engine.exchange;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.base.columns.Type;
+import org.accrete.engine.store.Ranking;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Store;
 
@@ -13,4 +15,12 @@ import org.accrete.language.plan.Store;
  * @param hubsOnly every row is also joined where it is, so only a hub's is sent, and only elsewhere
  */
 public record Channel(
-    List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {}
+    List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {
+  /** How a sender can tell the better of two rows with the same key, if it can. */
+  Optional<Ranking> ranking() {
+    boolean ranked = merge == Store.Merge.MIN || merge == Store.Merge.MAX;
+    return ranked && types.getLast() != Type.SYMBOL
+        ? Optional.of(Ranking.of(types.getLast(), merge))
+        : Optional.empty();
+  }
+}

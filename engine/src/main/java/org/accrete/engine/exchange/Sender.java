@@ -27,6 +27,7 @@ final class Sender implements AutoCloseable {
   private final Shipper shipper;
   private final Partitioner partitioner;
   private final @Nullable SentCache cache;
+  private final @Nullable RunMerger runs;
   private final int vectorRows;
   private final int capacity;
   private final int[] targets;
@@ -53,6 +54,11 @@ final class Sender implements AutoCloseable {
         channel.route() instanceof Route.Anywhere
             ? null
             : new SentCache(channel, vectorRows, sizing.cacheAfterRows(), memory);
+    runs =
+        channel
+            .ranking()
+            .map(each -> new RunMerger(each, channel.types().size(), vectorRows))
+            .orElse(null);
     capacity =
         vectorRows * Math.clamp(partitions / BATCHES_PER_VECTOR, LEAST_VECTORS, MOST_VECTORS);
     buffer = new long[channel.types().size()][0];
@@ -77,6 +83,14 @@ final class Sender implements AutoCloseable {
       flush();
       generation = rowsGeneration;
     }
+    if (runs != null && runs.seesRuns(columns, count)) {
+      sift(runs.merged(), runs.merge(columns, count), siftable, from, wanted);
+    } else {
+      sift(columns, count, siftable, from, wanted);
+    }
+  }
+
+  private void sift(long[][] columns, int count, boolean siftable, int from, boolean[] wanted) {
     if (siftable && cache != null && cache.wants(count)) {
       add(cache.survivors(), cache.sift(columns, count), from, wanted);
     } else {

@@ -3,12 +3,10 @@ package org.accrete.engine.exchange;
 import java.util.Arrays;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Selection;
-import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
 import org.accrete.engine.store.Ranking;
-import org.accrete.language.plan.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,11 +48,8 @@ final class SentCache implements AutoCloseable {
 
   SentCache(Channel channel, int vectorRows, int afterRows, Memory memory) {
     width = channel.types().size();
-    boolean ranked =
-        (channel.merge() == Store.Merge.MIN || channel.merge() == Store.Merge.MAX)
-            && channel.types().getLast() != Type.SYMBOL;
-    ranking = ranked ? Ranking.of(channel.types().getLast(), channel.merge()) : null;
-    keyWidth = ranked ? width - 1 : width;
+    ranking = channel.ranking().orElse(null);
+    keyWidth = ranking != null ? width - 1 : width;
     key = Key.leading(channel.types(), keyWidth);
     slots = new Span(memory);
     slotBits = Key.bitsFor(afterRows * WORDS_PER_ROW_AWAITED / (2 * Math.max(1, width)) + 1);

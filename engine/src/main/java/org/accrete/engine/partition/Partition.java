@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
+import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.Rows;
+import org.accrete.base.memory.Span;
 import org.accrete.base.table.TableFile;
 import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Site;
@@ -43,6 +45,8 @@ public final class Partition implements Site, AutoCloseable {
   private final List<Optional<HubWatch>> watches = new ArrayList<>();
   private final List<Pending> origins = new ArrayList<>();
   private final Set<Fault> faults = new LinkedHashSet<>();
+  private final List<Span> spans = new ArrayList<>();
+  private final Memory memory;
   private int attempt;
   private int covers = Rewind.NOTHING;
 
@@ -55,6 +59,7 @@ public final class Partition implements Site, AutoCloseable {
       Symbols symbols) {
     this.number = number;
     this.inputs = inputs;
+    memory = scratch.memory;
     for (Store store : blueprint.plan().stores()) {
       StoreState state = StoreState.of(store, blueprint.fires(stores.size()), scratch);
       watches.add(HubWatch.of(store, blueprint.fires(stores.size()), scratch.vectorRows()));
@@ -133,6 +138,12 @@ public final class Partition implements Site, AutoCloseable {
     return watches.stream()
         .flatMap(Optional::stream)
         .flatMap(each -> each.hubs(leastWork).stream());
+  }
+
+  @Override
+  public Span newSpan() {
+    spans.add(new Span(memory));
+    return spans.getLast();
   }
 
   @Override
@@ -216,6 +227,7 @@ public final class Partition implements Site, AutoCloseable {
 
   @Override
   public void close() {
+    spans.forEach(Span::close);
     stores.forEach(StoreState::close);
     lookups.forEach(each -> each.forEach(Lookup::close));
   }

@@ -8,6 +8,7 @@ import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.engine.exchange.Channel;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Pipeline;
@@ -171,6 +172,8 @@ public final class Blueprint {
     return switch (step) {
       case Step.Probe probe -> probe.key();
       case Step.ProbeStore probe -> probe.key();
+      case Step.Seek seek -> with(seek.key(), seek.equal());
+      case Step.Miss miss -> with(miss.key(), miss.equal());
       case Step.Exists exists -> exists.key();
       case Step.Compute compute -> compute.value().registers();
       case Step.Filter filter -> filter.test().registers();
@@ -184,15 +187,20 @@ public final class Blueprint {
     };
   }
 
+  private static List<Integer> with(List<Integer> key, Binding equal) {
+    return Stream.concat(key.stream(), Stream.of(equal.register())).toList();
+  }
+
   static List<Integer> writes(Step step) {
     return switch (step) {
       case Step.Probe probe -> probe.bindings().stream().map(Binding::register).toList();
       case Step.ProbeStore probe -> probe.bindings().stream().map(Binding::register).toList();
+      case Step.Seek seek -> seek.bindings().stream().map(Binding::register).toList();
       case Step.Exists exists -> List.of(exists.register());
       case Step.Compute compute -> List.of(compute.register());
       case Step.Here here -> List.of(here.register());
       case Step.Range range -> List.of(range.register());
-      case Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
+      case Step.Miss _, Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
     };
   }
 

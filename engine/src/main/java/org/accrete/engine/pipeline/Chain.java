@@ -48,8 +48,12 @@ public final class Chain {
     for (int at = 0; at < length; at++) {
       Step step = segment.steps().get(at);
       Vector input = at == 0 ? entry : outputs[at - 1];
-      joins[at] = step instanceof Step.Probe || step instanceof Step.ProbeStore;
-      outputs[at] = joins[at] || step instanceof Step.Range ? input.sibling() : input;
+      joins[at] =
+          step instanceof Step.Probe
+              || step instanceof Step.ProbeStore
+              || step instanceof Step.Seek;
+      boolean expands = joins[at] || step instanceof Step.Range || step instanceof Step.Miss;
+      outputs[at] = expands ? input.sibling() : input;
       operators[at] = operator(step, input, outputs[at], segment.liveAfter().get(at));
     }
   }
@@ -92,7 +96,7 @@ public final class Chain {
       if (joins[depth]) {
         joinedByPipeline[segment.number()] += rows;
       }
-      work += 1 + rows / 2;
+      work += 1 + rows / 2 + operators[depth].effort();
       if (rows > 0 && depth + 1 < operators.length) {
         operators[++depth].open(here);
       } else {
@@ -116,6 +120,21 @@ public final class Chain {
         TableSearch search = new TableSearch(probe.table(), probe.key(), types, input);
         yield new TableProbe(input, output, carried, search, needed);
       }
+      case Step.Seek(long table, var key, Binding equal, var bindings) -> {
+        List<Binding> needed = new ArrayList<>(bindings);
+        needed.removeIf(binding -> !liveAfter.contains(binding.register()));
+        TableSearch search = new TableSearch(table, key, types, input);
+        yield new GroupSeek(input, output, carried, search, equal, needed, true);
+      }
+      case Step.Miss(long table, var key, Binding equal) ->
+          new GroupSeek(
+              input,
+              output,
+              carried,
+              new TableSearch(table, key, types, input),
+              equal,
+              List.of(),
+              false);
       case Step.ProbeStore probe -> new StoreProbe(input, output, carried, probe);
       case Step.Range range ->
           new Enumeration(input, output, carried, range, types.get(range.register()));

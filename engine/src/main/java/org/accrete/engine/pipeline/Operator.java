@@ -10,4 +10,9 @@ interface Operator {
 
   /** Fills the output vector from the input, and says whether there may be more to come. */
   boolean advance(Site site, int generation);
+
+  /** What the last advance cost beyond the rows that it gave, in rows. */
+  default int effort() {
+    return 0;
+  }
 }

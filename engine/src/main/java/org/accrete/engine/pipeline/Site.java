@@ -1,6 +1,7 @@
 package org.accrete.engine.pipeline;
 
 import java.util.Optional;
+import org.accrete.base.memory.Span;
 import org.accrete.base.table.TableFile;
 import org.accrete.engine.store.HubWatch;
 import org.accrete.engine.store.Lookup;
@@ -17,6 +18,9 @@ public interface Site {
   Lookup lookup(int store, int lookup);
 
   Optional<HubWatch> watch(int store);
+
+  /** Room to work in, which lasts as long as the partition. */
+  Span newSpan();
 
   void record(Fault fault);
 }

@@ -14,7 +14,7 @@ import org.accrete.base.memory.RowList;
  * last only for a call.
  */
 public final class Scratch {
-  final Memory memory;
+  public final Memory memory;
   final Symbols symbols;
   final int vectorRows;
   final long[] hashes;

@@ -14,6 +14,16 @@ public sealed interface Step {
   record ProbeStore(int store, int lookup, List<Integer> key, List<Binding> bindings)
       implements Step {}
 
+  /**
+   * As {@link Probe}, for only those of the key's rows whose column equals the register. Finding
+   * them costs a pass over all of the key's rows, which consecutive rows with the same key share.
+   */
+  record Seek(long table, List<Integer> key, Binding equal, List<Binding> bindings)
+      implements Step {}
+
+  /** Keeps the rows for which a {@link Seek} would find nothing. */
+  record Miss(long table, List<Integer> key, Binding equal) implements Step {}
+
   /** Sets the register to the number 1 if the table has the key, and to 0 if not. */
   record Exists(long table, List<Integer> key, int register) implements Step {}
 

@@ -130,6 +130,11 @@ final class StageText {
           join(stage.inputName(table), key, bindings);
       case Step.ProbeStore(int store, _, var key, var bindings) ->
           join("growing " + storeName(store), key, bindings);
+      case Step.Seek(long table, var key, var equal, var bindings) ->
+          join(stage.inputName(table), key, bindings) + " at " + names.get(equal.register());
+      case Step.Miss(long table, var key, var equal) ->
+          "keep if %s has no (%s) at %s"
+              .formatted(stage.inputName(table), named(key), names.get(equal.register()));
       case Step.Exists(long table, var key, int register) ->
           "%s = %s has (%s)".formatted(names.get(register), stage.inputName(table), named(key));
       case Step.Compute(int register, var value) -> names.get(register) + " = " + describe(value);

@@ -30,7 +30,8 @@ import org.accrete.language.planner.rewrite.Closure;
 import org.accrete.language.planner.rewrite.Filters;
 import org.accrete.language.planner.rewrite.Focus;
 import org.accrete.language.planner.rewrite.Inversion;
-import org.accrete.language.planner.rewrite.JoinIndex;
+import org.accrete.language.planner.rewrite.KeptJoins;
+import org.accrete.language.planner.rewrite.Optimism;
 import org.accrete.language.planner.worklist.Simplifier;
 import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Fact;
@@ -106,6 +107,8 @@ final class Strata {
     }
     if (!stratum.recursive() && group.getFirst().merge() == Merge.COUNT) {
       worklist.define(Reducing.spreadCount(unfolded.readThrough(group.getFirst()), worklist));
+    } else if (!stratum.recursive() && group.getFirst().merge() != Merge.SET) {
+      worklist.define(Optimism.apply(unfolded.readThrough(group.getFirst()), worklist));
     } else {
       boolean focuses = stratum.recursive() && bodies.stream().noneMatch(Body::canFault);
       defineBest(
@@ -123,7 +126,7 @@ final class Strata {
       new Components(worklist).define(group.getFirst(), propagation.get());
     } else {
       Inversion.apply(focusing.apply(Closure.linearise(group, worklist)), worklist)
-          .ifPresent(solved -> JoinIndex.define(solved, worklist));
+          .ifPresent(solved -> KeptJoins.define(solved, worklist));
     }
   }
 

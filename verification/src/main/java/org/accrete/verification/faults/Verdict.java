@@ -1,6 +1,5 @@
 package org.accrete.verification.faults;
 
-import org.accrete.base.query.QueryState;
 import java.io.PrintStream;
 import java.util.List;
 import java.util.Locale;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.QueryStatus;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Loaded;

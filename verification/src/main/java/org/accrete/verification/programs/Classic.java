@@ -96,6 +96,30 @@ record Classic(int vertices, List<Shape> derived, String rules) {
               ancestor(a) :- shared(_, a, n), n >= 1.\
               """),
           new Classic(
+              40,
+              List.of(shape("handed", 3, COUNT), shape("traced", 1, NONE), shape("first", 2, MIN)),
+              """
+              traced(s) :- source(s).
+              handed(h, a, p) :- traced(h), edge(p, h, s), edge(p, a, s - 1).
+              handed(h, a, p) :- traced(h), edge(p, h, s), !edge(p, _, s - 1), edge(p, a, s - 2).
+              traced(a) :- handed(_, a, n), n >= 1.
+              first(p, s) :- edge(p, _, _), edge(p, h, s), traced(h).\
+              """),
+          new Classic(
+              200,
+              List.of(
+                  shape("step", 2, NONE),
+                  shape("reached", 1, NONE),
+                  shape("dearest", 2, MAX),
+                  shape("gap", 2, NONE)),
+              """
+              reached(s) :- source(s).
+              step(y, w) :- reached(x), edge(x, y, w).
+              reached(y) :- step(y, w), w != 4.
+              dearest(x, w) :- reached(x), edge(x, y, w), !source(y), reached(y).
+              gap(x, y) :- edge(x, _, w), !edge(x, _, w + 1), edge(x, y, w + 2).\
+              """),
+          new Classic(
               300,
               List.of(shape("even", 1, NONE), shape("odd", 1, NONE)),
               """

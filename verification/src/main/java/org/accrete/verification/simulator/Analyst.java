@@ -2,7 +2,6 @@ package org.accrete.verification.simulator;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -16,6 +15,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryStatus;

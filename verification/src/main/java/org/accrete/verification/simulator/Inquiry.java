@@ -4,7 +4,6 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
-import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -14,6 +13,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.accrete.base.columns.Symbols;
+import org.accrete.base.query.QueryState;
 import org.accrete.base.table.Part;
 import org.accrete.base.table.TableFile;
 import org.accrete.control.api.Answer;

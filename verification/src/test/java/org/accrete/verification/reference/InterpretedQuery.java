@@ -42,10 +42,13 @@ final class InterpretedQuery {
   private final Map<String, Table> sealed = new TreeMap<>();
   private final Set<Fault> faults = new HashSet<>();
   private final List<Hub> hubs = new ArrayList<>();
-  int stages;
 
   /** So many stages are given up for keys that are picked at random and called hubs. */
   int replannings;
+
+
+  /** The stages of the last run. */
+  final List<StagePlan> stages = new ArrayList<>();
 
   long joined;
 
@@ -80,11 +83,12 @@ final class InterpretedQuery {
   /** Runs the query to its end, losing so many derived tables along the way. */
   Next run(Program program, int losses) {
     int lost = 0;
-    for (stages = 0; stages < MOST_STAGES; stages++) {
+    for (stages.clear(); stages.size() < MOST_STAGES; ) {
       Next next = Planner.next(program, situation());
       if (!(next instanceof Next.Run(StagePlan stage, List<String> spent))) {
         return next;
       }
+      stages.add(stage);
       spent.forEach(sealed::remove);
       interpret(stage);
       if (lost < losses && !sealed.isEmpty() && random.nextBoolean()) {

@@ -10,8 +10,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.accrete.language.Compiler;
+import org.accrete.language.plan.Store;
 import org.accrete.language.planner.Next;
 import org.accrete.language.planner.Thresholds;
 import org.accrete.language.program.Program;
@@ -55,7 +57,63 @@ class PlannedIndexesTest {
     assertEquals(0, rowsInKeptJoins());
     run(program, 2);
     assertTrue(rowsInKeptJoins() > 0);
-    assertEquals(1, query.stages);
+    assertEquals(1, query.stages.size());
+  }
+
+  @Test
+  void aQueryFromManySeedsCountsOnceWithOneIndexOfTheRelation() {
+    Program program = given(LINEAGE, "member", members(), LongStream.range(900, 912).toArray());
+    run(program, 1);
+    assertEquals(1, keptTables(name -> name.contains("(0,1,2)/0,1,2 by")));
+    run(program, 1);
+    assertTrue(query.joined < members().size(), query.joined + " joins");
+  }
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "shared(h, a, p) :- traced(h), member(p, s, h), member(p, s - 2, a), s > 4.",
+        "shared(h, a, p) :- traced(h), member(p, s, h), member(p, s - 2, a), h < 500.",
+        "shared(h, a, p) :- traced(a), member(p, s, h), member(p, s - 2, a).",
+        "shared(h, a, s) :- traced(h), member(p, s, h), member(p, s - 1, a).",
+        "shared(905, 805, 7). shared(905, 1, 7)."
+      })
+  void countsAreKeptOnlyIfEveryWitnessIsCountedTogether(String more) {
+    run(given(LINEAGE + more, "member", members(), LongStream.range(900, 912).toArray()), 2);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"min", "max"})
+  void theBestCandidateIsTriedFirst(String mark) {
+    String text =
+        LINEAGE
+            + """
+            .decl arrival(p: number, %s s: number) .output arrival
+            .decl asked(p: number)
+            asked(p) :- start(h), member(p, _, h), p < 30.
+            arrival(p, s) :- asked(p), member(p, s, a), traced(a), !start(a).
+            """
+                .formatted(mark);
+    run(given(text, "member", members(), LongStream.range(900, 912).toArray()), 2);
+    assertTrue(query.stages.stream().anyMatch(stage -> stage.title().contains("arrival.passed")));
+  }
+
+  @Test
+  void aSetThatOnlyHandsRowsOnIsNotDerived() {
+    String text =
+        """
+        .decl halo(id: number, next: number) .input halo
+        .decl start(id: number) .input start
+        .decl step(later: number, earlier: number)
+        .decl before(id: number) .output before
+        before(h) :- start(h).
+        step(n, h) :- before(n), halo(h, n).
+        before(h) :- step(_, h), h != 53.
+        """;
+    run(given(text, "halo", chainsOfTen(2_000), 59), 2);
+    assertEquals(
+        List.of("before"),
+        query.stages.stream().flatMap(stage -> stage.stores().stream()).map(Store::name).toList());
   }
 
   @Test
@@ -75,11 +133,7 @@ class PlannedIndexesTest {
         seen(g, h) :- start(g), member(p, _, g), member(p, _, h).
         """;
     run(given(text, "member", members(), 905), 1);
-    assertEquals(
-        1,
-        query.situation().sealed().keySet().stream()
-            .filter(name -> name.startsWith("kept:"))
-            .count());
+    assertEquals(1, keptTables(_ -> true));
   }
 
   @Test
@@ -136,7 +190,7 @@ class PlannedIndexesTest {
         before(h) :- before(n), link(h, n).
         """;
     run(given(text, "halo", chainsOfTen(2_000), 59), 2);
-    assertEquals(1, query.stages);
+    assertEquals(1, query.stages.size());
     assertEquals(9, query.joined);
   }
 
@@ -182,12 +236,12 @@ class PlannedIndexesTest {
   }
 
   /**
-   * Haloes of ten particles in ten snapshots, with strays, and gaps where a particle is in none.
+   * Haloes of ten particles in 14 snapshots, with strays, and gaps where a particle is in none.
    */
   private static List<List<Value>> members() {
     Random random = new Random(1);
     List<List<Value>> members = new ArrayList<>();
-    for (long s = 0; s < 10; s++) {
+    for (long s = -4; s < 10; s++) {
       for (long p = 0; p < 120; p++) {
         long home = random.nextInt(8) == 0 ? random.nextInt(12) : p / 10;
         if (random.nextInt(10) > 0) {
@@ -198,12 +252,13 @@ class PlannedIndexesTest {
     return members;
   }
 
-  private Program given(String text, String relation, List<List<Value>> rows, long start) {
+  private Program given(String text, String relation, List<List<Value>> rows, long... starts) {
+    List<List<Value>> start = Arrays.stream(starts).mapToObj(each -> row(each)).toList();
     Program program = Compiler.compile(Example.FILE, text);
     inputs.put(relation, rows);
-    inputs.put("start", List.of(row(start)));
+    inputs.put("start", start);
     query.load(relation, program.relation(relation).types(), rows);
-    query.supply("start", program.relation("start").types(), List.of(row(start)));
+    query.supply("start", program.relation("start").types(), start);
     return program;
   }
 
@@ -216,9 +271,16 @@ class PlannedIndexesTest {
     }
   }
 
+  private long keptTables(Predicate<String> named) {
+    return query.situation().sealed().keySet().stream()
+        .filter(name -> name.startsWith("kept:"))
+        .filter(named)
+        .count();
+  }
+
   private long rowsInKeptJoins() {
     return query.situation().sealed().entrySet().stream()
-        .filter(table -> table.getKey().endsWith(".join"))
+        .filter(table -> table.getKey().matches(".*\\.(join|counts)"))
         .mapToLong(table -> table.getValue().statistics().rows())
         .sum();
   }

@@ -1,6 +1,7 @@
 package org.accrete.verification.reference;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -107,6 +108,13 @@ final class StageInterpreter {
     next.forEach(each -> proceed(pipeline, at + 1, partition, each));
   }
 
+  private static List<List<Value>> seek(
+      Collection<List<Value>> group, Binding equal, List<Value> row) {
+    return group.stream()
+        .filter(each -> each.get(equal.column()).equals(row.get(equal.register())))
+        .toList();
+  }
+
   private List<List<Value>> apply(Step step, int partition, List<Value> row) {
     return switch (step) {
       case Step.Probe(long table, var key, var bindings) ->
@@ -120,6 +128,12 @@ final class StageInterpreter {
                 .filter(fact -> pick(fact, columns).equals(pick(row, key)))
                 .toList());
       }
+      case Step.Seek(long table, var key, Binding equal, var bindings) ->
+          join(row, bindings, seek(table(table).find(partition, pick(row, key)), equal, row));
+      case Step.Miss(long table, var key, Binding equal) ->
+          seek(table(table).find(partition, pick(row, key)), equal, row).isEmpty()
+              ? List.of(row)
+              : List.of();
       case Step.Exists(long table, var key, int register) -> {
         boolean found = !table(table).find(partition, pick(row, key)).isEmpty();
         yield List.of(with(row, register, Arithmetic.truth(found)));

@@ -1,10 +1,14 @@
 package org.accrete.language.planner.clause;
 
+import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression.Register;
 
@@ -31,6 +35,21 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
 
   public Clause deriving(String relation, List<Register> row) {
     return with(Atom.of(relation, row), body);
+  }
+
+  /**
+   * The body, in fresh variables of another clause, as it would stand there for a use of the head.
+   */
+  public List<Goal> inPlaceOf(Atom use, Variables others) {
+    Map<Register, Register> renamed = new HashMap<>();
+    UnaryOperator<Register> renaming =
+        variable -> renamed.computeIfAbsent(variable, _ -> others.fresh(variable.type()));
+    List<Goal> goals = new ArrayList<>();
+    body.forEach(goal -> goals.add(goal.rename(renaming)));
+    for (int column : use.columns()) {
+      goals.add(new Goal.Define(use.at(column), renaming.apply(head.at(column))));
+    }
+    return goals;
   }
 
   public List<String> relationsRead() {

@@ -60,9 +60,14 @@ public sealed interface Goal {
   }
 
   default Optional<String> relation() {
+    return tableAtom().map(Atom::relation);
+  }
+
+  /** The atom that it looks for, or looks not to find. */
+  default Optional<Atom> tableAtom() {
     return switch (this) {
-      case Match(Atom atom) -> Optional.of(atom.relation());
-      case Absent(Atom atom) -> Optional.of(atom.relation());
+      case Match(Atom atom) -> Optional.of(atom);
+      case Absent(Atom atom) -> Optional.of(atom);
       case Define _, Test _, Range _ -> Optional.empty();
     };
   }

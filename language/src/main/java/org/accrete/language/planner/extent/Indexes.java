@@ -39,6 +39,16 @@ public final class Indexes {
     return situation.thresholds().hoistedRows();
   }
 
+  /** The most rows that the query has derived for any one relation, if that is many. */
+  public long derivedRows() {
+    return situation.sealed().entrySet().stream()
+        .filter(table -> !table.getKey().startsWith(Extent.KEPT))
+        .mapToLong(table -> table.getValue().statistics().rows())
+        .filter(rows -> rows > situation.thresholds().copiedRows())
+        .max()
+        .orElse(0);
+  }
+
   public Collection<Index> requested() {
     return requested.values();
   }

@@ -8,7 +8,6 @@ import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
-import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
@@ -20,7 +19,7 @@ import org.accrete.language.planner.worklist.Worklist;
  * Defines counts and sums over the distinct rows of a relation that share its leading columns. They
  * are reduced where the group lives if that spreads the rows evenly, and otherwise first in parts.
  *
- * @param rows a set, whose name the results take
+ * @param rows a set, whose name and role the results take
  */
 public record Reducing(Definition rows, int groupColumns, Worklist worklist) {
   /** A {@code count} column keeps a key's witnesses in one partition, which a large key fills. */
@@ -53,14 +52,14 @@ public record Reducing(Definition rows, int groupColumns, Worklist worklist) {
     define(Definition.of(Merge.SET, clauses), partial, routeOfParts());
     List<Type> types = partial.reducedTypes(rows.types().subList(0, groupColumns));
     Definition gathered =
-        Definition.of(Merge.SET, List.of(Clause.copying(rows.name(), parts, types)));
+        Definition.of(Merge.SET, List.of(Clause.copying(rows.name(), parts, types)))
+            .as(rows.form());
     return define(gathered, new Reduction(function, type, Reduction.Phase.TOTAL), byGroup);
   }
 
   private String define(Definition input, Reduction reduction, Route route) {
     return worklist.define(
-        input.as(
-            new Definition.Keyed(new Seal.Working(), groupColumns, route, Optional.of(reduction))));
+        input.as(new Definition.Keyed(input.role(), groupColumns, route, Optional.of(reduction))));
   }
 
   private boolean fitsWhole() {

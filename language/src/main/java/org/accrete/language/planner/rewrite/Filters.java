@@ -1,21 +1,16 @@
 package org.accrete.language.planner.rewrite;
 
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.accrete.language.plan.Expression.Register;
-import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
-import org.accrete.language.planner.clause.Variables;
 import org.accrete.language.planner.worklist.Worklist;
 
 /**
@@ -90,25 +85,13 @@ public record Filters(Worklist worklist, Map<String, List<Clause>> clauses) {
       if (bodies.size() * cases.size() <= MOST_CLAUSES) {
         List<List<Goal>> longer = new ArrayList<>();
         for (Clause each : cases) {
-          List<Goal> inlined = inline(each, match.atom(), clause.variables());
+          List<Goal> inlined = each.inPlaceOf(match.atom(), clause.variables());
           bodies.forEach(body -> longer.add(Lists.concat(Lists.minus(body, match), inlined)));
         }
         bodies = longer;
       }
     }
     return bodies.stream().map(body -> clause.with(clause.head(), body)).toList();
-  }
-
-  private static List<Goal> inline(Clause filter, Atom use, Variables variables) {
-    Map<Register, Register> renamed = new HashMap<>();
-    UnaryOperator<Register> renaming =
-        variable -> renamed.computeIfAbsent(variable, _ -> variables.fresh(variable.type()));
-    List<Goal> goals = new ArrayList<>();
-    filter.body().forEach(goal -> goals.add(goal.rename(renaming)));
-    for (int column : use.columns()) {
-      goals.add(new Goal.Define(use.at(column), renaming.apply(filter.head().at(column))));
-    }
-    return goals;
   }
 
   private List<String> filtered(String name) {

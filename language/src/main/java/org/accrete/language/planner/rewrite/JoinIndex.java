@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
@@ -26,34 +27,43 @@ import org.accrete.language.planner.worklist.Simplifier;
 import org.accrete.language.planner.worklist.Worklist;
 
 /**
- * Keeps the join of a recursive clause's large stored relations as one index, where that pays: each
- * fact fired finds many rows in the first, which would all be exchanged to find about one partner
- * each. With the index, the fact finds the joined rows where it is. Building it takes longer than
- * one query gains, so it waits for {@link Demand}.
+ * The join of a recursive clause's large stored relations, which may be worth keeping as one index:
+ * each fact fired finds many rows in the first, which would all be exchanged to find about one
+ * partner each. With the index, the fact finds the joined rows where it is.
+ *
+ * <p>It is built in place of the relations' own indexes by a query that would have to build those
+ * and is no mere lookup. Otherwise it takes longer than one query gains, and waits for {@link
+ * Demand}.
  *
  * <p>Estimates are not trusted with so large a table. The join is first tried on a sample, and is
  * kept only if it is about as small as its inputs and no stored row can make it fault, since later
  * queries would not see the fault.
  */
-public final class JoinIndex {
+final class JoinIndex {
   private static final int FEWEST_ROWS_A_FACT = 8;
   private static final double MOST_GROWTH = 1.5;
   private static final long TRY_ONE_IN = 1024;
+  private static final String TRIAL = ".trial";
+
+  /** A recursion that starts from no more rows than this is taken for a lookup. */
+  private static final long FEW_SEEDS = 16;
+
+  enum Verdict {
+    KEEP,
+    LEAVE,
+    /** The stage being planned will tell. */
+    WAIT
+  }
 
   private final Worklist worklist;
   private final Clause clause;
   private final Map<String, Extent> extents = new LinkedHashMap<>();
   private final Goal.Match fired;
-  private final long seeds;
-  private final List<Definition> samples;
   private final List<Goal> joined;
   private final List<Register> key;
 
-  private JoinIndex(
-      Worklist worklist, Clause clause, Goal.Match fired, long seeds, List<Definition> samples) {
-    this.seeds = seeds;
+  JoinIndex(Worklist worklist, Clause clause, Goal.Match fired) {
     this.fired = fired;
-    this.samples = samples;
     this.worklist = worklist;
     this.clause = clause;
     long large = worklist.situation().thresholds().hoistedRows();
@@ -78,67 +88,60 @@ public final class JoinIndex {
     key = Goal.boundBy(joined).stream().filter(fired.binds()::contains).toList();
   }
 
-  /** Defines the group with join indexes wherever they pay, or needs what will tell if they do. */
-  public static void define(List<Definition> group, Worklist worklist) {
-    List<String> growing = group.stream().map(Definition::name).toList();
-    List<Definition> rewritten = new ArrayList<>();
-    long seeds =
-        group.stream()
-            .flatMap(definition -> definition.clauses().stream())
-            .filter(clause -> clause.matches(growing).isEmpty())
-            .flatMap(clause -> clause.relationsRead().stream())
-            .flatMap(name -> worklist.known(name).stream())
-            .mapToLong(Extent::rows)
-            .sum();
-    List<Definition> samples = new ArrayList<>();
-    boolean decided = true;
-    for (Definition definition : group) {
-      List<Clause> clauses = new ArrayList<>();
-      for (Clause written : definition.clauses()) {
-        Clause clause = Simplifier.withoutUnusedColumns(Simplifier.unify(written));
-        List<Goal.Match> fired = clause.matches(growing);
-        Optional<Clause> best =
-            fired.size() == 1
-                ? new JoinIndex(worklist, clause, fired.getFirst(), seeds, samples).rewrite(written)
-                : Optional.of(written);
-        best.ifPresent(clauses::add);
-        decided &= best.isPresent();
-      }
-      rewritten.add(definition.with(clauses));
-    }
-    if (decided) {
-      worklist.define(Lists.concat(rewritten, samples));
-      worklist.needAll(samples.stream().map(Definition::name).toList());
-    }
+  Clause clause() {
+    return clause;
   }
 
-  private Optional<Clause> rewrite(Clause otherwise) {
-    Atom entry = atoms().stream().filter(this::opensWide).findFirst().orElse(null);
+  /** The goals that the index would stand for. */
+  List<Goal> joined() {
+    return joined;
+  }
+
+  List<Goal> rest() {
+    return Lists.without(clause.body(), joined);
+  }
+
+  /**
+   * @param seeds how many rows the recursion starts from
+   * @param sampler takes a clause that samples this query's demand, if that is still unknown
+   */
+  Verdict decide(long seeds, Consumer<Clause> sampler) {
+    Atom entry = entry().orElse(null);
     if (entry == null || joined.stream().filter(goal -> goal.relation().isPresent()).count() < 2) {
-      return Optional.of(otherwise);
+      return Verdict.LEAVE;
     }
-    List<Goal> rest = Lists.without(clause.body(), joined);
-    Atom row = row(rest);
+    Atom row = row();
     Extent first = extentOf(entry);
     double most = first.rows() * MOST_GROWTH;
     Optional<List<Clause>> risks = risks(row.relation() + ".faults");
     if (risks.isEmpty() || estimate(row) > most) {
-      return Optional.of(otherwise);
+      return Verdict.LEAVE;
     }
-    if (!isInDemand(row, first.distinct(entry.columnsOf(key)))) {
-      return Optional.of(otherwise);
+    Demand demand =
+        new Demand(worklist.situation(), row.relation(), first.distinct(entry.columnsOf(key)));
+    boolean tried = worklist.situation().sealed().containsKey(row.relation() + TRIAL);
+    long fewSeeds = Math.min(FEW_SEEDS, worklist.situation().thresholds().hoistedRows());
+    if (!(tried || demand.isHeavy() || (seeds > fewSeeds && lacksIndexes()))) {
+      demand.sampling(clause, fired, key, seeds).ifPresent(sampler);
+      return Verdict.LEAVE;
     }
     Optional<Extent> faults =
         worklist.need(keep(row.relation() + ".faults", List.of(), risks.get()));
     long oneIn = Math.min(TRY_ONE_IN, Long.highestOneBit(first.rows() / TRY_ONE_IN + 1));
     Optional<Extent> trial = worklist.need(defineTrial(row, entry, oneIn));
     if (faults.isEmpty() || trial.isEmpty()) {
-      return Optional.empty();
+      return Verdict.WAIT;
     }
-    if (faults.get().rows() > 0 || trial.get().rows() * oneIn > most) {
-      return Optional.of(otherwise);
-    }
-    List<Long> hubs = first.hubs(entry.columnsOf(key));
+    return faults.get().rows() > 0 || trial.get().rows() * oneIn > most
+        ? Verdict.LEAVE
+        : Verdict.KEEP;
+  }
+
+  /** Defines the index, and returns the clause that reads it. */
+  Clause define() {
+    Atom row = row();
+    Atom entry = entry().orElseThrow();
+    List<Long> hubs = extentOf(entry).hubs(entry.columnsOf(key));
     List<Integer> keyColumns = Lists.upTo(key.size());
     Route route =
         hubs.isEmpty()
@@ -149,21 +152,18 @@ public final class JoinIndex {
             .as(
                 new Definition.Keyed(
                     new Seal.Kept(sources()), key.size(), route, Optional.empty())));
-    return Optional.of(clause.with(clause.head(), Lists.plus(rest, new Goal.Match(row))));
+    return clause.with(clause.head(), Lists.plus(rest(), new Goal.Match(row)));
   }
 
-  /** If it is not, has this query's demand sampled. */
-  private boolean isInDemand(Atom row, double keys) {
-    Demand demand = new Demand(worklist.situation(), row.relation(), keys);
-    if (worklist.situation().sealed().containsKey(row.relation()) || demand.isHeavy()) {
-      return true;
-    }
-    demand
-        .sampling(clause, fired, key, seeds)
-        .filter(each ->
-            samples.stream().noneMatch(sample -> sample.name().equals(each.head().relation())))
-        .ifPresent(each -> samples.add(Definition.of(Merge.SET, List.of(each)).kept(sources())));
-    return false;
+  private boolean lacksIndexes() {
+    Situation situation = worklist.situation();
+    Clause probes = clause.with(row(), Lists.plus(joined, fired));
+    return new Moves(extents, new Indexes(situation), situation.partitions())
+        .lacksLargeIndex(probes, fired);
+  }
+
+  private Optional<Atom> entry() {
+    return atoms().stream().filter(this::opensWide).findFirst();
   }
 
   private boolean opensWide(Atom atom) {
@@ -171,27 +171,32 @@ public final class JoinIndex {
     return !key.isEmpty()
         && atom.variables().containsAll(key)
         && extent.distinct(atom.columns())
-            >= FEWEST_ROWS_A_FACT * extent.distinct(atom.columnsOf(key));
+            >= Math.min(FEWEST_ROWS_A_FACT, worklist.situation().thresholds().hoistedRows())
+                * extent.distinct(atom.columnsOf(key));
   }
 
-  /** The index's columns, under a name that depends only on what it holds. */
-  private Atom row(List<Goal> rest) {
+  private Atom row() {
     List<Register> bound = Goal.boundBy(joined);
     List<Register> columns = new ArrayList<>(key);
     Stream.concat(
             clause.head().variables().stream(),
-            rest.stream().flatMap(goal -> goal.variables().stream()))
+            rest().stream().flatMap(goal -> goal.variables().stream()))
         .distinct()
         .filter(variable -> bound.contains(variable) && !key.contains(variable))
         .forEach(columns::add);
-    StringBuilder structure =
-        new StringBuilder(key.size() + " of " + Lists.positions(bound, columns));
+    return Atom.of(Extent.keptName(key.size() + " of " + structure(columns)) + ".join", columns);
+  }
+
+  /** Says what a table of these variables would hold, in terms that no program chose. */
+  String structure(List<Register> columns) {
+    List<Register> bound = Goal.boundBy(joined);
+    StringBuilder structure = new StringBuilder("" + Lists.positions(bound, columns));
     for (Goal goal : joined) {
       Goal numbered =
           goal.rename(variable -> new Register(bound.indexOf(variable), variable.type()));
       structure.append(numbered).append(goal.relation().map(extents::get).map(Extent::identity));
     }
-    return Atom.of(Extent.keptName(structure.toString()) + ".join", columns);
+    return structure.toString();
   }
 
   private double estimate(Atom row) {
@@ -223,7 +228,7 @@ public final class JoinIndex {
   private String defineTrial(Atom row, Atom entry, long oneIn) {
 
     List<Goal> sample = Lists.plus(joined, Goal.oneIn(oneIn, List.copyOf(entry.variables())));
-    Atom head = Atom.of(row.relation() + ".trial", Goal.boundBy(joined));
+    Atom head = Atom.of(row.relation() + TRIAL, Goal.boundBy(joined));
     return keep(head.relation(), head.types(), List.of(clause.with(head, sample)));
   }
 
@@ -232,7 +237,7 @@ public final class JoinIndex {
         new Definition(name, types, Merge.SET, new Definition.Free(), clauses).kept(sources()));
   }
 
-  private List<Long> sources() {
+  List<Long> sources() {
     return extents.values().stream()
         .flatMap(extent -> extent.sources().stream())
         .distinct()

@@ -45,6 +45,7 @@ final class Draft {
   private final List<List<Goal>> cuts;
   private Function<StageBuilder, List<Source>> sources = _ -> List.of();
   private @Nullable List<Register> location;
+  private List<Register> runs = List.of();
   private Flow flow;
 
   Draft(Clause clause, Flow flow) {
@@ -69,6 +70,7 @@ final class Draft {
     copy.cuts.addAll(cuts);
     copy.sources = sources;
     copy.location = location;
+    copy.runs = runs;
     return copy;
   }
 
@@ -100,6 +102,15 @@ final class Draft {
   /** The variables by whose hash the rows are now placed, if any. */
   Optional<List<Register>> location() {
     return Optional.ofNullable(location);
+  }
+
+  /** Says that rows which agree on these variables come one after another, until an exchange. */
+  void comeInRunsOf(List<Register> variables) {
+    runs = variables;
+  }
+
+  boolean comesInRunsOf(List<Register> variables) {
+    return runs.equals(variables);
   }
 
   long joinsDone() {
@@ -146,6 +157,24 @@ final class Draft {
         match,
         index.key(),
         bindings -> steps.add(new Step.Probe(index.table().id(), key, index.translate(bindings))));
+  }
+
+  /** Looks for a bound column's value among the rows that the index has for its key. */
+  void seek(Goal goal, Atom atom, Index index, int column) {
+    long table = index.table().id();
+    List<Integer> key = registersOf(atom.at(index.key()));
+    Binding equal =
+        new Binding(index.columns().indexOf(column), registerOf(atom.at(column)).index());
+    if (goal instanceof Goal.Match match) {
+      read(
+          match,
+          Lists.plus(index.key(), column),
+          bindings -> steps.add(new Step.Seek(table, key, equal, index.translate(bindings))));
+    } else {
+      steps.add(new Step.Miss(table, key, equal));
+      remaining.remove(goal);
+      settle();
+    }
   }
 
   /** Keeps the rows for which the index has the atom's key, or for a negation those without. */
@@ -228,6 +257,7 @@ final class Draft {
     steps.add(new Step.Exchange(route));
     flow = flow.spendOnEach(effort * Flow.EXCHANGE);
     location = newLocation;
+    runs = List.of();
   }
 
   /** Binds the atom's columns outside the key by the given step, and tests those bound already. */

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Source;
@@ -35,6 +36,9 @@ public final class Moves {
   /** A probe reads an index widely if it asks for one key in this many. */
   private static final double WIDE = 32;
 
+  /** A query that has derived one row for this many of a relation is no lookup into it. */
+  private static final double HEAVY = 1024;
+
   /** Allows for large groups that a sample is too small to show. */
   private static final double SEARCH = 4;
 
@@ -61,6 +65,19 @@ public final class Moves {
   /** About how many rows a clause of finished relations derives, with repeats. */
   public double rows(Clause clause) {
     return best(clause).flow().rows();
+  }
+
+  /** What deriving them costs, in units of reading one row. */
+  public double cost(Clause clause) {
+    return best(clause).flow().outlook();
+  }
+
+  /** Whether a recursive clause has to wait for an index of a large relation. */
+  public boolean lacksLargeIndex(Clause clause, Goal.Match match) {
+    return JoinOrder.cheapest(List.of(fired(clause, match, -1, match.atom().columns())), this)
+        .indexes()
+        .stream()
+        .anyMatch(index -> !index.isBuilt() && index.extent().rows() > indexes.largeRows());
   }
 
   /** The goals after the place where such a clause is best cut in two, if there is one. */
@@ -121,6 +138,11 @@ public final class Moves {
       Index projection = Indexes.hashed(extent, atom.columns(), atom.columns(), atom.columns());
       drafts.add(scan(clause, match, projection, buildCost(projection)));
     }
+    if (extent.rows() > indexes.largeRows()) {
+      for (Index grouped : Seeks.forSelfJoin(clause, match, extent, indexes.largeRows())) {
+        drafts.add(scan(clause, match, grouped, buildCost(grouped)));
+      }
+    }
     return drafts;
   }
 
@@ -132,6 +154,9 @@ public final class Moves {
     double rows = keysOnly && !index.key().contains(-1) ? index.keys() : index.rows();
     Draft draft = new Draft(clause, start(match.atom(), rows).spend(buildCost));
     draft.use(index);
+    if (match.atom().columns().containsAll(index.key())) {
+      draft.comeInRunsOf(match.atom().at(index.key()));
+    }
     draft.startFrom(
         match,
         table.route() instanceof Route.Hashed(List<Integer> key)
@@ -161,6 +186,12 @@ public final class Moves {
         drafts.add(probe(draft, goal, atom, index, 0));
       }
     }
+    Stream.concat(indexes.available(extent).stream(), draft.indexes().stream())
+        .filter(index -> index.extent().equals(extent))
+        .distinct()
+        .forEach(index ->
+            Seeks.seek(draft, goal, atom, index, partitions, indexes.largeRows())
+                .ifPresent(drafts::add));
     List<Integer> located =
         draft
             .location()
@@ -173,7 +204,10 @@ public final class Moves {
     return drafts;
   }
 
-  /** An index that would be read this widely is not selective, so it counts at its full price. */
+  /**
+   * An index counts at its full price if it would be read widely, or by a query that is far from
+   * selective anyway: one scan adds little to such a query, and a build would add much.
+   */
   private Draft probeUnbuilt(Draft before, Goal goal, Atom atom, Index index) {
     double rows = (double) index.extent().rows();
     boolean wide =
@@ -181,7 +215,8 @@ public final class Moves {
             && index.extent().isShared()
             && rows > indexes.largeRows()
             && extents.keySet().containsAll(before.clause().relationsRead())
-            && before.flow().rows() * WIDE >= index.keys();
+            && (before.flow().rows() * WIDE >= index.keys()
+                || indexes.derivedRows() * HEAVY >= rows);
     if (!wide) {
       return probe(before, goal, atom, index, buildCost(index));
     }

@@ -1,5 +1,6 @@
 package org.accrete.language.planner.stage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.UUID;
 import java.util.function.Function;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Binding;
@@ -39,6 +41,11 @@ public final class StageBuilder {
 
   /** What a pipeline calls its registers, and the table it scans, which may have several names. */
   public record Names(List<String> registers, String scanned) {}
+
+  /** A part of a name that tells it from those made for other contents. */
+  public static String version(String contents) {
+    return VERSION + UUID.nameUUIDFromBytes(contents.getBytes(UTF_8));
+  }
 
   /** What people are shown of a relation's name. */
   static String shown(String name) {

@@ -1,10 +1,7 @@
 package org.accrete.language.planner.worklist;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.List;
 import java.util.Optional;
-import java.util.UUID;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.planner.clause.Atom;
@@ -32,9 +29,8 @@ final class Prefixes {
     List<Goal> done = Lists.without(clause.body(), later);
     List<Register> passed = clause.passed(done, later);
     // Another query's index can move the cut, so the name depends on what the table holds.
-    UUID version = UUID.nameUUIDFromBytes(("" + done + passed).getBytes(UTF_8));
-    Atom prefix =
-        Atom.of(clause.head().relation() + StageBuilder.VERSION + version + ".prefix", passed);
+    String version = StageBuilder.version("" + done + passed);
+    Atom prefix = Atom.of(clause.head().relation() + version + ".prefix", passed);
     worklist.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
     return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));
   }

@@ -139,6 +139,16 @@ public final class Worklist {
     return needed.getOrDefault(name, Optional.empty());
   }
 
+  /** Whether the clause only copies an empty relation, as that for the given rows mostly does. */
+  public boolean copiesNothing(Clause clause, List<String> growing) {
+    return clause
+        .projected()
+        .filter(atom -> !growing.contains(atom.relation()))
+        .flatMap(atom -> need(atom.relation()))
+        .filter(extent -> extent.rows() == 0)
+        .isPresent();
+  }
+
   /** The most rows that any of the relations is known to have. */
   public long largest(List<String> names) {
     return names.stream()

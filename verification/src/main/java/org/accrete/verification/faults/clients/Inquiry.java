@@ -1,12 +1,12 @@
 package org.accrete.verification.faults.clients;
 
-import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Function;
+import org.accrete.base.query.QueryState;
 import org.accrete.client.Client;
 import org.accrete.client.Meter;
 import org.accrete.client.Pages;

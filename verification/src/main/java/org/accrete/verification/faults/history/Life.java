@@ -1,8 +1,8 @@
 package org.accrete.verification.faults.history;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Optional;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.QueryStatus;
 import org.accrete.verification.faults.history.Event.Asked;
 import org.accrete.verification.faults.history.Event.Exchange;

@@ -1,13 +1,11 @@
 package org.accrete.verification.faults.local;
 
-import org.accrete.cli.files.Folders;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.List;
 import java.util.Random;
-import java.util.stream.Stream;
+import org.accrete.cli.files.Folders;
 import org.accrete.verification.programs.Dice;
 
 /** What can befall the folder of a node that is not running. */
@@ -15,8 +13,6 @@ final class Disks {
   private static final int BYTES_SPOILED = 16;
 
   private Disks() {}
-
-  
 
   static void copy(Path from, Path to) throws IOException {
     for (Path path : Folders.tree(from)) {
@@ -42,6 +38,4 @@ final class Disks {
       }
     }
   }
-
-  
 }

@@ -1,6 +1,5 @@
 package org.accrete.verification.faults.local;
 
-import org.accrete.cli.files.Folders;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.LocalCluster;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.Client;

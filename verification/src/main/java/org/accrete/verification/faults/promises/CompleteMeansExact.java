@@ -1,11 +1,11 @@
 package org.accrete.verification.faults.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.HexFormat;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.Output;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.Expectation;

@@ -1,10 +1,10 @@
 package org.accrete.verification.faults.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.QueryStatus;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;

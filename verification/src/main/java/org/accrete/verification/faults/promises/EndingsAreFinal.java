@@ -1,7 +1,7 @@
 package org.accrete.verification.faults.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.stream.Stream;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.QueryStatus;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;

@@ -1,8 +1,8 @@
 package org.accrete.verification.faults.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.stream.Stream;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.Output;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;

@@ -1,10 +1,10 @@
 package org.accrete.verification.faults.promises;
 
-import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
+import org.accrete.base.query.QueryState;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;

@@ -1,8 +1,8 @@
 package org.accrete.verification.faults.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.stream.Stream;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.Output;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;
@@ -33,8 +33,8 @@ final class SnapshotsAreLabelled implements Promise {
   private static boolean isMislabelled(Life life, Read snapshot, List<Seen<Output.Page>> pages) {
     if (snapshot.complete()) {
       return life.statuses().stream()
-          .anyMatch(
-              seen -> seen.sent() > snapshot.ended() && seen.value().state() != QueryState.COMPLETE);
+          .anyMatch(seen ->
+              seen.sent() > snapshot.ended() && seen.value().state() != QueryState.COMPLETE);
     }
     return pages.stream()
         .map(Seen::exchange)

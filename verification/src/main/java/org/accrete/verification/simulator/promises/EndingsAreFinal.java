@@ -1,8 +1,8 @@
 package org.accrete.verification.simulator.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.HashMap;
 import java.util.Map;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.QueryStatus;
 
 /** A query that was seen to end is never seen in another state, whoever leads. */

@@ -1,9 +1,9 @@
 package org.accrete.verification.simulator.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.verification.simulator.promises.Observation.Harm;
 

@@ -1,11 +1,11 @@
 package org.accrete.verification.simulator.promises;
 
-import org.accrete.base.query.QueryState;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.base.columns.Digest;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.language.program.Relation;
 import org.accrete.verification.programs.Example;
@@ -18,8 +18,7 @@ final class MatchesFixpoint extends QueryPromise {
   @Override
   void judge(Observation observation) {
     switch (observation) {
-      case Observation.Reported(QueryStatus status)
-          when status.state() == QueryState.COMPLETE ->
+      case Observation.Reported(QueryStatus status) when status.state() == QueryState.COMPLETE ->
           checkSummary(status);
       case Observation.Fetched fetched when fetched.answer().complete() -> checkRows(fetched);
       default -> {}

@@ -6,13 +6,13 @@ import static org.accrete.base.query.QueryState.FAILED;
 import static org.accrete.base.query.QueryState.RUNNING;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
-import org.accrete.base.query.QueryState;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.accrete.base.query.QueryState;
 import org.accrete.control.api.Answer;
 import org.accrete.control.api.ClusterStatus;
 import org.accrete.control.api.QueryStatus;

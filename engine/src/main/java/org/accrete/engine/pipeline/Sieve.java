@@ -1,0 +1,56 @@
+package org.accrete.engine.pipeline;
+
+import org.accrete.base.memory.Span;
+import org.accrete.base.table.Key;
+import org.accrete.base.table.TableFile;
+
+/**
+ * One bit for each key of a small table, with many clear bits between. A scan that looks for a few
+ * keys among millions of rows rules nearly all of them out here, with one multiplication each.
+ */
+final class Sieve {
+  /** With more keys, the bits would not stay in the processor's cache. */
+  static final int MOST_KEYS = 1 << 17;
+
+  private static final int LOG_BITS_PER_KEY = 6;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private final Span words;
+  private final int shift;
+
+  /** The table must have one key column, and {@code block} is room to work in. */
+  Sieve(TableFile file, long[] block, Site site) {
+    int logWords = Key.bitsFor(file.groups());
+    shift = Long.SIZE - logWords - LOG_BITS_PER_KEY;
+    words = site.newSpan();
+    words.reserve(1 << logWords);
+    int column = 0;
+    while (!file.isKey(column)) {
+      column++;
+    }
+    for (int first = 0; first < file.groups(); first += block.length) {
+      int count = Math.min(block.length, file.groups() - first);
+      file.readStored(column, first, count, block, 0);
+      for (int i = 0; i < count; i++) {
+        int bit = bit(block[i]);
+        words.set(bit / Long.SIZE, words.get(bit / Long.SIZE) | 1L << bit);
+      }
+    }
+  }
+
+  /** Lists the rows whose value may be a key, and says how many there are. */
+  int pass(long[] values, int count, int[] rows) {
+    int passed = 0;
+    for (int row = 0; row < count; row++) {
+      int bit = bit(values[row]);
+      if ((words.get(bit >>> LOG_BITS_PER_KEY) >>> bit & 1) != 0) {
+        rows[passed++] = row;
+      }
+    }
+    return passed;
+  }
+
+  private int bit(long value) {
+    return (int) (value * GOLDEN_RATIO >>> shift);
+  }
+}
