@@ -75,16 +75,12 @@ public final class Blueprint {
     return origins;
   }
 
-  /** Whether the stage only moves its input's rows into stores, as an index build does. */
-  public boolean onlyMovesRows() {
+  /** Whether each row goes from the input straight to a store, as in an index build. */
+  public boolean isOnePass() {
     return plan.pipelines().stream()
         .allMatch(pipeline ->
             !(pipeline.source() instanceof Source.Fired)
-                && pipeline.steps().stream().allMatch(Blueprint::isPerRow));
-  }
-
-  private static boolean isPerRow(Step step) {
-    return step instanceof Step.Emit || step instanceof Step.Filter || step instanceof Step.Compute;
+                && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance));
   }
 
   /** Whether the order in which facts fire decides how many of them there are. */

@@ -5,8 +5,9 @@ import org.accrete.base.table.Key;
 import org.accrete.base.table.TableFile;
 
 /**
- * A hash table over one column of one group of a table. A group usually fits the processor's
- * nearest cache, so a join that goes group by group never waits for memory.
+ * Finds rows by one column within one group of a table. A group usually fits the processor's
+ * nearest cache, so a join that goes group by group never waits for memory. Values that are close
+ * together, such as snapshot numbers, are their own slots; others are hashed.
  */
 final class GroupIndex {
   /** Ends the rows that have a value. */
@@ -26,8 +27,11 @@ final class GroupIndex {
   private final Span followers;
   private int group = TableFile.ABSENT;
   private int start;
-  private int shift;
-  private int mask;
+  private int slotBits;
+  private long least;
+  private long greatest;
+  private boolean direct;
+  private boolean repeats;
 
   GroupIndex(TableFile file, int column, long[] block, Site site) {
     this.file = file;
@@ -45,38 +49,76 @@ final class GroupIndex {
     }
     start = file.start(wanted);
     int size = file.start(wanted + 1) - start;
-    int bits = Math.min(MOST_SLOT_BITS, Key.bitsFor(size) + 2);
-    shift = Long.SIZE - bits;
-    mask = (1 << bits) - 1;
-    slots.clearInts(mask + 1);
-    values.reserve(size);
+    readValues(size);
+    slotBits = Math.min(MOST_SLOT_BITS, Key.bitsFor(size) + 2);
+    direct = Long.compareUnsigned(greatest - least, 1L << slotBits) < 0;
+    slots.clearInts(direct ? (int) (greatest - least) + 1 : 1 << slotBits);
     followers.reserveInts(size);
-    for (int first = 0; first < size; first += block.length) {
-      int count = Math.min(block.length, size - first);
-      file.readStored(column, start + first, count, block, 0);
-      insertBlock(first, count);
-    }
+    repeats = direct ? placeDirectly(size) : placeByHash(size);
     group = wanted;
     return size;
   }
 
-  private void insertBlock(int first, int count) {
-    for (int i = 0; i < count; i++) {
-      int slot = slotOf(block[i]);
-      values.set(first + i, block[i]);
-      followers.setInt(first + i, slots.getInt(slot));
-      slots.setInt(slot, first + i + 1);
+  private void readValues(int size) {
+    values.reserve(size);
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    for (int first = 0; first < size; first += block.length) {
+      int count = Math.min(block.length, size - first);
+      file.readStored(column, start + first, count, block, 0);
+      values.write(first, block, 0, count);
+      for (int i = 0; i < count; i++) {
+        low = Math.min(low, block[i]);
+        high = Math.max(high, block[i]);
+      }
     }
+    least = low;
+    greatest = high;
   }
 
-  /** The position in the file of some row of the group with this value, or {@link #NONE}. */
-  int first(long value) {
-    return position(slots.getInt(slotOf(value)));
+  private boolean placeDirectly(int size) {
+    int displaced = 0;
+    for (int row = 0; row < size; row++) {
+      displaced |= place(row, (int) (values.get(row) - least));
+    }
+    return displaced != 0;
+  }
+
+  private boolean placeByHash(int size) {
+    int displaced = 0;
+    for (int row = 0; row < size; row++) {
+      displaced |= place(row, slotOf(values.get(row)));
+    }
+    return displaced != 0;
+  }
+
+  private int place(int row, int slot) {
+    int displaced = slots.getInt(slot);
+    followers.setInt(row, displaced);
+    slots.setInt(slot, row + 1);
+    return displaced;
+  }
+
+  /** For each value, the position in the file of some row that has it, or {@link #NONE}. */
+  void find(long[] wanted, int from, int to, int[] positions) {
+    if (direct) {
+      for (int i = from; i < to; i++) {
+        long value = wanted[i];
+        positions[i] =
+            value < least || value > greatest
+                ? NONE
+                : position(slots.getInt((int) (value - least)));
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        positions[i] = position(slots.getInt(slotOf(wanted[i])));
+      }
+    }
   }
 
   /** The next row with the same value. It holds good if the group has been loaded again since. */
   int after(int position) {
-    return position(followers.getInt(position - start));
+    return repeats ? position(followers.getInt(position - start)) : NONE;
   }
 
   private int position(int entry) {
@@ -84,9 +126,9 @@ final class GroupIndex {
   }
 
   private int slotOf(long value) {
-    int slot = (int) (value * GOLDEN_RATIO >>> shift);
+    int slot = (int) (value * GOLDEN_RATIO >>> (Long.SIZE - slotBits));
     for (int entry; (entry = slots.getInt(slot)) != 0 && values.get(entry - 1) != value; ) {
-      slot = (slot + 1) & mask;
+      slot = (slot + 1) & ((1 << slotBits) - 1);
     }
     return slot;
   }

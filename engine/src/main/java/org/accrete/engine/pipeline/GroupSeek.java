@@ -24,6 +24,7 @@ final class GroupSeek extends Expansion {
   private final List<Binding> bindings;
   private final boolean joins;
   private final int[] positions;
+  private final int[] firsts;
   private final long[] block;
   private final Map<Integer, GroupIndex> byPartition = new HashMap<>();
   private @Nullable TableFile file;
@@ -48,6 +49,7 @@ final class GroupSeek extends Expansion {
     column = equal.column();
     wanted = input.register(equal.register());
     positions = new int[output.capacity];
+    firsts = new int[input.capacity];
     block = new long[output.capacity];
   }
 
@@ -78,7 +80,8 @@ final class GroupSeek extends Expansion {
         count = passOver(end, count);
       } else {
         hashed += index.load(group);
-        count = joins ? addMatches(index, end, count) : addMisses(index, end, count);
+        index.find(wanted, current, end, firsts);
+        count = joins ? addMatches(index, end, count) : addMisses(end, count);
       }
     }
     for (int i = 0; file != null && i < bindings.size(); i++) {
@@ -98,10 +101,10 @@ final class GroupSeek extends Expansion {
     return count;
   }
 
-  private int addMisses(GroupIndex group, int end, int before) {
+  private int addMisses(int end, int before) {
     int count = before;
     for (int row = current; row < end; row++) {
-      if (group.first(wanted[row]) == GroupIndex.NONE) {
+      if (firsts[row] == GroupIndex.NONE) {
         parents[count++] = row;
       }
     }
@@ -114,7 +117,7 @@ final class GroupSeek extends Expansion {
     int match = resumeAt;
     int row = current;
     for (; row < end; row++) {
-      match = match == GroupIndex.NONE ? group.first(wanted[row]) : match;
+      match = match == GroupIndex.NONE ? firsts[row] : match;
       for (; match != GroupIndex.NONE && count < parents.length; match = group.after(match)) {
         parents[count] = row;
         positions[count++] = match;

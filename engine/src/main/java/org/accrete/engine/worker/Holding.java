@@ -30,8 +30,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Holding implements AutoCloseable {
   /**
-   * In generations. Saving rows that were merely moved costs more than sending the lost ones again,
-   * so only a build that has gone on for this long is checkpointed.
+   * In generations. Saving the rows of one pass costs more than sending the lost ones again, so
+   * only a pass that has gone on for this long is checkpointed.
    */
   private static final int MOVING_GRACE = 80;
 
@@ -64,7 +64,7 @@ final class Holding implements AutoCloseable {
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
     // A partition can have a past only if this epoch is not the stage's first.
     restorer = assignment.mayFire() ? null : new Restorer(around.checkpoints(), stage, partition);
-    if (assignment.blueprint.onlyMovesRows()) {
+    if (assignment.blueprint.isOnePass()) {
       holdOffCheckpoints(MOVING_GRACE);
     }
     update(assignment);
