@@ -30,7 +30,7 @@ final class SymbolKernels {
     byte[] start = symbols.bytes(left);
     byte[] end = symbols.bytes(right);
     if ((long) start.length + end.length > LONGEST_SYMBOL_BYTES) {
-      faults.raise(row, Fault.Kind.OVERFLOW);
+      faults.raise(row, Fault.Kind.SYMBOL_TOO_LONG);
       return empty;
     }
     byte[] both = Arrays.copyOf(start, start.length + end.length);

@@ -83,7 +83,7 @@ final class EvaluatorTest {
   void symbolsCannotGrowWithoutBoundOrMakeAMatchBacktrack() {
     Expression half = new Expression.Text("a".repeat(600_000));
     Expression doubled = new Expression.Apply(Operator.CAT, List.of(half, half), Type.SYMBOL);
-    assertEquals(List.of("OVERFLOW"), new Rows(1).evaluate(apply(Operator.STRLEN, doubled)));
+    assertEquals(List.of("SYMBOL_TOO_LONG"), new Rows(1).evaluate(apply(Operator.STRLEN, doubled)));
     assertEquals(
         List.of("0"),
         new Rows(1).evaluate(apply(Operator.MATCH, new Expression.Text("(a|aa)*b"), half)));

@@ -10,7 +10,8 @@ public record Fault(int rule, Kind kind) {
     OVERFLOW,
     DIVISION_BY_ZERO,
     NOT_A_NUMBER,
-    BAD_ARGUMENT;
+    BAD_ARGUMENT,
+    SYMBOL_TOO_LONG;
 
     /** How the kind is written in a column, where 0 means no fault. */
     public byte code() {

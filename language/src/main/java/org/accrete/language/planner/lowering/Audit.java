@@ -81,6 +81,7 @@ public final class Audit {
       case OVERFLOW -> "integer overflow";
       case DIVISION_BY_ZERO -> "division by zero";
       case NOT_A_NUMBER -> "a result that is not a number (NaN)";
+      case SYMBOL_TOO_LONG -> "a symbol longer than 1 MiB";
       case BAD_ARGUMENT -> "an argument that the function cannot take";
     };
   }
