@@ -51,7 +51,7 @@ analyst with the fewest running.
 
 ## Known limits
 
-- When the leader is lost, the work that its own node did in the running stage drops out of
-  `tuples_joined` and `bytes_sent`. Other lost nodes' work is kept.
+- What a lost node did since its usage was last gathered, a few tenths of a second, drops out of
+  `tuples_joined` and `bytes_sent`. The rest is kept, also for a leader, whose waves carry its own figures down.
 - Each update costs every node time in proportion to the number of tables, which is why surplus results
   of cheap queries are deleted (`data/Sweeper`).

@@ -1,5 +1,6 @@
 package org.accrete.engine.wave;
 
+import org.accrete.engine.port.Orders;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -14,16 +15,32 @@ final class Chronicle {
   private final Map<NodeId, Usage> usage = new TreeMap<>();
   private Usage total = Usage.NONE;
   private List<Progress.NodeLoad> nodes = List.of();
-  private long peakBytes;
+  private Usage earlierLives = Usage.NONE;
+ private long peakBytes;
+ private boolean changed;
 
-  Chronicle(long startNanos) {
+  /** Starts from the last leader's {@link #legacy}. */
+  Chronicle(long startNanos, Map<NodeId, Usage> inherited) {
     this.startNanos = startNanos;
+    usage.putAll(inherited);
+  }
+
+  /** The work of the leader and of lost nodes, if there is news of it since the last call. */
+  Map<NodeId, Usage> legacy(Orders orders) {
+    if (!changed) {
+      return Map.of();
+    }
+    changed = false;
+    Map<NodeId, Usage> legacy = new TreeMap<>(usage);
+    orders.members().stream().filter(node -> !node.equals(orders.leader())).forEach(legacy::remove);
+    return legacy;
   }
 
   Progress record(long epoch, Progress.Phase phase, Report report) {
     if (!report.usage().isEmpty()) {
-      usage.putAll(report.usage());
-      total = usage.values().stream().reduce(Usage.NONE, Usage::plus);
+      report.usage().forEach(this::note);
+ changed = true;
+      total = usage.values().stream().reduce(earlierLives, Usage::plus);
       nodes = usage.entrySet().stream().map(each -> load(each.getKey(), each.getValue())).toList();
     }
     Report.Load load = report.load();
@@ -40,6 +57,14 @@ final class Chronicle {
         nodes,
         new Strain(total.joined() + total.merged(), total.busiestWork(), peakBytes),
         total.hubs());
+  }
+
+  /** A node that left and has joined again counts from nothing. */
+  private void note(NodeId node, Usage latest) {
+    Usage before = usage.put(node, latest);
+    if (before != null && latest.busyNanos() < before.busyNanos()) {
+      earlierLives = earlierLives.plus(before);
+    }
   }
 
   private static Progress.NodeLoad load(NodeId node, Usage used) {

@@ -28,7 +28,8 @@ final class Conductor {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long STUCK_NANOS = 5 * SECOND_NANOS;
 
-  private final long epoch;
+  private final Orders orders;
+ private final long epoch;
   private final int partitions;
   private final long generationNanos;
   private final Decisions decisions;
@@ -55,7 +56,8 @@ final class Conductor {
       Chronicle chronicle,
       Consumer<Progress> publish,
       long nowNanos) {
-    this.epoch = orders.epoch();
+    this.orders = orders;
+ this.epoch = orders.epoch();
     this.partitions = orders.placement().size();
     this.order = order;
     this.generationNanos = generationNanos;
@@ -100,7 +102,7 @@ final class Conductor {
             .filter(table -> table != snapshotSettled || !justSettled)
             .orElse(Wave.NO_SNAPSHOT);
     WaveMessage.Id id = new WaveMessage.Id(order.id(), epoch, ++waves);
-    return new Wave(id, phase, generations.current(), generations.drained(), snapshot, gather);
+    return new Wave(id, phase, generations.current(), generations.drained(), snapshot, gather, chronicle.legacy(orders));
   }
 
   void returned(Wave wave, Report report, long nowNanos) {

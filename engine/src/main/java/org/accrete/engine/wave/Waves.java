@@ -48,7 +48,8 @@ public final class Waves implements Agent {
   private final Map<Long, Poll> polls = new LinkedHashMap<>();
   private final Map<Long, Conductor> conductors = new LinkedHashMap<>();
   private final Map<Long, Chronicle> chronicles = new LinkedHashMap<>();
-  private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
+  private final Map<Long, Map<NodeId, Report.Usage>> legacies = new LinkedHashMap<>();
+ private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
   private volatile @Nullable Orders latest;
   private @Nullable Orders orders;
   private Tree tree = new Tree(Optional.empty(), List.of());
@@ -122,6 +123,7 @@ public final class Waves implements Agent {
     List<StageOrder> stages = member ? current.stages() : List.of();
     List<Long> running = stages.stream().map(StageOrder::id).toList();
     polls.keySet().retainAll(running);
+ legacies.keySet().retainAll(running);
     List<Long> conducted = current.leader().equals(self) ? running : List.of();
     conductors.keySet().retainAll(conducted);
     chronicles.keySet().retainAll(conducted);
@@ -141,7 +143,7 @@ public final class Waves implements Agent {
       conductor.update(stage, nowNanos);
       return;
     }
-    Chronicle chronicle = chronicles.computeIfAbsent(stage.id(), _ -> new Chronicle(nowNanos));
+    Chronicle chronicle = chronicles.computeIfAbsent(stage.id(), _ -> new Chronicle(nowNanos, legacies.getOrDefault(stage.id(), Map.of())));
     Consumer<Progress> publish = seen -> progress.put(stage.id(), seen);
     conductors.put(
         stage.id(),
@@ -155,7 +157,10 @@ public final class Waves implements Agent {
         && last.wave.id().number() >= wave.id().number()) {
       return;
     }
-    polls.put(wave.id().stage(), new Poll(wave, workers.size() + tree.children().size()));
+    if (!wave.legacy().isEmpty()) {
+ legacies.put(wave.id().stage(), wave.legacy());
+}
+ polls.put(wave.id().stage(), new Poll(wave, workers.size() + tree.children().size()));
     tree.children().forEach(child -> post.accept(child, wave));
     workers.forEach(worker -> worker.accept(wave));
   }
