@@ -18,6 +18,7 @@ import org.accrete.cluster.api.Reply;
 import org.accrete.cluster.consensus.RaftConsensus;
 import org.accrete.cluster.consensus.SoloConsensus;
 import org.accrete.cluster.http.HttpServer;
+import org.accrete.cluster.process.Build;
 import org.accrete.cluster.process.DataFolder;
 import org.accrete.cluster.process.Halt;
 import org.accrete.cluster.process.Logs;
@@ -95,7 +96,8 @@ public final class NodeProcess implements AutoCloseable {
     AllowedFolders allowed = allowedFolders();
     DataFolder folder = own(new DataFolder(settings.data()));
     NodeId self = new NodeId(settings.advertise());
-    Transport transport = new Transport(self, port.tokens().sign("peer"), port.tls());
+    Transport transport =
+        new Transport(self, port.tokens().sign("peer"), Build.current(), port.tls());
     Optional<RaftConsensus> consensus =
         settings.coordinatorIds().contains(self)
             ? Optional.of(
@@ -106,7 +108,8 @@ public final class NodeProcess implements AutoCloseable {
     folder.claimFor(settings.coordinators());
     Network network = Switchboard.gated(transport, consensus);
     Core core = own(Core.assemble(settings, folder, network, consensus.map(Consensus.class::cast)));
-    Supplier<Optional<String>> obstacle = () -> consensus.flatMap(RaftConsensus::obstacle);
+    Supplier<Optional<String>> obstacle =
+        () -> transport.obstacle().or(() -> consensus.flatMap(RaftConsensus::obstacle));
     publish(core, port.tokens(), port.url(self), allowed, obstacle);
     HttpServer http = own(new HttpServer(api.join(), Runtime.getRuntime().maxMemory() / 8));
     Switchboard switchboard = new Switchboard(core.node(), core.reader().calls(), consensus);

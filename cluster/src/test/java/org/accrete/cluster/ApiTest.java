@@ -2,7 +2,6 @@ package org.accrete.cluster;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
-import org.accrete.base.query.QueryState;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -12,6 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
+import org.accrete.base.query.QueryState;
 import org.accrete.base.rows.Heading;
 import org.accrete.cluster.api.ClusterStatus;
 import org.accrete.cluster.api.Dataset;

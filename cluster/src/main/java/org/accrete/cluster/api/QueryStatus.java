@@ -1,8 +1,8 @@
 package org.accrete.cluster.api;
 
-import org.accrete.base.query.QueryState;
 import java.util.List;
 import java.util.Map;
+import org.accrete.base.query.QueryState;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,8 +30,6 @@ public record QueryStatus(
     long submittedMillis,
     @Nullable Running progress,
     List<Stage> stages) {
-
-  
 
   /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
   public record Recovery(String cause, double lostSeconds, double atSeconds) {}

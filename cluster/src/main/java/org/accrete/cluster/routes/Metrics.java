@@ -3,13 +3,13 @@ package org.accrete.cluster.routes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.cluster.routes.Futures.await;
 
-import org.accrete.base.query.QueryState;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.Reply;
 import org.accrete.control.api.ClusterStatus;
 import org.accrete.control.api.QueryStatus;
@@ -73,8 +73,7 @@ final class Metrics {
   }
 
   private static void queries(Page page, List<QueryStatus> queries) {
-    page.byState(
-        "queries", QueryState.values(), queries.stream().map(QueryStatus::state).toList());
+    page.byState("queries", QueryState.values(), queries.stream().map(QueryStatus::state).toList());
     page.one(
         "query_tuples_joined",
         "Tuples joined by the queries on record",

@@ -2,7 +2,6 @@ package org.accrete.cluster.routes;
 
 import static org.accrete.cluster.routes.Futures.await;
 
-import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,6 +14,7 @@ import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.base.columns.Symbols;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.ProgramText;
 import org.accrete.cluster.api.QueryStatus;
 import org.accrete.cluster.api.Snapshot;

@@ -11,7 +11,7 @@ import org.accrete.storage.local.BudgetedMemory;
  *
  * @param url where this node's console is
  * @param expectedNodes how many must be up before the first table fixes the partitions
- * @param obstacle why no leader can be elected, if this node knows
+ * @param obstacle why no leader can be elected or reached, if this node knows
  */
 public record Site(
     NodeId self,

@@ -13,10 +13,11 @@ import org.accrete.base.world.NodeId;
  * length (four bytes), its traffic's ordinal (one byte) and its bytes.
  *
  * @param secret shows that the sender belongs to this cluster
+ * @param build names the code that the sender runs
  */
-record Hello(NodeId sender, String secret) {
+record Hello(NodeId sender, String secret, String build) {
   /** Cannot begin an HTTP request. The last byte is the protocol's version. */
-  static final int MAGIC = 0xACC2E701;
+  static final int MAGIC = 0xACC2E702;
 
   static final int PREFIX_BYTES = Integer.BYTES + Short.BYTES;
   static final int MAX_BYTES = 1024;

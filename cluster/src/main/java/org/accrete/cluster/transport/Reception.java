@@ -27,12 +27,18 @@ final class Reception extends ByteToMessageDecoder {
   private static final int PATIENCE_SECONDS = 30;
 
   private final Hello own;
+  private final OtherBuilds otherBuilds;
   private final Function<NodeId, FrameReader> readers;
   private final Consumer<ChannelPipeline> guests;
   private @Nullable Future<?> deadline;
 
-  Reception(Hello own, Function<NodeId, FrameReader> readers, Consumer<ChannelPipeline> guests) {
+  Reception(
+      Hello own,
+      OtherBuilds otherBuilds,
+      Function<NodeId, FrameReader> readers,
+      Consumer<ChannelPipeline> guests) {
     this.own = own;
+    this.otherBuilds = otherBuilds;
     this.readers = readers;
     this.guests = guests;
   }
@@ -59,7 +65,7 @@ final class Reception extends ByteToMessageDecoder {
       if (in.getInt(start) != Hello.MAGIC || length > Hello.MAX_BYTES) {
         throw new MalformedMessage("it is not a node of this version");
       } else if (in.readableBytes() >= Hello.PREFIX_BYTES + length) {
-        admit(context, ByteBufUtil.getBytes(in.skipBytes(Hello.PREFIX_BYTES).readSlice(length)));
+        admit(context, in.skipBytes(Hello.PREFIX_BYTES), length);
       }
     }
   }
@@ -69,10 +75,15 @@ final class Reception extends ByteToMessageDecoder {
     FrameReader.hangUp(context, cause);
   }
 
-  private void admit(ChannelHandlerContext context, byte[] body) {
-    Hello hello = Codec.decode(Hello.class, body);
+  private void admit(ChannelHandlerContext context, ByteBuf in, int length) {
+    Hello hello = Codec.decode(Hello.class, ByteBufUtil.getBytes(in.readSlice(length)));
     if (!own.sharesSecretWith(hello)) {
       throw new MalformedMessage("it has another cluster's credentials");
+    }
+    if (!otherBuilds.admits(hello)) {
+      in.skipBytes(in.readableBytes());
+      context.close();
+      return;
     }
     context.pipeline().addLast(readers.apply(hello.sender()));
     context.pipeline().remove(this);

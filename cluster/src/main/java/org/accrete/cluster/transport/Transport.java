@@ -24,6 +24,7 @@ public final class Transport implements Network, AutoCloseable {
   private record Listening(Receiver receiver, Link.Shared shared) {}
 
   private final Hello hello;
+  private final OtherBuilds otherBuilds;
   private final Sockets sockets;
   private final Map<Destination, Link> links = new ConcurrentHashMap<>();
   private final LongAdder bytesSent = new LongAdder();
@@ -33,10 +34,12 @@ public final class Transport implements Network, AutoCloseable {
    * Opens nothing until {@link #listen}.
    *
    * @param peerSecret what a peer must show before any of its frames is read
+   * @param build and what it must run
    * @param tls if present, every connection in either direction uses it
    */
-  public Transport(NodeId self, String peerSecret, Optional<NodeTls> tls) {
-    this.hello = new Hello(self, peerSecret);
+  public Transport(NodeId self, String peerSecret, String build, Optional<NodeTls> tls) {
+    this.hello = new Hello(self, peerSecret, build);
+    this.otherBuilds = new OtherBuilds(hello, peer -> send(peer, Traffic.CONTROL, new byte[0]));
     this.sockets = new Sockets(tls);
   }
 
@@ -59,7 +62,9 @@ public final class Transport implements Network, AutoCloseable {
             receiver, new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent));
     sockets.listen(
         address,
-        () -> new Reception(hello, peer -> new FrameReader(peer, receiver, sockets), guests));
+        () ->
+            new Reception(
+                hello, otherBuilds, peer -> new FrameReader(peer, receiver, sockets), guests));
   }
 
   @Override
@@ -80,6 +85,11 @@ public final class Transport implements Network, AutoCloseable {
         .computeIfAbsent(
             new Destination(to, Lane.of(traffic)), key -> new Link(now.shared(), to, key.lane()))
         .send(traffic, frame);
+  }
+
+  /** Names a peer that is refused for running another build, if there is one. */
+  public Optional<String> obstacle() {
+    return otherBuilds.complaint();
   }
 
   /** Everything written to peers so far, before TLS. */

@@ -25,9 +25,13 @@ final class Endpoint implements LinkWatcher, AutoCloseable {
   final Transport transport;
 
   Endpoint(int port, String secret, Optional<NodeTls> tls) throws IOException {
+    this(port, secret, "usual", tls);
+  }
+
+  Endpoint(int port, String secret, String build, Optional<NodeTls> tls) throws IOException {
     this.port = port;
     id = new NodeId("127.0.0.1:" + port);
-    transport = new Transport(id, secret, tls);
+    transport = new Transport(id, secret, build, tls);
     try {
       transport.listen(
           Sockets.resolve(id),

@@ -87,6 +87,22 @@ class TransportTest {
   }
 
   @Test
+  void nodesOfDifferentBuildsRefuseEachOtherAndBothSayWhy() throws Exception {
+    Endpoint member = open();
+    try (Endpoint newer = new Endpoint(Endpoint.freePort(), SECRET, "newer", Optional.empty())) {
+      newer.transport.send(member.id, Traffic.CONTROL, new byte[1]);
+      assertEquals(member.id, newer.broken.take());
+      assertEquals(newer.id, member.broken.take());
+
+      assertTrue(
+          member.transport.obstacle().orElseThrow().contains(newer.id + " runs build newer"));
+      assertTrue(
+          newer.transport.obstacle().orElseThrow().contains(member.id + " runs build usual"));
+      assertTrue(member.received.isEmpty() && newer.received.isEmpty());
+    }
+  }
+
+  @Test
   void aPeerThatNeverReadsCostsBoundedMemoryAndIsReported() throws Exception {
     Endpoint sender = open();
     try (ServerSocket deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
@@ -128,7 +144,7 @@ class TransportTest {
     Endpoint sender = open();
     Endpoint receiver = open();
     assertReaches(sender, receiver);
-    byte[] hello = ByteBufUtil.getBytes(new Hello(new NodeId("fuzzer"), SECRET).encode());
+    byte[] hello = ByteBufUtil.getBytes(new Hello(new NodeId("fuzzer"), SECRET, "usual").encode());
     for (int round = 0; round < 200; round++) {
       byte[] garbage = new byte[4096];
       random.nextBytes(garbage);
