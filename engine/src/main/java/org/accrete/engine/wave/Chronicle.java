@@ -1,10 +1,10 @@
 package org.accrete.engine.wave;
 
-import org.accrete.engine.port.Orders;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import org.accrete.base.world.NodeId;
+import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.Strain;
 import org.accrete.engine.wave.Report.Usage;
@@ -16,8 +16,8 @@ final class Chronicle {
   private Usage total = Usage.NONE;
   private List<Progress.NodeLoad> nodes = List.of();
   private Usage earlierLives = Usage.NONE;
- private long peakBytes;
- private boolean changed;
+  private long peakBytes;
+  private boolean changed;
 
   /** Starts from the last leader's {@link #legacy}. */
   Chronicle(long startNanos, Map<NodeId, Usage> inherited) {
@@ -39,7 +39,7 @@ final class Chronicle {
   Progress record(long epoch, Progress.Phase phase, Report report) {
     if (!report.usage().isEmpty()) {
       report.usage().forEach(this::note);
- changed = true;
+      changed = true;
       total = usage.values().stream().reduce(earlierLives, Usage::plus);
       nodes = usage.entrySet().stream().map(each -> load(each.getKey(), each.getValue())).toList();
     }

@@ -29,7 +29,7 @@ final class Conductor {
   private static final long STUCK_NANOS = 5 * SECOND_NANOS;
 
   private final Orders orders;
- private final long epoch;
+  private final long epoch;
   private final int partitions;
   private final long generationNanos;
   private final Decisions decisions;
@@ -57,7 +57,7 @@ final class Conductor {
       Consumer<Progress> publish,
       long nowNanos) {
     this.orders = orders;
- this.epoch = orders.epoch();
+    this.epoch = orders.epoch();
     this.partitions = orders.placement().size();
     this.order = order;
     this.generationNanos = generationNanos;
@@ -102,7 +102,14 @@ final class Conductor {
             .filter(table -> table != snapshotSettled || !justSettled)
             .orElse(Wave.NO_SNAPSHOT);
     WaveMessage.Id id = new WaveMessage.Id(order.id(), epoch, ++waves);
-    return new Wave(id, phase, generations.current(), generations.drained(), snapshot, gather, chronicle.legacy(orders));
+    return new Wave(
+        id,
+        phase,
+        generations.current(),
+        generations.drained(),
+        snapshot,
+        gather,
+        chronicle.legacy(orders));
   }
 
   void returned(Wave wave, Report report, long nowNanos) {

@@ -1,7 +1,7 @@
 package org.accrete.engine.wave;
 
-import org.accrete.base.world.NodeId;
 import java.util.Map;
+import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Progress;
 
 /** What travels the tree of a stage's members: a wave down, and its echo up. */
@@ -26,10 +26,16 @@ public sealed interface WaveMessage {
    * @param generation to fire in from now on
    * @param drained the latest generation of which, with all before it, every batch is merged
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
- * @param legacy now and then, what nobody would report to the next leader if this one were lost
- */
+   * @param legacy now and then, what nobody would report to the next leader if this one were lost
+   */
   record Wave(
-      Id id, Progress.Phase phase, int generation, int drained, long snapshot, Gather gather, Map<NodeId, Report.Usage> legacy)
+      Id id,
+      Progress.Phase phase,
+      int generation,
+      int drained,
+      long snapshot,
+      Gather gather,
+      Map<NodeId, Report.Usage> legacy)
       implements WaveMessage {
     public static final long NO_SNAPSHOT = -1;
   }

@@ -49,7 +49,7 @@ public final class Waves implements Agent {
   private final Map<Long, Conductor> conductors = new LinkedHashMap<>();
   private final Map<Long, Chronicle> chronicles = new LinkedHashMap<>();
   private final Map<Long, Map<NodeId, Report.Usage>> legacies = new LinkedHashMap<>();
- private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
+  private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
   private volatile @Nullable Orders latest;
   private @Nullable Orders orders;
   private Tree tree = new Tree(Optional.empty(), List.of());
@@ -123,7 +123,7 @@ public final class Waves implements Agent {
     List<StageOrder> stages = member ? current.stages() : List.of();
     List<Long> running = stages.stream().map(StageOrder::id).toList();
     polls.keySet().retainAll(running);
- legacies.keySet().retainAll(running);
+    legacies.keySet().retainAll(running);
     List<Long> conducted = current.leader().equals(self) ? running : List.of();
     conductors.keySet().retainAll(conducted);
     chronicles.keySet().retainAll(conducted);
@@ -143,7 +143,9 @@ public final class Waves implements Agent {
       conductor.update(stage, nowNanos);
       return;
     }
-    Chronicle chronicle = chronicles.computeIfAbsent(stage.id(), _ -> new Chronicle(nowNanos, legacies.getOrDefault(stage.id(), Map.of())));
+    Chronicle chronicle =
+        chronicles.computeIfAbsent(
+            stage.id(), _ -> new Chronicle(nowNanos, legacies.getOrDefault(stage.id(), Map.of())));
     Consumer<Progress> publish = seen -> progress.put(stage.id(), seen);
     conductors.put(
         stage.id(),
@@ -158,9 +160,9 @@ public final class Waves implements Agent {
       return;
     }
     if (!wave.legacy().isEmpty()) {
- legacies.put(wave.id().stage(), wave.legacy());
-}
- polls.put(wave.id().stage(), new Poll(wave, workers.size() + tree.children().size()));
+      legacies.put(wave.id().stage(), wave.legacy());
+    }
+    polls.put(wave.id().stage(), new Poll(wave, workers.size() + tree.children().size()));
     tree.children().forEach(child -> post.accept(child, wave));
     workers.forEach(worker -> worker.accept(wave));
   }

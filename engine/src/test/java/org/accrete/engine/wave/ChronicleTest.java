@@ -42,7 +42,15 @@ class ChronicleTest {
   }
 
   private static long joined(Chronicle chronicle, Map<NodeId, Usage> usage) {
-    Report report = new Report(Report.Roll.NONE, Activity.NONE, Report.NONE.load(), usage, Harvest.NONE, Optional.empty(), Optional.empty());
+    Report report =
+        new Report(
+            Report.Roll.NONE,
+            Activity.NONE,
+            Report.NONE.load(),
+            usage,
+            Harvest.NONE,
+            Optional.empty(),
+            Optional.empty());
     return chronicle.record(1, Progress.Phase.RUNNING, report).joined();
   }
 }
