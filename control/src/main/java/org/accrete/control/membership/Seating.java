@@ -29,7 +29,7 @@ import org.accrete.control.state.Work;
  * handover is made in one epoch, when that disturbs running stages least.
  */
 public final class Seating {
-  /** A stage this old will probably run long enough to gain from more workers. */
+  /** Work that has gone on for this long will probably go on long enough to gain from more workers. */
   private static final long LONG_STAGE_MILLIS = 10_000;
 
   /** On a cluster that is never idle, handovers wait no longer than this. */
@@ -180,8 +180,7 @@ public final class Seating {
     return state.count(Stage.class) == 0
         || now - aimedAtMillis >= LONGEST_DELAY_MILLIS
         || (gainful
-            && state.all(Stage.class).stream()
-                .anyMatch(stage -> now - stage.startedAtMillis() >= LONG_STAGE_MILLIS));
+            && (now - aimedAtMillis >= LONG_STAGE_MILLIS || state.all(Stage.class).stream().anyMatch(stage -> now - stage.startedAtMillis() >= LONG_STAGE_MILLIS)));
   }
 
   private boolean holdsNothing() {

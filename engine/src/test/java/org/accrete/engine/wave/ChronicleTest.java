@@ -38,7 +38,7 @@ class ChronicleTest {
   }
 
   private static Usage did(long joins) {
-    return new Usage(List.of(joins), 0, joins, joins, 0, 0);
+    return new Usage(List.of(joins), 0, joins, joins, 0, 0, List.of());
   }
 
   private static long joined(Chronicle chronicle, Map<NodeId, Usage> usage) {

@@ -67,6 +67,7 @@ final class LocalCommand implements Callable<Integer> {
           done.println(fault);
           System.err.println(fault);
         }
+        vandal.rest();
         crowd.dismiss(workload.grace());
       } finally {
         vandal.keepLogs(logs);

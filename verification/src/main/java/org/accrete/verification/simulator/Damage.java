@@ -150,10 +150,13 @@ final class Damage {
    * A drained node that is then lost has left the cluster, and is no longer draining if it returns.
    */
   private CompletableFuture<Void> takeBack(Machine drained) {
+    List<byte[]> log = cluster.log.entries();
+    int asked = log.size();
     return operator
         .call("the end of a drain", service -> service.drain(Caller.OPERATOR, drained.id, false))
         .exceptionallyCompose(failure ->
             Refusal.of(failure).kind() == Refusal.Kind.NOT_FOUND
+                    && Departures.wasRightlyAbsent(drained.id, log, asked)
                 ? CompletableFuture.completedFuture(null)
                 : CompletableFuture.failedFuture(failure));
   }

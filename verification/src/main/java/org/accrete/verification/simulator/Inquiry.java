@@ -25,6 +25,7 @@ import org.accrete.verification.reference.Blocks;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.promises.Observation;
 import org.accrete.verification.simulator.world.Timeline;
+import org.jspecify.annotations.Nullable;
 
 /** Follows one submitted query: watches it, takes snapshots, perhaps cancels it, and fetches it. */
 final class Inquiry {
@@ -34,6 +35,9 @@ final class Inquiry {
   private final Dice dice;
   private final long id;
   private QueryStatus last;
+  private @Nullable Shown earliest;
+
+  private record Shown(Answer answer, long askedAt, long answeredAt) {}
 
   Inquiry(Timeline timeline, Client client, Witness witness, Dice dice, QueryStatus submitted) {
     this.timeline = timeline;
@@ -56,6 +60,7 @@ final class Inquiry {
     }
     doings.add(awaitEnd().thenCompose(_ -> conclude()));
     return CompletableFuture.allOf(doings.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ -> readAgain())
         .thenApply(_ -> last.state());
   }
 
@@ -170,19 +175,29 @@ final class Inquiry {
     long askedAt = timeline.now();
     return client
         .call(name, request)
-        .thenCompose(answer -> {
-          long answeredAt = timeline.now();
-          return read(client, answer)
-              .exceptionallyCompose(failure ->
-                  noteVanishing(answer, askedAt)
-                      .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
-              .thenAccept(rows -> {
-                int shown = rows.values().stream().mapToInt(List::size).sum();
-                timeline.tell("%s: sequence %d, %d rows".formatted(name, answer.sequence(), shown));
-                witness.count(
-                    "partial snapshots with rows", answer.complete() || shown == 0 ? 0 : 1);
-                witness.see(new Observation.Fetched(answer, rows, askedAt, answeredAt));
-              });
+        .thenCompose(answer -> readOut(name, new Shown(answer, askedAt, timeline.now())));
+  }
+
+  /** The earliest snapshot with rows must have outlived the faults since. */
+  private CompletableFuture<Void> readAgain() {
+    return earliest == null
+        ? completedFuture(null)
+        : readOut("an old snapshot of query " + id, earliest).exceptionally(_ -> null);
+  }
+
+  private CompletableFuture<Void> readOut(String name, Shown shown) {
+    Answer answer = shown.answer();
+    return read(client, answer)
+        .exceptionallyCompose(failure ->
+            noteVanishing(answer, shown.askedAt())
+                .thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+        .thenAccept(rows -> {
+          int count = rows.values().stream().mapToInt(List::size).sum();
+          timeline.tell("%s: sequence %d, %d rows".formatted(name, answer.sequence(), count));
+          boolean partial = !answer.complete() && count > 0;
+          witness.count("partial snapshots with rows", partial ? 1 : 0);
+          earliest = partial && earliest == null ? shown : earliest;
+          witness.see(new Observation.Fetched(answer, rows, shown.askedAt(), shown.answeredAt()));
         });
   }
 }

@@ -46,7 +46,6 @@ final class InterpretedQuery {
   /** So many stages are given up for keys that are picked at random and called hubs. */
   int replannings;
 
-
   /** The stages of the last run. */
   final List<StagePlan> stages = new ArrayList<>();
 

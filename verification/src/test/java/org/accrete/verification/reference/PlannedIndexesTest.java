@@ -235,9 +235,7 @@ class PlannedIndexesTest {
     return LongStream.range(0, rows).mapToObj(id -> row(id, id % 10 == 9 ? -1 : id + 1)).toList();
   }
 
-  /**
-   * Haloes of ten particles in 14 snapshots, with strays, and gaps where a particle is in none.
-   */
+  /** Haloes of ten particles in 14 snapshots, with strays, and gaps where a particle is in none. */
   private static List<List<Value>> members() {
     Random random = new Random(1);
     List<List<Value>> members = new ArrayList<>();

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.LocalCluster;
 import org.accrete.cli.terminal.Terminal;
@@ -22,7 +23,8 @@ import org.accrete.verification.programs.Dice;
  * Does one fault after another to a local cluster, and undoes each.
  *
  * <p>It never destroys more than can be survived: it strikes only when the cluster itself says that
- * everything has its copies, and harms the disks of one host at a time.
+ * everything has its copies, and harms the disks of one host at a time. Every other blow also waits
+ * until all nodes have their shares back, and the rest fall while some may not.
  */
 public final class Vandal {
   private static final Duration TIME_TO_MEND = Duration.ofMinutes(3);
@@ -63,10 +65,11 @@ public final class Vandal {
     }
     Blow blow = planned.removeLast();
     Thread.sleep(dice.between(500, 3000));
-    List<ClusterStatus.Member> victims = victims(blow, awaitCopies());
+    List<ClusterStatus.Member> victims =
+        victims(blow, await(planned.size() % 2 == 0 ? Crowd::isWhole : Crowd::isSafe));
     if (blow == Blow.OLD_DISK) {
       backUp(victims);
-      awaitCopies();
+      await(Crowd::isSafe);
     }
     long begun = Recorder.now();
     deal(blow, victims);
@@ -78,6 +81,11 @@ public final class Vandal {
         oneHost ? Fault.Kind.CRASH : Fault.Kind.OUTAGE,
         victims.stream().map(ClusterStatus.Member::id).toList(),
         blow.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+  }
+
+  /** Waits, under the same load, until the last blow's victims too have their shares back. */
+  public void rest() throws InterruptedException {
+    await(Crowd::isWhole);
   }
 
   /** Copies the nodes' logs to a folder that outlasts the cluster. */
@@ -146,11 +154,12 @@ public final class Vandal {
     Thread.sleep(dice.between(2000, 5000));
   }
 
-  private List<ClusterStatus.Member> awaitCopies() throws InterruptedException {
+  private List<ClusterStatus.Member> await(Predicate<ClusterStatus> mended)
+      throws InterruptedException {
     long deadline = Recorder.now() + TIME_TO_MEND.toMillis();
     while (true) {
       ClusterStatus status = client.cluster();
-      if (Crowd.isSafe(status)) {
+      if (mended.test(status)) {
         return status.nodes();
       }
       if (Recorder.now() > deadline) {

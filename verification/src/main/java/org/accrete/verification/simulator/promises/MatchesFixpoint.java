@@ -21,8 +21,23 @@ final class MatchesFixpoint extends QueryPromise {
       case Observation.Reported(QueryStatus status) when status.state() == QueryState.COMPLETE ->
           checkSummary(status);
       case Observation.Fetched fetched when fetched.answer().complete() -> checkRows(fetched);
+      case Observation.Listed(List<QueryStatus> queries) ->
+          queries.stream()
+              .filter(status -> status.state() == QueryState.COMPLETE)
+              .forEach(this::checkListed);
       default -> {}
     }
+  }
+
+  /** A listing names just what can be fetched, so not a relation that is only counted. */
+  private void checkListed(QueryStatus status) {
+    List<String> listed =
+        status.outputs().stream().map(QueryStatus.Output::relation).sorted().toList();
+    List<String> outputs =
+        exampleOf(status.id()).program().outputs().stream().map(Relation::name).sorted().toList();
+    require(
+        listed.equals(outputs),
+        () -> "query %d is listed with %s, not %s".formatted(status.id(), listed, outputs));
   }
 
   private void checkSummary(QueryStatus status) {

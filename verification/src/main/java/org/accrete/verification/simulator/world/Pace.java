@@ -37,9 +37,6 @@ public record Pace(
           MILLISECOND,
           0);
 
-  /** Slow agents make a tiny query last many generations. Like any fault, that comes to an end. */
-  private static final long SLOW_UNTIL = 30 * SECOND;
-
   private static final int MOST_ROWS_CHARGED = 64;
 
   /**
@@ -81,9 +78,8 @@ public record Pace(
   }
 
   /** From a step that did this much work until the agent's next. */
-  long step(int work, long now, Dice dice) {
-    Pace pace = now < SLOW_UNTIL ? this : BRISK;
-    return pace.around(pace.wake + pace.row * Math.min(work, MOST_ROWS_CHARGED), dice);
+  long step(int work, Dice dice) {
+    return around(wake + row * Math.min(work, MOST_ROWS_CHARGED), dice);
   }
 
   long frame(Traffic traffic, Dice dice) {

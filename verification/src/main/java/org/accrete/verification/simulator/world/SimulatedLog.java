@@ -79,7 +79,8 @@ public final class SimulatedLog {
     replicas.forEach(LogReplica::catchUpSoon);
   }
 
-  List<byte[]> entries() {
+  /** To be read only. */
+  public List<byte[]> entries() {
     return entries;
   }
 

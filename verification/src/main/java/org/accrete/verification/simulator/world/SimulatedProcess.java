@@ -76,7 +76,7 @@ public final class SimulatedProcess implements Scheduler {
 
   public void resume() {
     if (--pauses == 0) {
-      overdue.forEach(action -> after(pace.step(0, timeline.now(), dice), action));
+      overdue.forEach(action -> after(pace.step(0, dice), action));
       overdue.clear();
     }
   }
@@ -109,7 +109,7 @@ public final class SimulatedProcess implements Scheduler {
     private void stepAfter(int work) {
       due = true;
       naps++;
-      after(pace.step(work, timeline.now(), dice), this::step);
+      after(pace.step(work, dice), this::step);
     }
 
     private void step() {

@@ -100,6 +100,12 @@ enum Flaw {
           "for (TableFile file : previous)",
           "for (TableFile file : List.<TableFile>of())")),
 
+  COUNTED_RELATION_LISTED_AS_AN_OUTPUT(
+      new Edit(
+          "control/src/main/java/org/accrete/control/query/Statuses.java",
+          "detailed || isOutput(submission, output.relation())",
+          "true")),
+
   SNAPSHOT_GOES_WITH_ITS_HOLDERS(
       new Edit(
           "control/src/main/java/org/accrete/control/query/Losses.java",

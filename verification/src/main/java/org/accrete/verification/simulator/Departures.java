@@ -1,0 +1,44 @@
+package org.accrete.verification.simulator;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.base.wire.Codec;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Change;
+import org.accrete.control.state.Member;
+
+/** Reads in the coordinators' log whether a node was rightly unknown to the cluster. */
+final class Departures {
+  private Departures() {}
+
+  /**
+   * Whether the node was no member at some time since the log had {@code since} entries, and has
+   * only ever left by being evicted when it was drained of every partition.
+   */
+  static boolean wasRightlyAbsent(NodeId node, List<byte[]> log, int since) {
+    Catalogue state = new Catalogue();
+    long version = 0;
+    boolean absent = since == 0;
+    for (int entries = 1; entries <= log.size(); entries++) {
+      Change change = Codec.decode(Change.class, log.get(entries - 1));
+      Optional<Member> before = state.find(Member.class, node.address());
+      boolean drained =
+          before.filter(Member::draining).isPresent()
+              && state.roster().placement().stream()
+                  .noneMatch(seats -> seats.holders().contains(node));
+      long epoch = state.epoch().number();
+      if (change.version() == version + 1) {
+        version++;
+        state.apply(change.edits());
+      }
+      if (state.find(Member.class, node.address()).isEmpty()) {
+        if (before.isPresent() && !(drained && state.epoch().number() > epoch)) {
+          return false;
+        }
+        absent |= entries >= since;
+      }
+    }
+    return absent;
+  }
+}
