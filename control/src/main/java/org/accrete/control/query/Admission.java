@@ -95,7 +95,8 @@ final class Admission {
     return stage.inputs().stream()
         .filter(table ->
             stage.pipelines().stream()
-                .anyMatch(p -> p.source() instanceof Source.Scan s && s.table() == table.id()))
+                .flatMap(pipeline -> pipeline.source().underlying().stream())
+.anyMatch(source -> source instanceof Source.Scan s && s.table() == table.id()))
         .mapToLong(table -> table.statistics().rows())
         .sum();
   }

@@ -1,5 +1,7 @@
 package org.accrete.engine.partition;
 
+import org.accrete.engine.store.Forest;
+import org.accrete.engine.store.Feed;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -44,6 +46,7 @@ public final class Partition implements Site, AutoCloseable {
   private final List<List<Lookup>> lookups = new ArrayList<>();
   private final List<Optional<HubWatch>> watches = new ArrayList<>();
   private final List<Pending> origins = new ArrayList<>();
+  private final List<Forest> forests = new ArrayList<>();
   private final Set<Fault> faults = new LinkedHashSet<>();
   private final List<Span> spans = new ArrayList<>();
   private final Memory memory;
@@ -74,18 +77,22 @@ public final class Partition implements Site, AutoCloseable {
       stores.add(StoreState.of(Store.Merge.COLLECT, types, true, scratch));
     }
     for (Blueprint.Origin origin : blueprint.origins()) {
-      origins.add(pending(origin.source(), symbols));
+      origins.add(origin.source() instanceof Source.Fired fired ? stores.get(fired.store()).pending() : new Cursor(feed(origin.source(), scratch, symbols)));
     }
   }
 
-  private Pending pending(Source source, Symbols symbols) {
+  private Feed feed(Source source, Scratch scratch, Symbols symbols) {
     return switch (source) {
-      case Source.Fired fired -> stores.get(fired.store()).pending();
-      case Source.Scan scan -> new Cursor(new Scan(scan, parts(scan.table())));
+      case Source.Scan scan -> new Scan(scan, parts(scan.table()));
       case Source.Literal literal when number == 0 ->
-          new Cursor(new LiteralRows(RowBlock.decode(literal.block(), symbols)));
-      case Source.Literal _ ->
-          new Cursor(new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols)));
+          new LiteralRows(RowBlock.decode(literal.block(), symbols));
+      case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));
+      case Source.Forest forest -> {
+        List<Feed> links = forest.links().stream().map(each -> feed(each, scratch, symbols)).toList();
+        forests.add(new Forest(forest, links, scratch));
+        yield forests.getLast();
+      }
+      case Source.Fired _ -> throw new IllegalArgumentException("a store is not a feed");
     };
   }
 
@@ -229,6 +236,7 @@ public final class Partition implements Site, AutoCloseable {
   public void close() {
     spans.forEach(Span::close);
     stores.forEach(StoreState::close);
+    forests.forEach(Forest::close);
     lookups.forEach(each -> each.forEach(Lookup::close));
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.engine.pipeline;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -177,7 +178,7 @@ public final class Blueprint {
           List.of(range.from(), range.to());
       case Step.Range range -> List.of(range.from(), range.to(), range.step());
       case Step.Exchange(Route.Hashed hashed) -> hashed.key();
-      case Step.Exchange(Route.Sliced sliced) -> sliced.key();
+      case Step.Exchange(Route.Sliced sliced) -> Stream.concat(sliced.key().stream(), sliced.spread().stream()).toList();
       case Step.Exchange _, Step.Here _ -> List.of();
       case Step.Emit emit -> emit.registers();
     };
@@ -213,7 +214,7 @@ public final class Blueprint {
           new Route.Hashed(hashed.key().stream().map(carried::indexOf).toList());
       case Route.Sliced sliced ->
           new Route.Sliced(
-              sliced.key().stream().map(carried::indexOf).toList(), sliced.hubs(), List.of());
+              sliced.key().stream().map(carried::indexOf).toList(), sliced.hubs(), sliced.spread().stream().map(carried::indexOf).toList());
       case Route.Everywhere _, Route.Anywhere _ -> route;
     };
   }

@@ -71,6 +71,9 @@ public final class Chain {
     }
   }
 
+  /** Counts rows that the source joined to make its own. */
+  public void countJoined(int rows) { joinedByPipeline[segment.number()] += rows; }
+
   /** Gives up the rest of the batch. */
   public void abandon() {
     depth = -1;

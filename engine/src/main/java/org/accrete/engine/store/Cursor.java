@@ -32,8 +32,9 @@ public final class Cursor implements Pending {
 
   @Override
   public long urgency() {
-    return -count();
-  }
+    return feed.holdsMemory() ? Long.MIN_VALUE : -count(); }
+
+@Override public Feed.Preparation preparation() { return feed.preparation(); }
 
   @Override
   public int take(int limit, long[][] columns) {
@@ -44,7 +45,7 @@ public final class Cursor implements Pending {
 
   @Override
   public void fired(int generation) {
-    position += taken;
+    position = feed.after(position, taken);
     if (!marks.isEmpty() && marks.getLast().generation() == generation) {
       marks.removeLast();
     }

@@ -16,6 +16,9 @@ public interface Pending {
   /** Copies up to {@code limit} of the best pending facts, and says how many. */
   int take(int limit, long[][] columns);
 
+  /** What the last {@link #take} did besides copying facts. */
+  default Feed.Preparation preparation() { return Feed.Preparation.NONE; }
+
   /** Stamps the facts that were last taken. */
   void fired(int generation);
 

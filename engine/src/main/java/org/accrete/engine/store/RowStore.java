@@ -17,7 +17,7 @@ final class RowStore implements StoreState, Feed {
   private final List<Type> types;
   private final Scratch scratch;
   private final Rows rows;
-  private final int keyWidth;
+  
   private final @Nullable KeyIndex index;
   private final Cursor cursor = new Cursor(this);
   private int saved;
@@ -27,23 +27,18 @@ final class RowStore implements StoreState, Feed {
     this.types = types;
     this.scratch = scratch;
     rows = new Rows(scratch.memory, types.size());
-    keyWidth = merge == Store.Merge.FIRST ? types.size() - 1 : types.size();
+    
     index =
         merge == Store.Merge.COLLECT
             ? null
-            : new KeyIndex(rows, Key.leading(types, keyWidth), scratch);
+            : new KeyIndex(rows, Key.leading(types, types.size()), scratch);
   }
 
   @Override
   public void merge(long[][] columns, int count) {
     if (index == null) {
       rows.append(columns, count);
-      return;
-    }
-    int added = index.findOrAdd(columns, count, scratch.rows);
-    if (keyWidth < rows.width()) {
-      rows.write(keyWidth, rows.size() - added, columns[keyWidth], scratch.chosen, added);
-    }
+      } else { index.findOrAdd(columns, count, scratch.rows); }
   }
 
   @Override

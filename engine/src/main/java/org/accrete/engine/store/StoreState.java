@@ -12,11 +12,12 @@ import org.accrete.language.plan.Store;
  * arrive twice, late or out of order.
  */
 public sealed interface StoreState extends AutoCloseable
-    permits RowStore, PileStore, ValueStore, DerivedCounts {
+    permits RowStore, LinkStore, PileStore, ValueStore, DerivedCounts {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, Scratch scratch) {
     return switch (merge) {
-      case SET, FIRST, COLLECT -> new RowStore(types, merge, scratch);
+      case SET, COLLECT -> new RowStore(types, merge, scratch);
+case LINK -> new LinkStore(types, scratch);
       case MIN, MAX -> new ValueStore(types, merge, fires, scratch);
       case COUNT -> new CountStore(types, fires, scratch);
       case TOTAL -> new TotalStore(types, fires, scratch);

@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import org.accrete.engine.store.Feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -204,6 +205,8 @@ final class Agenda {
     long fitting = (long) current.facts * firingRows / (current.work + 1);
     current.origin.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.origin.limit));
     firing = null;
-    return Math.max(1, current.facts);
+Feed.Preparation preparation = current.pending().preparation();
+chains.getFirst().countJoined(preparation.joined());
+return Math.max(1, current.facts + preparation.rows());
   }
 }

@@ -11,8 +11,8 @@ public sealed interface Route {
   record Hashed(List<Integer> key) implements Route {}
 
   /**
-   * As {@link Hashed}, but a hub's rows go where {@code spread} hashes to. An exchange, which looks
-   * for such rows, leaves {@code spread} empty and sends a hub's row to every partition.
+   * As {@link Hashed}, but a hub's rows go where {@code spread} hashes to. Rows that are to meet
+   * such rows leave {@code spread} empty, which sends a hub's row to every partition.
    *
    * @param hubs the hubs' key hashes
    */

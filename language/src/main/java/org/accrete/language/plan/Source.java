@@ -1,5 +1,6 @@
 package org.accrete.language.plan;
 
+import org.accrete.base.columns.Type;
 import java.util.List;
 
 /** Where a {@link Pipeline}'s rows come from. */
@@ -21,4 +22,22 @@ public sealed interface Source {
   /** The rows of an encoded {@code RowBlock}, read once, in some partition. */
   @SuppressWarnings("ArrayRecordComponent")
   record Literal(byte[] block, List<Binding> bindings) implements Source {}
+
+  /**
+   * Contracts links where they lie. A partition cuts its links into plots, and reads a row of
+   * (vertex, tree) for each vertex of each plot. A tree is a connected component of one plot, and
+   * is named by its best vertex.
+   *
+   * @param links scans or literals, whose two bindings are a link's ends
+   * @param order {@code MIN} or {@code MAX}
+   * @param plotLinks the most links in a plot, which bounds memory and what a rewind repeats
+   */
+  record Forest(
+      List<Source> links, Type type, Store.Merge order, int plotLinks, List<Binding> bindings)
+      implements Source {}
+
+  /** The scans and literals that it reads. */
+  default List<Source> underlying() {
+    return this instanceof Forest forest ? forest.links() : List.of(this);
+  }
 }

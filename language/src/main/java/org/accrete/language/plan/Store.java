@@ -40,10 +40,11 @@ public record Store(
      */
     TOTAL,
     /**
-     * It is kept if no row has its key, whatever its last column. Which row that is depends on the
-     * schedule, so only the planner uses this, where any will do.
+     * It links two vertices. A key keeps the value that comes first in an order that looks random.
+     * The store does not fire those facts, but each pair of values that met under one key, the
+     * later one first. So what it holds and what it fires connect all that its rows did.
      */
-    FIRST,
+    LINK,
     /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */
     COLLECT;
 

@@ -85,8 +85,8 @@ class PlannedComponentsTest {
 
   @Test
   void onlySymmetricLinksAreContracted() {
-    SYMMETRIC.forEach(rules -> assertTrue(plan(rules).contains("cells"), rules));
-    NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("cells"), rules));
+    SYMMETRIC.forEach(rules -> assertTrue(plan(rules).contains("tree_labels"), rules));
+    NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("tree_labels"), rules));
   }
 
   @Test

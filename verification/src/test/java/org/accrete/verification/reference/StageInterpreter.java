@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -71,17 +72,30 @@ final class StageInterpreter {
   }
 
   private void start(Pipeline pipeline) {
-    if (pipeline.source() instanceof Source.Literal literal) {
-      int partition = random.nextInt(partitions);
-      Blocks.rows(RowBlock.decode(literal.block(), symbols))
-          .forEach(row -> enter(pipeline, partition, row));
-    } else if (pipeline.source() instanceof Source.Scan scan) {
-      for (int partition = 0; partition < partitions; partition++) {
-        for (List<Value> row : table(scan.table()).scan(partition, scan.keysOnly())) {
-          enter(pipeline, partition, row);
-        }
+    int anywhere = random.nextInt(partitions);
+    for (int partition = 0; partition < partitions; partition++) {
+      for (List<Value> row : read(pipeline.source(), partition, anywhere)) {
+        enter(pipeline, partition, row);
       }
     }
+  }
+
+  private List<List<Value>> read(Source source, int partition, int ofLiterals) {
+    return switch (source) {
+      case Source.Scan scan -> table(scan.table()).scan(partition, scan.keysOnly());
+      case Source.Literal literal when partition == ofLiterals ->
+          Blocks.rows(RowBlock.decode(literal.block(), symbols));
+      case Source.Literal _, Source.Fired _ -> List.of();
+      case Source.Forest forest -> {
+        List<List<Value>> links = new ArrayList<>();
+        for (Source each : forest.links()) {
+          List<Integer> ends = each.bindings().stream().map(Binding::column).toList();
+          read(each, partition, 0).forEach(row -> links.add(pick(row, ends)));
+        }
+        joined += links.size();
+        yield InterpretedForest.rows(forest, links);
+      }
+    };
   }
 
   private void enter(Pipeline pipeline, int partition, List<Value> row) {
@@ -174,12 +188,24 @@ final class StageInterpreter {
     Map<List<Value>, List<Value>> held = facts.computeIfAbsent(place, _ -> new LinkedHashMap<>());
     List<Value> old = held.get(key);
     int better = merge == Store.Merge.MIN ? -1 : 1;
-    boolean improves = !whole && merge != Store.Merge.FIRST;
+    if (merge == Store.Merge.LINK) {
+      held.put(key, old == null ? fact : List.of(key.getFirst(), link(place, old.getLast(), fact.getLast())));
+      return;
+    }
     if (old == null
-        || (improves && Integer.signum(fact.getLast().compareTo(old.getLast())) == better)) {
+        || (!whole && Integer.signum(fact.getLast().compareTo(old.getLast())) == better)) {
       held.put(key, fact);
       waiting.add(() -> fire(place, fact));
     }
+  }
+
+  /** Fires the pair if the parents differ, and gives the one that is kept. */
+  private Value link(Place place, Value held, Value offered) {
+    List<Value> pair = Stream.of(held, offered).sorted(InterpretedForest.SCRAMBLED).toList();
+    if (!held.equals(offered)) {
+      waiting.add(() -> fire(place, pair));
+    }
+    return pair.getLast();
   }
 
   private List<Value> count(Place place, List<Value> key, List<Value> arrived) {

@@ -13,19 +13,14 @@ import org.accrete.language.planner.worklist.Worklist;
 /**
  * Plans the propagation of labels over symmetric links as the search for connected components that
  * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
- * wide, and on a path with rising labels is quadratic. So a large graph is first made small: by
- * setting its {@link Giant} component aside, if it looks like having one, and by contracting {@link
- * Cells} for as long as that takes.
+ * wide, and on a path with rising labels is quadratic. So a large graph is united into {@link
+ * Forests}, after setting its {@link Giant} component aside where that pays.
  */
 public final class Components {
   /** With this many links for each seed, the query is a lookup that should not touch the rest. */
   private static final int LINKS_PER_SEED = 4096;
 
-  /** A graph that needed contracting may be a path, so it is taken this much further down. */
-  private static final int MARGIN = 16;
-
-  /** A level keeps at most half of the vertices, and usually a 32nd or far fewer. */
-  private static final int MOST_LEVELS = 16;
+  private static final double VERTICES_PER_LINK_IN_A_PLOT = 4;
 
   private final Worklist worklist;
 
@@ -41,7 +36,6 @@ public final class Components {
     if (seeds == null) {
       return;
     }
-    long limit = worklist.situation().thresholds().propagatedEdges();
     long largest =
         worklist.largest(
             links.clauses().stream().flatMap(each -> each.relationsRead().stream()).toList());
@@ -52,7 +46,7 @@ public final class Components {
     worklist
         .need(worklist.define(links))
         .ifPresent(graph ->
-            solve(new Labelling(labels, links.name(), merged(seeds, graph, labels)), limit, 0));
+            solve(new Labelling(labels, links.name(), merged(seeds, graph, labels)), true));
   }
 
   /** The relation with each vertex's seed, unless that is simply the vertex. */
@@ -72,11 +66,11 @@ public final class Components {
   }
 
   /** Defines the problem's labels now if its links are known, and those of each smaller one. */
-  private void solve(Labelling problem, long limit, int level) {
+  private void solve(Labelling problem, boolean isWhole) {
     Runnable definer =
         () -> {
           problem.seeds().ifPresent(worklist::need);
-          worklist.need(problem.links()).ifPresent(links -> reduce(problem, links, limit, level));
+          worklist.need(problem.links()).ifPresent(links -> reduce(problem, links, isWhole));
         };
     worklist.defineLater(problem.labels().name(), definer);
     if (worklist.known(problem.links()).isPresent()) {
@@ -84,19 +78,27 @@ public final class Components {
     }
   }
 
-  private void reduce(Labelling problem, Extent links, long limit, int level) {
-    if (links.rows() <= limit || level == MOST_LEVELS) {
+  private void reduce(Labelling problem, Extent links, boolean isWhole) {
+    if (links.rows() <= worklist.situation().thresholds().propagatedEdges()) {
       problem.propagate(worklist);
       return;
     }
-    Optional<Giant> giant = Giant.suspected(worklist, problem, links);
+    Optional<Giant> giant =
+        isWhole && isThinlySpread(links)
+            ? Giant.suspected(worklist, problem, links)
+            : Optional.empty();
     Optional<Boolean> isLarge = giant.isPresent() ? giant.get().isLarge() : Optional.of(false);
     if (isLarge.isPresent() && isLarge.get()) {
-      solve(giant.orElseThrow().setAside(), limit, level + 1);
+      solve(giant.orElseThrow().setAside(), false);
     } else if (isLarge.isPresent()) {
-      long further = worklist.situation().thresholds().propagatedEdges() / MARGIN;
-      Cells.grow(worklist, problem, level)
-          .ifPresent(cells -> solve(cells.contract(), further, level + 1));
+      new Forests(worklist, problem, links).advance();
     }
+  }
+
+  /** Whether links in no order would seldom meet in a plot, so that uniting them gains little. */
+  private boolean isThinlySpread(Extent links) {
+    long inPlot =
+        Math.min(links.rows() / 2 / worklist.situation().partitions(), Forests.plotLinks(worklist));
+    return inPlot * VERTICES_PER_LINK_IN_A_PLOT < links.distinct(List.of(0));
   }
 }

@@ -79,6 +79,22 @@ record Labelling(
     return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
   }
 
+  /** Defines the best seed of each group, given each vertex's group, if there are seeds. */
+  Optional<String> defineSeedsOfGroups(Worklist worklist, String groups) {
+    Register group = vertex("group");
+    Clause seeding =
+        seedsIn(Atom.of(groups, vertex("vertex"), group), Atom.of(name("group_seeds"), group, label()));
+    return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
+  }
+
+  /** Defines the best seeds of the vertices that a relation lacks, if there are seeds. */
+  Optional<String> defineSeedsOutside(Worklist worklist, String vertices) {
+    Register vertex = vertex("vertex");
+    Clause seeding =
+        seedsWhere(vertices, Atom.of(name("unlinked"), vertex, label()), Goal.absent(vertices, vertex));
+    return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
+  }
+
   /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
   void conclude(Worklist worklist, Clause... clauses) {
     worklist.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
@@ -92,7 +108,7 @@ record Labelling(
   }
 
   /** Passes the relation's labels along the links. */
-  Clause passing(String relation, Register label) {
+  private Clause passing(String relation, Register label) {
     Register from = vertex("from");
     Register to = vertex("to");
     return clause(

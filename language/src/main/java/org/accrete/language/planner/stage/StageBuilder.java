@@ -48,7 +48,7 @@ public final class StageBuilder {
   }
 
   /** What people are shown of a relation's name. */
-  static String shown(String name) {
+  public static String shown(String name) {
     return name.replaceAll(VERSION + "[\\w-]+|^" + Extent.KEPT + "(.*\\)|[^.]*)\\.", "");
   }
 
@@ -67,15 +67,15 @@ public final class StageBuilder {
     names.add(
         new Names(
             registers,
-            pipeline.source() instanceof Source.Scan scan ? inputName(scan.table()) : ""));
+            pipeline.source().underlying().getFirst() instanceof Source.Scan scan ? inputName(scan.table()) : ""));
   }
 
-  void read(Table table, String name) {
+  public void read(Table table, String name) {
     inputs.put(table.id(), table);
     inputNames.put(table.id(), shown(name));
   }
 
-  List<Source> scan(Extent extent, List<Binding> bindings) {
+  public List<Source> scan(Extent extent, List<Binding> bindings) {
     extent.tables().forEach(table -> read(table, extent.name()));
     return extent.feeds().stream().map(feed -> feed.source(bindings)).toList();
   }

@@ -1,5 +1,6 @@
 package org.accrete.language.planner.worklist;
 
+import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -45,7 +46,8 @@ public final class Worklist {
   private final Map<String, Optional<Extent>> needed = new HashMap<>();
   private final Map<String, Job> jobs = new LinkedHashMap<>();
 
-  private int depth;
+  private final Map<String, Consumer<StageBuilder>> drawings = new LinkedHashMap<>();
+private int depth;
 
   /** Unwinds a long chain of relations, which is then taken up from its far end. */
   @SuppressWarnings("serial")
@@ -84,6 +86,14 @@ public final class Worklist {
   public String define(Definition definition) {
     define(List.of(definition));
     return definition.name();
+  }
+
+  /**
+   * Has the stage derive a relation by stores and pipelines that are laid out by hand. It is for a
+   * definer to call, once all that those read is finished.
+   */
+  public void draw(String name, Consumer<StageBuilder> drawing) {
+    drawings.put(name, drawing);
   }
 
   public void give(Extent extent) {
@@ -172,7 +182,8 @@ public final class Worklist {
       Moves moves = new Moves(job.inputs(), indexes, situation.partitions());
       GroupPlan.plan(job.group(), job.wanted(), situation.hubs(), moves, indexes, stage);
     }
-    indexes.requested().forEach(stage::build);
+    drawings.values().forEach(drawing -> drawing.accept(stage));
+indexes.requested().forEach(stage::build);
     return stage;
   }
 

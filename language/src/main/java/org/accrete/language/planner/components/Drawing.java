@@ -1,0 +1,85 @@
+package org.accrete.language.planner.components;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Binding;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Pipeline;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.Step;
+import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Table;
+import org.accrete.language.planner.Situation;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.stage.StageBuilder;
+
+/** Lays out stores and pipelines for tables of two columns, over one fixed set of registers. */
+record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type labelType) {
+  static final int VERTEX = 0;
+  static final int PARENT = 1;
+  static final int LABEL = 2;
+  static final int TEST = 3;
+  private static final List<String> NAMES = List.of("vertex", "parent", "label", "test");
+
+  /** Adds a store that is sealed with one column as its key, unless its table is there already. */
+  int store(Shape shape, Store.Merge merge, Route route, int key, long rows) {
+    Optional<Seal> seal =
+        Optional.of(new Seal(shape.name(), List.of(key), shape.role(), Optional.empty()))
+            .filter(_ -> !situation.sealed().containsKey(shape.name()));
+    return stage.add(
+        new Store(StageBuilder.shown(shape.name()), shape.types(), merge, route, List.of(), seal),
+        (double) rows);
+  }
+
+  /** What a store is to become. */
+  record Shape(String name, List<Type> types, Seal.Role role) {}
+
+  Shape links(String name) {
+    return new Shape(name, List.of(vertexType, vertexType), new Seal.Working());
+  }
+
+  Shape labels(String name) {
+    return new Shape(name, List.of(vertexType, labelType), new Seal.Working());
+  }
+
+  void pipe(Source source, Step... steps) {
+    List<Type> registers = List.of(vertexType, vertexType, labelType, Type.NUMBER);
+    stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.of(steps)), NAMES);
+  }
+
+  /** Adds a pipeline for each of the relation's feeds. */
+  void pipe(Extent extent, List<Binding> bindings, Step... steps) {
+    stage.scan(extent, bindings).forEach(source -> pipe(source, steps));
+  }
+
+  /** Makes a table one of the stage's inputs, and gives its id. */
+  long read(String name) {
+    Table table = situation.table(name);
+    stage.read(table, name);
+    return table.id();
+  }
+
+  Step probe(String table, int key, int column, int register) {
+    return new Step.Probe(read(table), List.of(key), List.of(new Binding(column, register)));
+  }
+
+  static Step emit(int store, Integer... registers) {
+    return new Step.Emit(store, List.of(registers));
+  }
+
+  /** Reads the columns, in order, into these registers. */
+  static List<Binding> into(int... registers) {
+    return IntStream.range(0, registers.length)
+        .mapToObj(column -> new Binding(column, registers[column]))
+        .toList();
+  }
+
+  Register vertex(int register) {
+    return new Register(register, vertexType);
+  }
+}

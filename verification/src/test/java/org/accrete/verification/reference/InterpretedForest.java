@@ -1,0 +1,56 @@
+package org.accrete.verification.reference;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.accrete.base.columns.Hashing;
+import org.accrete.language.plan.Source;
+import org.accrete.language.plan.Store;
+
+/** What a {@link Source.Forest} means in one partition. */
+final class InterpretedForest {
+  /** An order of vertices that has nothing to do with their own. */
+  static final Comparator<Value> SCRAMBLED =
+      Comparator.comparingLong((Value vertex) -> Hashing.bytes(vertex.toString().getBytes(UTF_8)))
+          .thenComparing(Comparator.naturalOrder());
+
+  private InterpretedForest() {}
+
+  static List<List<Value>> rows(Source.Forest forest, List<List<Value>> links) {
+    List<List<Value>> rows = new ArrayList<>();
+    for (int first = 0; first < links.size(); first += forest.plotLinks()) {
+      int end = Math.min(links.size(), first + forest.plotLinks());
+      for (List<Value> tree : trees(links.subList(first, end))) {
+        Value name = forest.order() == Store.Merge.MIN ? Collections.min(tree) : Collections.max(tree);
+        tree.forEach(vertex -> rows.add(List.of(vertex, name)));
+      }
+    }
+    return rows;
+  }
+
+  /** Moves the smaller tree's vertices into the larger. */
+  private static List<List<Value>> trees(List<List<Value>> links) {
+    Map<Value, List<Value>> treeOf = new LinkedHashMap<>();
+    for (List<Value> link : links) {
+      List<List<Value>> ends =
+          link.stream()
+              .map(end -> treeOf.computeIfAbsent(end, _ -> new ArrayList<>(List.of(end))))
+              .sorted(Comparator.comparingInt(List::size))
+              .toList();
+      if (!Objects.equals(ends.getFirst().getFirst(), ends.getLast().getFirst())) {
+        ends.getLast().addAll(ends.getFirst());
+        ends.getFirst().forEach(vertex -> treeOf.put(vertex, ends.getLast()));
+      }
+    }
+    return treeOf.entrySet().stream()
+        .filter(each -> each.getKey().equals(each.getValue().getFirst()))
+        .map(Map.Entry::getValue)
+        .toList();
+  }
+}
