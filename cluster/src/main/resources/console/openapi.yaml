@@ -101,6 +101,8 @@ paths:
       - *load
       - &relation {name: relation, in: path, required: true, schema: *string}
       - {name: block, in: path, required: true, description: Unique within the relation, schema: *integer}
+      - {name: splits, in: query, description: Into how many pieces the input was cut, schema: *integer}
+      - {name: split, in: query, description: "Which piece the block is from, counting from 0. Neighbours are stored together", schema: *integer}
     post:
       summary: Store a block of rows on two hosts
       requestBody: {description: A row block of at most 64 MiB, content: {application/octet-stream: {}}}

@@ -42,11 +42,12 @@ public final class Loader {
 
   /** Reads the sources here, and sends their rows. Returning is the acknowledgement. */
   public Dataset upload(List<RowSource> sources) {
-    connection.survey();
+    int partitions = connection.survey().partitions();
     List<Split> splits = Split.allOf(sources);
     String load =
         begin(sources.stream().map(source -> Schema.of(source.heading())).distinct().toList());
-    return finish(load, splits.size(), Parallel.threads(), job -> send(load, splits.get(job)));
+    Lanes lanes = new Lanes(splits.size(), partitions);
+    return finish(load, lanes, Parallel.threads(), job -> send(load, splits.get(job), lanes.of(job)));
   }
 
   /** Has the nodes make synthetic rows. */
@@ -60,18 +61,20 @@ public final class Loader {
   }
 
   private Dataset delegate(Request describe) {
+    ClusterStatus cluster = connection.survey();
     int workers =
-        connection.survey().nodes().stream()
+        cluster.nodes().stream()
             .filter(node -> node.state() == ClusterStatus.State.UP)
             .mapToInt(ClusterStatus.Member::threads)
             .sum();
     Load.Source source = connection.call(describe.asCostly(), Load.Source.class);
     String load = begin(source.relations());
+    Lanes lanes = new Lanes(source.tasks().size(), cluster.partitions());
     return finish(
         load,
-        source.tasks().size(),
+        lanes,
         Math.clamp(TASKS_PER_WORKER * workers, 1, MOST_TASKS_AT_ONCE),
-        job -> store(Request.post(load + "/tasks", source.tasks().get(job)), job));
+        job -> store(Request.post(load + "/tasks", source.tasks().get(job)), lanes.of(job)));
   }
 
   /** Returns the load's path. */
@@ -80,15 +83,15 @@ public final class Loader {
     return "loads/" + escape(connection.call(Request.post("loads", begin), Load.class).id());
   }
 
-  private Dataset finish(String load, int jobs, int threads, IntConsumer job) {
+  private Dataset finish(String load, Lanes lanes, int threads, IntConsumer job) {
     AtomicInteger done = new AtomicInteger();
     try {
       Parallel.forEach(
-          jobs,
+          lanes.abreast(),
           threads,
           number -> {
             job.accept(number);
-            meter.update(rows.get(), (double) done.incrementAndGet() / jobs);
+            meter.update(rows.get(), (double) done.incrementAndGet() / lanes.jobs());
           });
     } catch (RuntimeException failure) {
       abandon(load, failure);
@@ -98,11 +101,13 @@ public final class Loader {
     return connection.call(Request.post(load + "/commit", commit).asCostly(), Dataset.class);
   }
 
-  private void send(String load, Split split) {
+  private void send(String load, Split split, int turn) {
     String path = load + "/relations/" + escape(split.relation()) + "/blocks/";
+    String provenance = "?split=" + split.number() + "&splits=" + split.source().splits();
+    AtomicInteger blocksSent = new AtomicInteger();
     split.read(block -> {
       int number = nextBlock.getAndIncrement();
-      store(Request.postBytes(path + number, block.encode()), number);
+      store(Request.postBytes(path + number + provenance, block.encode()), turn + blocksSent.getAndIncrement());
     });
   }
 

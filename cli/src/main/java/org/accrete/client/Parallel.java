@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
 
 /** Runs numbered jobs on a few threads, each of which holds one block of rows at a time. */
 public final class Parallel {
@@ -20,18 +21,25 @@ public final class Parallel {
     return Math.clamp(Math.min(2L * runtime.availableProcessors(), affordable), 1, MOST_THREADS);
   }
 
-  /**
-   * Returns when every job has run. After a failure no further job starts, and the failure of the
-   * lowest number is thrown, so that a file's first bad row is the one reported.
-   */
+  /** Runs the jobs in order of their numbers. */
   public static void forEach(int jobs, int threads, IntConsumer job) {
+    forEach(IntStream.range(0, jobs).toArray(), threads, job);
+  }
+
+  /**
+   * Returns when every job has run. After a failure only jobs with lower numbers start, and the
+   * failure of the lowest is thrown, so that a file's first bad row is the one reported.
+   */
+  public static void forEach(int[] order, int threads, IntConsumer job) {
+    int jobs = order.length;
     AtomicInteger next = new AtomicInteger();
     ConcurrentSkipListMap<Integer, Throwable> failures = new ConcurrentSkipListMap<>();
     Runnable work =
         () -> {
-          for (int number; failures.isEmpty() && (number = next.getAndIncrement()) < jobs; ) {
+          for (int turn; (turn = next.getAndIncrement()) < jobs; ) {
+            int number = order[turn];
             try {
-              job.accept(number);
+              if (failures.floorKey(number) == null) { job.accept(number); }
             } catch (RuntimeException | Error failure) {
               failures.put(number, failure);
             }

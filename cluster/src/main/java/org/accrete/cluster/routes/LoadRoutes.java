@@ -1,5 +1,6 @@
 package org.accrete.cluster.routes;
 
+import org.accrete.control.api.Provenance;
 import static org.accrete.cluster.routes.Futures.await;
 
 import java.util.List;
@@ -63,7 +64,9 @@ final class LoadRoutes {
   private Load.Receipt put(Request request) {
     RowBlock rows = RowBlock.decodeInput(request.body(), new Symbols());
     int block = (int) request.number("block", 0, Integer.MAX_VALUE);
-    store(request, request.text("relation"), block, rows);
+    int splits = (int) request.number("splits", 1, Integer.MAX_VALUE);
+int split = (int) request.number("split", 0, Math.max(0, splits - 1));
+store(request, request.text("relation"), block, new Provenance(split, splits), rows);
     return new Load.Receipt(1, rows.rows());
   }
 
@@ -77,14 +80,14 @@ final class LoadRoutes {
             "a file of " + split.relation() + " is too large to read in one piece; split it");
       }
       int number = split.number() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
-      store(request, split.relation(), number, block);
+      store(request, split.relation(), number, split.provenance(), block);
       rows.addAndGet(block.rows());
     });
     return new Load.Receipt(blocks.get(), rows.get());
   }
 
-  private void store(Request request, String relation, int block, RowBlock rows) {
-    await(service.putBlock(request.caller(), request.id("load"), relation, block, rows));
+  private void store(Request request, String relation, int block, Provenance provenance, RowBlock rows) {
+    await(service.putBlock(request.caller(), request.id("load"), relation, block, provenance, rows));
   }
 
   private Dataset commit(Request request) {

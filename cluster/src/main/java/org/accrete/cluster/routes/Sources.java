@@ -1,5 +1,6 @@
 package org.accrete.cluster.routes;
 
+import org.accrete.control.api.Provenance;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -53,7 +54,9 @@ final class Sources {
       return source.heading().relation();
     }
 
-    void read(Consumer<RowBlock> blocks) {
+    Provenance provenance() { return new Provenance(index, source.splits()); }
+
+void read(Consumer<RowBlock> blocks) {
       source.read(index, blocks);
     }
   }

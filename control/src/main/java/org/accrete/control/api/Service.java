@@ -31,7 +31,7 @@ public interface Service {
    * @param block not negative, and the block's own within its relation; gaps are allowed
    */
   CompletableFuture<Void> putBlock(
-      Caller caller, long load, String relation, int block, RowBlock rows);
+      Caller caller, long load, String relation, int block, Provenance provenance, RowBlock rows);
 
   /**
    * Makes the whole load visible. Success is the acknowledgement.

@@ -1,5 +1,7 @@
 package org.accrete.control.data;
 
+import org.accrete.control.api.Provenance;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -19,7 +21,8 @@ final class Intake {
   private final long table;
   private final int[] blocksByPartition;
   private final Map<Integer, Integer> partitionByBlock = new HashMap<>();
-  private final Map<Integer, Part> parts = new TreeMap<>();
+  private final Map<Long, Integer> partitionByStretch = new HashMap<>();
+private final Map<Integer, Part> parts = new TreeMap<>();
   private Statistics statistics = Statistics.EMPTY;
   private long highestTicket = Long.MAX_VALUE;
 
@@ -54,13 +57,33 @@ final class Intake {
     return new Block(part, block.statistics().upTo(highestTicket));
   }
 
-  Reply.Slot slot(int block, NodeId gateway, Roster roster) {
+  Reply.Slot slot(int block, Provenance provenance, NodeId gateway, Roster roster) {
     Integer partition = partitionByBlock.get(block);
     if (partition == null) {
-      partition = choose(gateway, roster.placement());
+      partition = beside(provenance, gateway, roster.placement());
       assign(block, partition);
     }
     return new Reply.Slot(table, partition, highestTicket, roster.holdersMark(partition));
+  }
+
+  /**
+   * The input is cut into a stretch of splits for each partition. A block joins the others of its
+   * stretch, unless their partition is far ahead because the splits differ in size.
+   */
+  private int beside(Provenance provenance, NodeId gateway, List<Seats> placement) {
+    int partitions = blocksByPartition.length;
+    if (provenance.splits() <= partitions) {
+      return choose(gateway, placement);
+    }
+    long stretch = (long) provenance.split() * partitions / provenance.splits();
+    int lead = Math.ceilDiv(provenance.splits(), partitions);
+    int fewest = Arrays.stream(blocksByPartition).min().orElseThrow();
+    Integer partition = partitionByStretch.get(stretch);
+    if (partition == null || blocksByPartition[partition] > fewest + lead) {
+      partition = choose(gateway, placement);
+      partitionByStretch.put(stretch, partition);
+    }
+    return partition;
   }
 
   /**

@@ -1,5 +1,6 @@
 package org.accrete.control.gateway;
 
+import org.accrete.control.api.Provenance;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -68,9 +69,9 @@ public final class Gateway implements Service {
 
   @Override
   public CompletableFuture<Void> putBlock(
-      Caller caller, long load, String relation, int block, RowBlock rows) {
+      Caller caller, long load, String relation, int block, Provenance provenance, RowBlock rows) {
     return uploads
-        .put(new Request.PlaceBlock(caller, load, relation, block, rows.types()), rows)
+        .put(new Request.PlaceBlock(caller, load, relation, block, provenance, rows.types()), rows)
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)))
         .thenAccept(_ -> {});
   }

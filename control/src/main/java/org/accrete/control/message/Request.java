@@ -1,5 +1,6 @@
 package org.accrete.control.message;
 
+import org.accrete.control.api.Provenance;
 import java.util.List;
 import org.accrete.base.columns.Type;
 import org.accrete.base.world.NodeId;
@@ -18,7 +19,7 @@ public sealed interface Request {
   record BeginLoad(Caller caller, LoadRequest load) implements Request {}
 
   /** Asks in which partition a block is to be stored. */
-  record PlaceBlock(Caller caller, long load, String relation, int block, List<Type> types)
+  record PlaceBlock(Caller caller, long load, String relation, int block, Provenance provenance, List<Type> types)
       implements Request {}
 
   /** Says that the block is on disk. */

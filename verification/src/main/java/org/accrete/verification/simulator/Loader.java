@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator;
 
+import org.accrete.control.api.Provenance;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -71,7 +72,7 @@ final class Loader {
         puts.add(
             client.call(
                 "a block of load " + load,
-                service -> service.putBlock(caller, load, relation.name(), number, block)));
+                service -> service.putBlock(caller, load, relation.name(), number, Provenance.UNKNOWN, block)));
       }
     });
     return CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
