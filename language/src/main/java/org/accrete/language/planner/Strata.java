@@ -16,9 +16,7 @@ import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.plan.Table;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
-import org.accrete.language.planner.components.Components;
-import org.accrete.language.planner.components.Propagation;
-import org.accrete.language.planner.components.Symmetry;
+import org.accrete.language.planner.components.Recognition;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.planner.lowering.Body;
@@ -94,6 +92,9 @@ final class Strata {
     if (!worklist.needAll(filters.beneath(read))) {
       return;
     }
+    if (!filters.clauses().isEmpty() && definesComponents(stratum, filters)) {
+      return;
+    }
     Filters unfolded = filters.selective(read);
     if (!worklist.needAll(unfolded.beneath(read))) {
       return;
@@ -117,14 +118,17 @@ final class Strata {
     }
   }
 
+  /** Links that are read through their filters keep the order in which they were loaded. */
+  private boolean definesComponents(Stratum stratum, Filters filters) {
+    Scope scope = new Scope(worklist, stratum.relations().getFirst(), stratum.relations(), 0);
+    return stratum.recursive()
+        && new Recognition(worklist, this::derivations)
+            .define(lower(stratum, scope, name -> name).stream().map(filters::readThrough).toList());
+  }
+
   /** Defines the group in the best way that its shape allows. */
   private void defineBest(List<Definition> group, UnaryOperator<List<Definition>> focusing) {
-    Optional<Propagation> propagation =
-        Propagation.of(group)
-            .filter(each -> Symmetry.holds(each.links(), worklist, this::derivations));
-    if (propagation.isPresent()) {
-      new Components(worklist).define(group.getFirst(), propagation.get());
-    } else {
+    if (!new Recognition(worklist, this::derivations).define(group)) {
       Inversion.apply(focusing.apply(Closure.linearise(group, worklist)), worklist)
           .ifPresent(solved -> KeptJoins.define(solved, worklist));
     }

@@ -21,6 +21,10 @@ import org.accrete.language.planner.Thresholds;
 import org.accrete.language.program.Program;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.accrete.base.columns.Type;
+import java.util.stream.Stream;
 
 /** Labels that are propagated over symmetric links, and only those, are found by contraction. */
 class PlannedComponentsTest {
@@ -37,6 +41,7 @@ class PlannedComponentsTest {
   private static final String OVER_LINKS = "cc(y, c) :- cc(x, c), link(x, y).\n";
   private static final String OVER_GOOD_ROADS =
       "cc(y, c) :- cc(x, c), road(x, y, g), !seed(g, _).\n";
+  private static final String EITHER_WAY = "(edge(x, y) ; edge(y, x))";
   private static final String OWN_IDS = "cc(x, x), cc(y, y) :- edge(x, y).\n";
   private static final String SEEDS = "cc(x, c) :- seed(x, c).\n";
 
@@ -44,6 +49,12 @@ class PlannedComponentsTest {
       List.of(
           OWN_IDS + BOTH_WAYS,
           SEEDS + BOTH_WAYS,
+          OWN_IDS + "cc(y, MARK(c, y)) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y).",
+          SEEDS + "cc(y, MARK(y, c)) :- cc(x, c), " + EITHER_WAY + ".",
+          SEEDS + "cc(y, MARK(c, x)) :- cc(x, c), " + EITHER_WAY + ", x != y.",
+          OWN_IDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", !seed(y, _).",
+          SEEDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", edge(x, _).",
+          SEEDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", !seed(_, x), edge(_, y), !seed(y, _).",
           OWN_IDS
               + OVER_GOOD_ROADS
               + "road(x, y, x) :- edge(x, y). road(y, x, g) :- road(x, y, g).",
@@ -70,7 +81,12 @@ class PlannedComponentsTest {
           OWN_IDS
               + "link(x, y), link(y, x) :- edge(x, y). cc(y, c) :- cc(x, c), link(x, y), x < y.",
           OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y), x < y.",
-          OWN_IDS + "cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)), !seed(y, _).",
+          SEEDS + "cc(y, c) :- cc(x, c), edge(x, y), !seed(y, _). cc(x, c) :- cc(y, c), edge(x, y).",
+          SEEDS + "cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)), !seed(y, x).",
+          SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), edge(x, y). cc(x, MARK(c, y)) :- cc(y, c), edge(x, y).",
+          SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y).",
+          SEEDS + "cc(y, WORSE(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
+          SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), " + EITHER_WAY + ", !seed(y, _).",
           OWN_IDS + OVER_LINKS + "link(x, y), link(y, x) :- edge(x, y). link(x, y) :- seed(x, y).",
           OWN_IDS + OVER_LINKS + ".input link\nlink(x, y), link(y, x) :- edge(x, y), x != y.");
 
@@ -89,9 +105,19 @@ class PlannedComponentsTest {
     NOT_SYMMETRIC.forEach(rules -> assertFalse(plan(rules).contains("tree_labels"), rules));
   }
 
-  @Test
-  void pathsTakeFewJoinsWhateverTheirIds() {
-    int length = 30_000;
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        OWN_IDS + BOTH_WAYS,
+        SEEDS + BOTH_WAYS,
+        OWN_IDS + "cc(y, min(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
+        SEEDS + OVER_LINKS + "link(x, y) :- edge(x, y), x != y. link(y, x) :- link(x, y).",
+        SEEDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", y != -1.",
+        SEEDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", seed(y, _).",
+        SEEDS + OVER_LINKS + ".input link"
+      })
+  void pathsTakeFewJoinsWhateverTheirIds(String rules) {
+    int length = 20_000;
     List<Integer> rising = IntStream.rangeClosed(0, length).boxed().toList();
     List<Integer> shuffled = new ArrayList<>(rising);
     Collections.shuffle(shuffled, new Random(1));
@@ -100,29 +126,29 @@ class PlannedComponentsTest {
           IntStream.range(0, length)
               .mapToObj(at -> List.of(Value.of(ids.get(at)), Value.of(ids.get(at + 1))))
               .toList();
-      long joins = joinsToLabel(edges, length + 1);
+      long joins = joinsToLabel(rules, edges, length + 1, 16);
       assertTrue(joins <= 3L * 2 * length, joins + " joins");
     }
   }
 
   @Test
-  void mostLinksOfADenseGraphAreNeverJoined() {
+  void mostLinksOfADenseGraphThatIsThinlySpreadAreNeverJoined() {
     int vertices = 2_000;
     List<List<Value>> edges = pairs(new Random(1), 40_000, vertices, Value::of);
-    assertTrue(joinsToLabel(edges, vertices) < edges.size() / 2);
+    assertTrue(joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices, 128) < edges.size() / 2);
   }
 
   /** The graph is connected, and has a vertex 0. */
-  private static long joinsToLabel(List<List<Value>> edges, int vertices) {
-    Program program = Compiler.compile(Example.FILE, text(OWN_IDS + BOTH_WAYS, "number", "min"));
-    InterpretedQuery query = new InterpretedQuery(4, Thresholds.DEFAULT, new Random(1));
-    query.load("edge", program.relation("edge").types(), edges);
+  private static long joinsToLabel(String rules, List<List<Value>> edges, int vertices, int partitions) {
+    Program program = Compiler.compile(Example.FILE, text(rules, "number", "min"));
+    InterpretedQuery query = new InterpretedQuery(partitions, Thresholds.DEFAULT, new Random(1));
+    List<Type> types = program.relation("edge").types();
+    List<Value> ids = IntStream.range(0, vertices).mapToObj(Value::of).toList();
+    query.load("edge", types, edges);
+    query.load("seed", types, ids.stream().map(id -> List.of(id, id)).toList());
+    query.load("link", types, edges.stream().flatMap(edge -> Stream.of(edge, edge.reversed())).toList());
     assertEquals(
-        Map.of(
-            "cc",
-            IntStream.range(0, vertices)
-                .mapToObj(vertex -> List.of(Value.of(vertex), Value.of(0)))
-                .collect(Collectors.toSet())),
+        Map.of("cc", ids.stream().map(id -> List.of(id, Value.of(0))).collect(Collectors.toSet())),
         query.rows(assertInstanceOf(Next.Done.class, query.run(program, 0))));
     return query.joined;
   }
@@ -134,6 +160,10 @@ class PlannedComponentsTest {
     int vertices = 20 + random.nextInt(150);
     List<List<Value>> edges = pairs(random, vertices * 2 / 3, vertices, id);
     edges.addAll(pairs(random, random.nextInt(3) * 2 * vertices, vertices * 2 / 3, id));
+    if (random.nextInt(3) == 0) {
+      // All in both directions, or all but one.
+      edges.addAll(edges.stream().skip(random.nextInt(2)).map(List::reversed).toList());
+    }
     String text = text(rules, symbols ? "symbol" : "number", random.nextBoolean() ? "min" : "max");
     Program program = Compiler.compile(Example.FILE, text);
     Map<String, List<List<Value>>> inputs =
@@ -157,6 +187,6 @@ class PlannedComponentsTest {
   }
 
   private static String text(String rules, String type, String mark) {
-    return DECLARATIONS.replace("TYPE", type).replace("MARK", mark) + rules;
+    return (DECLARATIONS + rules).replace("TYPE", type).replace("MARK", mark).replace("WORSE", mark.equals("min") ? "max" : "min");
   }
 }

@@ -19,7 +19,7 @@ import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /** Proves from the shape of clauses that whenever they derive a pair they derive its reverse. */
-public final class Symmetry {
+final class Symmetry {
   private static final List<Integer> ENDS = List.of(0, 1);
 
   private Symmetry() {}
@@ -29,7 +29,7 @@ public final class Symmetry {
    *
    * @param derivations all the clauses of a relation, if they are known
    */
-  public static boolean holds(
+  static boolean holds(
       List<Clause> pairs, Worklist worklist, Function<String, Optional<List<Clause>>> derivations) {
     List<Set<Goal>> shapes = shapes(pairs);
     if (pairs.stream()

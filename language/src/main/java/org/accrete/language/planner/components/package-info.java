@@ -1,5 +1,5 @@
 /**
  * Label propagation over symmetric links, planned as a search for connected components. Start at
- * {@link Components}.
+ * {@link Recognition}.
  */
 package org.accrete.language.planner.components;

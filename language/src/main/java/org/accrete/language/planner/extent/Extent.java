@@ -1,5 +1,6 @@
 package org.accrete.language.planner.extent;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -68,6 +69,12 @@ public final class Extent {
       combinations *= distinct.computeIfAbsent(column, sketches::distinct);
     }
     return Math.max(1, Math.min((double) rows(), combinations));
+  }
+
+  /** True if two columns have the same values, and perhaps if they have nearly the same. */
+  public boolean haveSameSketch(int column, int other) {
+    List<byte[]> registers = sketches.sketches();
+    return !registers.isEmpty() && Arrays.equals(registers.get(column), registers.get(other));
   }
 
   /** The hashes of the keys that are too large to leave to one partition. */

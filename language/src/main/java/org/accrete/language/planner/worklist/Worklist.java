@@ -72,7 +72,7 @@ private int depth;
     return situation;
   }
 
-  /** When the relation is needed, the definer defines it, or needs whatever that must wait for. */
+  /** When the relation is needed, the definer defines it, needs whatever that must wait for, or names another definer. */
   public void defineLater(String name, Runnable definer) {
     definers.put(name, definer);
   }
@@ -192,8 +192,9 @@ indexes.requested().forEach(stage::build);
     if (table != null) {
       return Optional.of(extentOf(name, table));
     }
-    if (!groups.containsKey(name)) {
-      Objects.requireNonNull(definers.get(name), name).run();
+    for (Runnable done = null; !groups.containsKey(name) && !definerOf(name).equals(done); ) {
+      done = definerOf(name);
+      done.run();
     }
     List<Definition> group = groups.get(name);
     if (group == null) {
@@ -226,6 +227,10 @@ indexes.requested().forEach(stage::build);
       job.wanted().add(name);
     }
     return view;
+  }
+
+  private Runnable definerOf(String name) {
+    return Objects.requireNonNull(definers.get(name), name);
   }
 
   private Job job(List<Definition> group, List<String> read) {

@@ -1,0 +1,124 @@
+package org.accrete.language.planner.components;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Expressions;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.clause.Variables;
+import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.extent.Feed;
+import org.accrete.language.planner.worklist.Simplifier;
+import org.accrete.language.planner.worklist.Worklist;
+import org.accrete.language.program.Operator;
+
+/**
+ * Conditions that all of a propagation's links put on one end alone, as in "no label enters a
+ * blocked vertex". They spoil symmetry, but only at the first and the last link of a path: every
+ * vertex in between passes both gates, and among such vertices the links are symmetric again.
+ *
+ * @param links the clauses with their gates
+ * @param exit what a link's source must satisfy, with {@link #end} for the vertex
+ * @param entry the same for its target
+ */
+record Gates(List<Clause> links, List<Goal> exit, List<Goal> entry) {
+  static Optional<Gates> of(Propagation propagation) {
+    List<Clause> links = propagation.links().stream().map(Simplifier::withoutUnusedColumns).toList();
+    Gates gates = new Gates(links, gate(links.getFirst(), 0), gate(links.getFirst(), 1));
+    boolean agree =
+        links.stream()
+            .allMatch(link ->
+                Set.copyOf(gate(link, 0)).equals(Set.copyOf(gates.exit))
+                    && Set.copyOf(gate(link, 1)).equals(Set.copyOf(gates.entry)));
+    boolean bindEnds =
+        gates.open().stream()
+            .allMatch(link ->
+                link.atoms().stream()
+                    .anyMatch(atom -> atom.variables().containsAll(link.head().variables())) && Goal.evaluable(link.body()).size() == link.body().size());
+    return Optional.of(gates).filter(_ -> agree && bindEnds && propagation.passesLabelsUnchanged());
+  }
+
+  /** The links without the gates. */
+  List<Clause> open() {
+    return links.stream()
+        .map(link ->
+            link.with(
+                link.head(),
+                Lists.without(link.body(), Lists.concat(at(exit, link, 0), at(entry, link, 1)))))
+        .toList();
+  }
+
+  /** The links whose ends both pass both gates. */
+  List<Clause> inner() {
+    return links.stream()
+        .map(link ->
+            link.with(
+                link.head(),
+                Lists.concat(link.body(), Lists.concat(at(entry, link, 0), at(exit, link, 1)))))
+        .toList();
+  }
+
+  /** Takes labels one link on, from the vertices that none can enter. */
+  List<Clause> firstHop(String head, String labels, Type labelType) {
+    return hop(head, labels, labelType, entry, 0);
+  }
+
+  /** Takes labels one link on, to the vertices that none can leave. */
+  List<Clause> lastHop(String head, String labels, Type labelType) {
+    return hop(head, labels, labelType, exit, 1);
+  }
+
+  private List<Clause> hop(String head, String labels, Type labelType, List<Goal> failed, int end) {
+    List<Clause> clauses = new ArrayList<>();
+    for (Clause link : links) {
+      Register label = link.variables().named("label", labelType);
+      for (Goal condition : at(failed, link, end)) {
+        List<Goal> more = List.of(Goal.match(labels, link.head().at(0), label), not(condition));
+        clauses.add(
+            link.with(Atom.of(head, link.head().at(1), label), Lists.concat(link.body(), more)));
+      }
+    }
+    return clauses;
+  }
+
+  private static List<Goal> gate(Clause link, int column) {
+    Register vertex = link.head().at(column);
+    return link.body().stream()
+        .filter(goal -> goal.relation().isPresent() || goal instanceof Goal.Test)
+        .filter(goal -> !goal.canFault() && Set.copyOf(goal.variables()).equals(Set.of(vertex)))
+        .map(goal -> goal.rename(_ -> end(vertex.type())))
+        .toList();
+  }
+
+  private static Register end(Type type) {
+    return new Register(-1, type);
+  }
+
+  private static List<Goal> at(List<Goal> gate, Clause link, int column) {
+    return gate.stream().map(goal -> goal.rename(_ -> link.head().at(column))).toList();
+  }
+
+  private static Goal not(Goal condition) {
+    return switch (condition) {
+      case Goal.Match(Atom atom) -> new Goal.Absent(atom);
+      case Goal.Absent(Atom atom) -> new Goal.Match(atom);
+      case Goal.Test(Expression test) -> new Goal.Test(Expressions.numeric(Operator.EQUAL, test, 0));
+      case Goal.Define _, Goal.Range _ -> throw new IllegalArgumentException("not a condition");
+    };
+  }
+}

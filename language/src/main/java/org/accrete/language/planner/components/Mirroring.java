@@ -1,0 +1,82 @@
+package org.accrete.language.planner.components;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.HashSet;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Expression;
+import org.accrete.language.plan.Expression.Register;
+import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
+import org.accrete.language.planner.clause.Atom;
+import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Expressions;
+import org.accrete.language.planner.clause.Goal;
+import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.clause.Variables;
+import org.accrete.language.planner.extent.Extent;
+import org.accrete.language.planner.extent.Feed;
+import org.accrete.language.planner.worklist.Simplifier;
+import org.accrete.language.planner.worklist.Worklist;
+import org.accrete.language.program.Operator;
+
+/**
+ * Finds out whether stored links happen to be there in both directions, which no rule can show. The
+ * sketches rule most directed graphs out for nothing, and a sample the rest. The verdict is kept.
+ */
+record Mirroring(Worklist worklist, Extent links) {
+  private static final long SAMPLE_ONE_IN = 1024;
+
+  /** Whether both columns seem to hold the same vertices. */
+  boolean isPossible() {
+    return links.isShared() && links.haveSameSketch(0, 1);
+  }
+
+  /** Empty until it is known. */
+  Optional<Boolean> holds() {
+    Variables variables = new Variables();
+    List<Register> ends = variables.fresh(links.types());
+    List<Expression> unordered =
+        List.of(Operator.MIN, Operator.MAX).stream()
+            .<Expression>map(each -> new Expression.Apply(each, List.copyOf(ends), links.types().getFirst()))
+            .toList();
+    String sample =
+        keep(
+            new Clause(
+                Clause.NO_RULE,
+                variables,
+                Atom.of(links.identity() + ".sample", ends),
+                List.of(
+                    new Goal.Match(Atom.of(links.name(), ends)),
+                    Goal.oneIn(SAMPLE_ONE_IN, unordered))));
+    return isMirrored(sample, "one_way_in_sample")
+        .flatMap(likely -> likely ? isMirrored(links.name(), "one_way") : Optional.of(false));
+  }
+
+  private Optional<Boolean> isMirrored(String pairs, String purpose) {
+    Variables variables = new Variables();
+    List<Register> ends = variables.fresh(links.types());
+    Register found = variables.fresh(Type.NUMBER);
+    Clause oneWay =
+        new Clause(
+            Clause.NO_RULE,
+            variables,
+            Atom.of(links.identity() + "." + purpose, found),
+            List.of(
+                new Goal.Match(Atom.of(pairs, ends)),
+                new Goal.Absent(Atom.of(pairs, ends.reversed())),
+                new Goal.Define(found, Expressions.number(1))));
+    return worklist.need(keep(oneWay)).map(extent -> extent.rows() == 0);
+  }
+
+  private String keep(Clause clause) {
+    return worklist.define(Definition.of(Merge.SET, List.of(clause)).kept(links.sources()));
+  }
+}
