@@ -98,7 +98,7 @@ public final class Forest implements Feed, AutoCloseable {
     long[][] columns = scratch.columns(Math.max(tail, head) + 1);
     int limit = (int) Math.min(scratch.vectorRows, plotEnd() / 2 - nextLink);
     int count = links.get(feed).read(from, limit, columns);
-    into.unite(columns[tail], columns[head], count, plotEnd() / 2 - nextLink);
+    into.unite(columns[tail], columns[head], count);
     nextLink += count;
     return count;
   }

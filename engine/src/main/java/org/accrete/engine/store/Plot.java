@@ -1,9 +1,11 @@
 package org.accrete.engine.store;
 
 import org.accrete.base.columns.Selection;
+import java.util.List;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.memory.Span;
+import org.accrete.base.table.Key;
 import org.accrete.language.plan.Store;
 
 /**
@@ -17,7 +19,7 @@ final class Plot implements AutoCloseable {
   private final int sign;
   private final Ranking ranking;
   private final Rows vertices;
-  private final Numbering numbering;
+  private final KeyIndex index;
   private final Span parents;
 
   /** By the number of a tree's root, its best vertex. */
@@ -25,7 +27,6 @@ final class Plot implements AutoCloseable {
 
   private final int[] tails;
   private final int[] heads;
-  private int newVertices;
   private int named;
 
   Plot(Type type, Store.Merge order, Scratch scratch) {
@@ -34,7 +35,7 @@ final class Plot implements AutoCloseable {
     sign = order == Store.Merge.MIN ? 1 : -1;
     ranking = Ranking.of(type, order);
     vertices = new Rows(scratch.memory, 1);
-    numbering = new Numbering(vertices, scratch);
+    index = new KeyIndex(vertices, Key.leading(List.of(type), 1), scratch);
     parents = new Span(scratch.memory);
     names = new Span(scratch.memory);
     tails = new int[scratch.vectorRows];
@@ -45,17 +46,16 @@ final class Plot implements AutoCloseable {
     return vertices.size();
   }
 
-  void unite(long[] from, long[] to, int count, long linksLeft) {
+  void unite(long[] from, long[] to, int count) {
     int known = size();
-    numbering.reserve(2 * count, known + linksLeft * newVertices / scratch.vectorRows);
-    numbering.number(from, count, tails);
-    numbering.number(to, count, heads);
-    newVertices = size() - known;
+    index.findOrAdd(new long[][] {from}, count, tails);
+    index.findOrAdd(new long[][] {to}, count, heads);
     parents.reserveInts(size());
     for (int vertex = known; vertex < size(); vertex++) {
       parents.setInt(vertex, vertex);
     }
-    long[] apart = scratch.doubts;
+    // This pass has no branches, so its cache misses overlap.
+long[] apart = scratch.doubts;
     for (int i = 0; i < count; i++) {
       apart[i] = parents.getInt(tails[i]) ^ parents.getInt(heads[i]);
     }
@@ -83,7 +83,7 @@ final class Plot implements AutoCloseable {
   /** Takes a vector of vertices to their roots, and says how many: none if all are there. */
   int nameSome() {
     int count = Math.min(scratch.vectorRows, size() - named);
-    numbering.close();
+    index.close();
     names.reserve(size());
     vertices.read(0, named, count, scratch.values);
     for (int i = 0; i < count; i++, named++) {
@@ -114,7 +114,7 @@ final class Plot implements AutoCloseable {
   @Override
   public void close() {
     vertices.close();
-    numbering.close();
+    index.close();
     parents.close();
     names.close();
   }
