@@ -1,5 +1,8 @@
 package org.accrete.control.data;
 
+import org.accrete.control.message.Request;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.accrete.control.api.Provenance;
 import java.util.Arrays;
 import java.util.Collections;
@@ -18,7 +21,10 @@ import org.accrete.control.state.Seats;
 
 /** One table of an open load. A new leader rebuilds it from the committed blocks. */
 final class Intake {
+  private static final double SLACK = 1.05;
+
   private final long table;
+  private final long[] rowsByPartition;
   private final int[] blocksByPartition;
   private final Map<Integer, Integer> partitionByBlock = new HashMap<>();
   private final Map<Long, Integer> partitionByStretch = new HashMap<>();
@@ -29,6 +35,7 @@ private final Map<Integer, Part> parts = new TreeMap<>();
   Intake(long table, int partitions, List<Block> committed) {
     this.table = table;
     this.blocksByPartition = new int[partitions];
+this.rowsByPartition = new long[partitions];
     committed.forEach(this::add);
   }
 
@@ -48,7 +55,7 @@ private final Map<Integer, Part> parts = new TreeMap<>();
   Block add(Block block) {
     Part part = block.part();
     parts.put(part.ordinal(), part);
-    assign(part.ordinal(), part.partition());
+    assign(part.ordinal(), part.partition(), part.rows());
     int offered = statistics.sample().size() + block.statistics().sample().size();
     statistics = statistics.plus(block.statistics());
     if (statistics.sample().size() < offered) {
@@ -57,32 +64,36 @@ private final Map<Integer, Part> parts = new TreeMap<>();
     return new Block(part, block.statistics().upTo(highestTicket));
   }
 
-  Reply.Slot slot(int block, Provenance provenance, NodeId gateway, Roster roster) {
-    Integer partition = partitionByBlock.get(block);
+  Reply.Slot slot(Request.PlaceBlock block, NodeId gateway, Roster roster) {
+    Integer partition = partitionByBlock.get(block.block());
     if (partition == null) {
-      partition = beside(provenance, gateway, roster.placement());
-      assign(block, partition);
+      partition = beside(block, gateway, roster.placement());
+      assign(block.block(), partition, block.rows());
     }
     return new Reply.Slot(table, partition, highestTicket, roster.holdersMark(partition));
   }
 
   /**
-   * The input is cut into a stretch of splits for each partition. A block joins the others of its
-   * stretch, unless their partition is far ahead because the splits differ in size.
+   * The input is cut into a stretch of splits for each partition, and a block joins the others of
+   * its stretch. A stretch that outgrows a fair share of the rows goes on in the emptiest
+   * partition. Clients send the stretches abreast, so the first blocks foretell that share.
    */
-  private int beside(Provenance provenance, NodeId gateway, List<Seats> placement) {
-    int partitions = blocksByPartition.length;
+  private int beside(Request.PlaceBlock block, NodeId gateway, List<Seats> placement) {
+    int partitions = rowsByPartition.length;
+    Provenance provenance = block.provenance();
     if (provenance.splits() <= partitions) {
       return choose(gateway, placement);
     }
     long stretch = (long) provenance.split() * partitions / provenance.splits();
-    int lead = Math.ceilDiv(provenance.splits(), partitions);
-    int fewest = Arrays.stream(blocksByPartition).min().orElseThrow();
+    double growth = Math.max(1, (double) provenance.splits() / (partitionByBlock.size() + 1));
+    double share = growth * (LongStream.of(rowsByPartition).sum() + block.rows()) / partitions;
     Integer partition = partitionByStretch.get(stretch);
-    if (partition == null || blocksByPartition[partition] > fewest + lead) {
+    if (partition == null && Arrays.stream(blocksByPartition).anyMatch(blocks -> blocks == 0)) {
       partition = choose(gateway, placement);
-      partitionByStretch.put(stretch, partition);
+    } else if (partition == null || rowsByPartition[partition] + block.rows() / 2 > share * SLACK) {
+      partition = IntStream.range(0, partitions).boxed().min(Comparator.comparingLong(each -> rowsByPartition[each])).orElseThrow();
     }
+    partitionByStretch.put(stretch, partition);
     return partition;
   }
 
@@ -100,9 +111,10 @@ private final Map<Integer, Part> parts = new TreeMap<>();
     return Collections.min(placement, emptiest).partition();
   }
 
-  private void assign(int block, int partition) {
+  private void assign(int block, int partition, long rows) {
     if (partitionByBlock.putIfAbsent(block, partition) == null) {
       blocksByPartition[partition]++;
+rowsByPartition[partition] += rows;
     }
   }
 }

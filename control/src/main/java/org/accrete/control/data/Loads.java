@@ -100,7 +100,7 @@ public final class Loads {
     long table = load.id() + index;
     return has(load, table, request.block())
         ? new Reply.Done()
-        : intake(table).slot(request.block(), request.provenance(), gateway, state.roster());
+        : intake(table).slot(request, gateway, state.roster());
   }
 
   public void record(Request.RecordBlock request) {

@@ -71,7 +71,7 @@ public final class Gateway implements Service {
   public CompletableFuture<Void> putBlock(
       Caller caller, long load, String relation, int block, Provenance provenance, RowBlock rows) {
     return uploads
-        .put(new Request.PlaceBlock(caller, load, relation, block, provenance, rows.types()), rows)
+        .put(new Request.PlaceBlock(caller, load, relation, block, provenance, rows.types(), rows.rows()), rows)
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)))
         .thenAccept(_ -> {});
   }

@@ -19,7 +19,7 @@ public sealed interface Request {
   record BeginLoad(Caller caller, LoadRequest load) implements Request {}
 
   /** Asks in which partition a block is to be stored. */
-  record PlaceBlock(Caller caller, long load, String relation, int block, Provenance provenance, List<Type> types)
+  record PlaceBlock(Caller caller, long load, String relation, int block, Provenance provenance, List<Type> types, long rows)
       implements Request {}
 
   /** Says that the block is on disk. */

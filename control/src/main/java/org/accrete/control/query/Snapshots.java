@@ -134,9 +134,9 @@ final class Snapshots {
     boolean hasOutputs = false;
     for (int index = 0; index < stage.plan().stores().size(); index++) {
       Seal.Role role = stage.plan().stores().get(index).seal().map(Seal::role).orElse(null);
-      if (role instanceof Seal.Output(String relation)) {
+      if (role instanceof Seal.Shown shown) {
         hasOutputs = true;
-        Showing.Latest latest = showing.latest().get(relation);
+        Showing.Latest latest = showing.latest().get(shown.relation());
         if (latest != null && (latest.stage() != stage.id() || !isAtHand(latest.table()))) {
           return Optional.empty();
         } else if (latest != null) {

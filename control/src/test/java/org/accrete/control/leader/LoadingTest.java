@@ -47,7 +47,7 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
     Reply.Slot slot =
-        cluster.ask(new Request.PlaceBlock(ADA, load, "edge", 0, Provenance.UNKNOWN, types), Reply.Slot.class);
+        cluster.ask(new Request.PlaceBlock(ADA, load, "edge", 0, Provenance.UNKNOWN, types, 1), Reply.Slot.class);
     Part part = new Part(slot.table(), slot.partition(), 0, 1, 100, 0);
     List<NodeId> holders = cluster.state().roster().placement().get(slot.partition()).holders();
     Identity was = cluster.state().roster().findLive(holders.getLast()).orElseThrow().identity();

@@ -80,9 +80,12 @@ public final class Blueprint {
   public boolean isOnePass() {
     return plan.pipelines().stream()
         .allMatch(pipeline ->
-            !(pipeline.source() instanceof Source.Fired)
-                && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance));
-  }
+            !recurs(pipeline.source()) && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance)); }
+
+/** Links that meet in a store are only passed on to another. */
+private boolean recurs(Source source) {
+  return source instanceof Source.Fired fired && plan.stores().get(fired.store()).merge() != Store.Merge.LINK;
+}
 
   /** Whether the order in which facts fire decides how many of them there are. */
   public boolean firesBestFirst() {

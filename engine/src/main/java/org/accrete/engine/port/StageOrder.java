@@ -28,7 +28,7 @@ public record StageOrder(
     Optional<Snapshot> snapshot) {
 
   /**
-   * A request to write what the {@code Seal.Output} stores hold now, each merged with its previous
+   * A request to write what the {@code Seal.Shown} stores hold now, each merged with its previous
    * snapshot so that nothing shown before can be taken back.
    *
    * @param firstTable store i is written as table {@code firstTable + i}; also names the request

@@ -93,7 +93,7 @@ public final class Sealing {
   }
 
   private static boolean isShown(Seal seal) {
-    return seal.role() instanceof Seal.Output && seal.reduction().isEmpty();
+    return seal.role() instanceof Seal.Shown && seal.reduction().isEmpty();
   }
 
   private void start(int store, Supplier<CompletableFuture<Written>> recipe) {

@@ -75,8 +75,7 @@ public final class Forest implements Feed, AutoCloseable {
   private Plot plotAt(long start) {
     if (plot == null || plotStart != start) {
       close();
-      plot = new Plot(source.type(), source.order(), scratch);
-      plotStart = start;
+      plotStart = start; plot = new Plot(source.type(), source.order(), (int) (plotEnd() - start) / 2, scratch);
       nextLink = start / 2;
     }
     return plot;

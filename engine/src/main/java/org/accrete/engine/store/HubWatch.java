@@ -51,8 +51,8 @@ public final class HubWatch {
         switch (store.merge()) {
           case COUNT -> width;
           case SET -> fires ? width : 0;
-          case MIN, MAX, TOTAL, FIRST -> fires ? width - 1 : 0;
-          case COLLECT -> 0;
+          case MIN, MAX, TOTAL -> fires ? width - 1 : 0;
+          case COLLECT, LINK -> 0;
         };
     return route
         .filter(each -> each.key().size() < spreadable)

@@ -47,9 +47,7 @@ final class KeyIndex implements AutoCloseable {
    * where they first appeared.
    */
   int findOrAdd(long[][] keys, int count, int[] found) {
-    if (rows.size() + count > limit) {
-      grow(rows.size() + count);
-    }
+    reserve(rows.size() + count);
     int[] chosen = scratch.chosen;
     int unsettled = findLikely(keys, count, found);
     int known = rows.size();
@@ -72,7 +70,10 @@ final class KeyIndex implements AutoCloseable {
     return added;
   }
 
-  /** Gives each key's row, or {@link #ABSENT}. */
+  /** Makes room for this many rows in all. */
+void reserve(int needed) { if (needed > limit) { grow(needed); } }
+
+/** Gives each key's row, or {@link #ABSENT}. */
   void find(long[][] keys, int count, int[] found) {
     if (mask < 0) {
       grow(0);

@@ -1,5 +1,6 @@
 package org.accrete.engine.store;
 
+import org.accrete.base.memory.MemoryExhausted;
 import org.accrete.base.columns.Selection;
 import java.util.List;
 import org.accrete.base.columns.Type;
@@ -29,7 +30,7 @@ final class Plot implements AutoCloseable {
   private final int[] heads;
   private int named;
 
-  Plot(Type type, Store.Merge order, Scratch scratch) {
+  Plot(Type type, Store.Merge order, int links, Scratch scratch) {
     this.scratch = scratch;
     symbolic = type == Type.SYMBOL;
     sign = order == Store.Merge.MIN ? 1 : -1;
@@ -40,6 +41,7 @@ final class Plot implements AutoCloseable {
     names = new Span(scratch.memory);
     tails = new int[scratch.vectorRows];
     heads = new int[scratch.vectorRows];
+try { index.reserve(links); parents.reserveInts(links); } catch (MemoryExhausted e) { close(); throw e; }
   }
 
   int size() {

@@ -16,11 +16,20 @@ public record Seal(String name, List<Integer> key, Role role, Optional<Reduction
   /** What the table is for. */
   public sealed interface Role {}
 
+  /** A role whose rows snapshots show. */
+  public sealed interface Shown extends Role { String relation(); }
+
   /** Lives as long as its query, and has full statistics. */
   public record Working() implements Role {}
 
   /** As {@link Working}, and its rows so far are an output relation's, so snapshots show them. */
-  public record Output(String relation) implements Role {}
+  public record Output(String relation) implements Shown {}
+
+  /**
+   * As {@link Working}, and each value that a key ever has is one that the output relation will
+   * better or keep. Snapshots show these until the relation is sealed.
+   */
+  public record Preview(String relation, Store.Merge merge) implements Shown {}
 
   /** Derived from data set tables alone: kept for all queries until one of those is dropped. */
   public record Kept(List<Long> sources) implements Role {}

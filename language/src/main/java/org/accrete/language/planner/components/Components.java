@@ -45,7 +45,7 @@ final class Components {
       return;
     }
     Optional<Giant> giant =
-        isWhole && isThinlySpread(links)
+        isWhole && (links.isShared() || isThinlySpread(links))
             ? Giant.suspected(worklist, problem, links)
             : Optional.empty();
     Optional<Boolean> isLarge = giant.isPresent() ? giant.get().isLarge() : Optional.of(false);

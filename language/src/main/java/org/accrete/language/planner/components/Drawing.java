@@ -26,10 +26,10 @@ record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type la
   static final int TEST = 3;
   private static final List<String> NAMES = List.of("vertex", "parent", "label", "test");
 
-  /** Adds a store that is sealed with one column as its key, unless its table is there already. */
-  int store(Shape shape, Store.Merge merge, Route route, int key, long rows) {
+  /** Adds a store that is sealed, unless its table is there already. */
+  int store(Shape shape, Store.Merge merge, Route route, List<Integer> key, long rows) {
     Optional<Seal> seal =
-        Optional.of(new Seal(shape.name(), List.of(key), shape.role(), Optional.empty()))
+        Optional.of(new Seal(shape.name(), key, shape.role(), Optional.empty()))
             .filter(_ -> !situation.sealed().containsKey(shape.name()));
     return stage.add(
         new Store(StageBuilder.shown(shape.name()), shape.types(), merge, route, List.of(), seal),
@@ -37,7 +37,7 @@ record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type la
   }
 
   /** What a store is to become. */
-  record Shape(String name, List<Type> types, Seal.Role role) {}
+  record Shape(String name, List<Type> types, Seal.Role role) { Shape as(Seal.Role newRole) { return new Shape(name, types, newRole); } }
 
   Shape links(String name) {
     return new Shape(name, List.of(vertexType, vertexType), new Seal.Working());

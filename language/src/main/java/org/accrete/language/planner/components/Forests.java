@@ -1,5 +1,6 @@
 package org.accrete.language.planner.components;
 
+import org.accrete.language.plan.Seal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.language.planner.components.Drawing.LABEL;
 import static org.accrete.language.planner.components.Drawing.PARENT;
@@ -44,7 +45,8 @@ import org.accrete.language.program.Operator;
  * that depend on either are named after the tables that they were made from.
  */
 final class Forests {
-  private static final Route BY_VERTEX = new Route.Hashed(List.of(0));
+  private static final List<Integer> FIRST = List.of(0);
+  private static final Route BY_VERTEX = new Route.Hashed(FIRST);
 
   private final Worklist worklist;
   private final Labelling problem;
@@ -78,15 +80,16 @@ final class Forests {
 
   private void unite(Drawing drawing) {
     long rows = (long) links.distinct(List.of(0));
-    int memberStore = drawing.store(drawing.links(members), Merge.LINK, BY_VERTEX, 0, rows);
-    int parentStore = drawing.store(drawing.links(parents), Merge.LINK, BY_VERTEX, 0, rows);
+    List<Integer> key = problem.seeds().isPresent() ? FIRST : List.of();
+int memberStore = drawing.store(drawing.links(members).as(roleOfMembers()), Merge.LINK, BY_VERTEX, key, rows);
+    int parentStore = drawing.store(drawing.links(parents), Merge.LINK, BY_VERTEX, FIRST, rows);
     List<Binding> both = into(VERTEX, PARENT);
     List<Step> steps = new ArrayList<>(List.of(emit(memberStore, VERTEX, PARENT)));
     if (problem.seeds().isEmpty()) {
       steps.add(
           new Step.Filter(
               Expressions.numeric(Operator.EQUAL, drawing.vertex(VERTEX), drawing.vertex(PARENT))));
-      int store = drawing.store(drawing.links(trees), Merge.COLLECT, BY_VERTEX, 0, rows);
+      int store = drawing.store(drawing.links(trees), Merge.COLLECT, BY_VERTEX, FIRST, rows);
       steps.add(emit(store, VERTEX, PARENT));
     }
     drawing.pipe(
@@ -101,7 +104,12 @@ final class Forests {
     drawing.pipe(new Source.Fired(parentStore, both), emit(parentStore, VERTEX, PARENT));
   }
 
-  /** The most links that are united in one piece. */
+  /** Where vertices are their own seeds, the name of a tree is a label of all its members. */
+private Seal.Role roleOfMembers() {
+  return problem.seeds().isEmpty() && problem.labels().role() instanceof Seal.Output(String relation) ? new Seal.Preview(relation, problem.labels().merge()) : new Seal.Working();
+}
+
+/** The most links that are united in one piece. */
   static int plotLinks(Worklist worklist) {
     return Math.clamp(worklist.situation().thresholds().propagatedEdges() * 512, 8, 1 << 23);
   }
@@ -129,7 +137,7 @@ final class Forests {
   /** A tree with many children or members is a hub: its label will go to every partition. */
   private void climb(Drawing drawing, Extent seeds, String best, String children) {
     Merge merge = problem.labels().merge();
-    int bestStore = drawing.store(drawing.labels(best), merge, BY_VERTEX, 0, seeds.rows());
+    int bestStore = drawing.store(drawing.labels(best), merge, BY_VERTEX, FIRST, seeds.rows());
     drawing.pipe(seeds, into(VERTEX, LABEL), emit(bestStore, VERTEX, LABEL));
     drawing.pipe(
         new Source.Fired(bestStore, into(VERTEX, LABEL)),
@@ -143,13 +151,13 @@ final class Forests {
             .toList();
     Route route = new Route.Sliced(List.of(1), hubs, List.of(0));
     long rows = extent(parents).rows();
-    int childStore = drawing.store(drawing.links(children), Merge.COLLECT, route, 1, rows);
+    int childStore = drawing.store(drawing.links(children), Merge.COLLECT, route, List.of(1), rows);
     drawing.pipe(extent(parents), into(VERTEX, PARENT), emit(childStore, VERTEX, PARENT));
   }
 
   private void descend(Drawing drawing, String best, String children) {
-    Route route = new Route.Sliced(List.of(0), hubsOf(children), List.of());
-    int store = drawing.store(drawing.labels(treeLabels), Merge.SET, route, 0, extent(best).rows());
+    Route route = new Route.Sliced(FIRST, hubsOf(children), List.of());
+    int store = drawing.store(drawing.labels(treeLabels), Merge.SET, route, FIRST, extent(best).rows());
     drawing.pipe(
         extent(best),
         into(VERTEX, LABEL),
@@ -163,10 +171,9 @@ final class Forests {
   }
 
   private void labelMembers(Drawing drawing, List<String> loners) {
-    Drawing.Shape shape =
-        new Drawing.Shape(
-            problem.labels().name(), problem.labels().types(), problem.labels().role());
-    int store = drawing.store(shape, Merge.COLLECT, BY_VERTEX, 0, extent(members).rows());
+    Drawing.Shape shape = drawing.labels(problem.labels().name()).as(problem.labels().role());
+boolean any = Boolean.getBoolean("anywhere");
+int store = drawing.store(shape, Merge.COLLECT, any ? new Route.Anywhere() : BY_VERTEX, any ? List.of() : FIRST, extent(members).rows());
     drawing.pipe(
         extent(members),
         into(VERTEX, PARENT),
