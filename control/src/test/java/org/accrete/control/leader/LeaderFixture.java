@@ -170,8 +170,10 @@ final class LeaderFixture implements Consensus {
   }
 
   /** Stores a block, unless the leader has it already. */
-  void putBlock(long load, int block, long rows) {
-    Request place = new Request.PlaceBlock(ADA, load, "edge", block, Provenance.UNKNOWN, EDGE.types(), rows);
+  void putBlock(long load, int block, long rows) { putBlock(load, block, Provenance.UNKNOWN, rows); }
+
+void putBlock(long load, int block, Provenance provenance, long rows) {
+    Request place = new Request.PlaceBlock(ADA, load, "edge", block, provenance, EDGE.types(), rows);
     if (ask(place, Reply.class) instanceof Reply.Slot slot) {
       Part part = new Part(slot.table(), slot.partition(), block, rows, 100, 0);
       List<NodeId> holders = state().roster().placement().get(slot.partition()).holders();

@@ -1,5 +1,7 @@
 package org.accrete.control.leader;
 
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import org.accrete.control.api.Provenance;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
@@ -72,7 +74,22 @@ class LoadingTest {
   }
 
   @Test
-  void blocksSpreadEvenlyThoughOneNodeTakesThemAll() {
+void neighbouringSplitsStayTogetherAsFarAsBalanceAllows() {
+  long load = cluster.beginLoad("sky", false);
+  for (int turn = 0; turn < 80; turn++) {
+    int split = turn % 4 * 20 + turn / 4;
+    cluster.putBlock(load, split, new Provenance(split, 80), split < 20 ? 300 : 100);
+  }
+  commit(load, 80);
+  List<Part> parts = cluster.state().parts(load);
+  long[] rows = new long[4];
+  parts.forEach(part -> rows[part.partition()] += part.rows());
+  assertTrue(LongStream.of(rows).allMatch(each -> each <= 3_600), Arrays.toString(rows));
+  long breaks = IntStream.range(1, 80).filter(at -> parts.get(at).partition() != parts.get(at - 1).partition()).count();
+  assertTrue(breaks <= 16, breaks + " breaks");
+}
+
+@Test void blocksSpreadEvenlyThoughOneNodeTakesThemAll() {
     long load = cluster.beginLoad("sky", false);
     IntStream.range(0, 8).forEach(block -> cluster.putBlock(load, 4 * block, 1));
     commit(load, 8);

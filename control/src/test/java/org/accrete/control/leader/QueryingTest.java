@@ -236,12 +236,12 @@ class QueryingTest {
     long query = submit(ADA, request(REACH));
     outputStage(query);
     Answer first = snapshot(query, List.of());
-    long shown = first.relations().getFirst().parts().getFirst().table();
+    long shown = shownTable(first);
     cluster.replaceLeader();
     Answer second = snapshot(query, List.of(shown));
     assertFalse(second.complete());
     assertTrue(second.sequence() > first.sequence());
-    cluster.unavailable.add(second.relations().getFirst().parts().getFirst().table());
+    cluster.unavailable.add(shownTable(second));
     cluster.pass(50);
     assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(new Request.TakeSnapshot(query)).kind());
     finish(query);
@@ -250,11 +250,32 @@ class QueryingTest {
   }
 
   @Test
-  void aSnapshotOutlastsTheAbsenceOfItsHoldersAndGoesAfterTwoMinutes() {
+void aSealedPreviewIsShownUnlessASnapshotOfItWas() {
+  String components = """
+      .decl edge(x: number, y: number) .input edge
+      .decl cc(x: number, min label: number) .output cc
+      cc(x, x), cc(y, y) :- edge(x, y).
+      cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)).
+      """;
+  for (boolean shownEarly : List.of(false, true)) {
+    long query = submit(ADA, request(components));
+    Stage uniting = outputStage(query);
+    long expected = shownEarly ? shownTable(snapshot(query, List.of())) : uniting.id();
+    seal(uniting);
+    Answer later = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
+    assertFalse(later.complete());
+    assertEquals(expected, shownTable(later));
+    assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+}
+
+private static long shownTable(Answer answer) { return answer.relations().getFirst().parts().getFirst().table(); }
+
+@Test void aSnapshotOutlastsTheAbsenceOfItsHoldersAndGoesAfterTwoMinutes() {
     long query = submit(ADA, request(REACH));
     outputStage(query);
     Answer taken = snapshot(query, List.of());
-    long table = taken.relations().getFirst().parts().getFirst().table();
+    long table = shownTable(taken);
     Request find = new Request.FindSnapshot(query, taken.sequence());
 
     cluster.unavailable.add(table);
@@ -327,7 +348,7 @@ class QueryingTest {
   }
 
   private static boolean isOutput(Seal seal) {
-    return seal.role() instanceof Seal.Output;
+    return seal.role() instanceof Seal.Shown;
   }
 
   private Stage stage(long query) {

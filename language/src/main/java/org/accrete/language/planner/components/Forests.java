@@ -172,8 +172,10 @@ private Seal.Role roleOfMembers() {
 
   private void labelMembers(Drawing drawing, List<String> loners) {
     Drawing.Shape shape = drawing.labels(problem.labels().name()).as(problem.labels().role());
-boolean any = Boolean.getBoolean("anywhere");
-int store = drawing.store(shape, Merge.COLLECT, any ? new Route.Anywhere() : BY_VERTEX, any ? List.of() : FIRST, extent(members).rows());
+// An answer is spared the exchange that would let other rules look its vertices up.
+boolean stays = shape.role() instanceof Seal.Output;
+Route route = stays ? new Route.Anywhere() : BY_VERTEX;
+int store = drawing.store(shape, Merge.COLLECT, route, stays ? List.of() : FIRST, extent(members).rows());
     drawing.pipe(
         extent(members),
         into(VERTEX, PARENT),
