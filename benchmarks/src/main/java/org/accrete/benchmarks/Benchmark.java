@@ -1,6 +1,5 @@
 package org.accrete.benchmarks;
 
-import org.accrete.cli.files.Folders;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import org.accrete.benchmarks.Run.Sort;
 import org.accrete.benchmarks.sharing.Laboratory;
 import org.accrete.benchmarks.sharing.Scenario;
 import org.accrete.cli.Failures;
+import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.Failure;
 import org.accrete.cli.terminal.Terminal;

@@ -1,15 +1,12 @@
 package org.accrete.benchmarks;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.accrete.base.columns.Digest;
 import org.accrete.base.rows.Heading;
 import org.accrete.base.rows.RowSource;
@@ -64,8 +61,6 @@ final class Exchange {
     }
     return answers;
   }
-
-  
 
   private static Answer answer(RowSource source) {
     LongAdder rows = new LongAdder();

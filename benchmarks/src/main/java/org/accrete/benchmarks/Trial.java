@@ -1,6 +1,5 @@
 package org.accrete.benchmarks;
 
-import org.accrete.base.query.QueryState;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -12,6 +11,7 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import org.accrete.base.query.QueryState;
 import org.accrete.benchmarks.Run.Sort;
 import org.accrete.benchmarks.Run.Verdict;
 import org.accrete.cli.terminal.Failure;

@@ -2,12 +2,12 @@ package org.accrete.client;
 
 import static org.accrete.client.Connection.escape;
 
-import org.accrete.base.query.QueryState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.ClusterStatus;
 import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Invitation;

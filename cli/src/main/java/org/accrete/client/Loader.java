@@ -47,7 +47,8 @@ public final class Loader {
     String load =
         begin(sources.stream().map(source -> Schema.of(source.heading())).distinct().toList());
     Lanes lanes = new Lanes(splits.size(), partitions);
-    return finish(load, lanes, Parallel.threads(), job -> send(load, splits.get(job), lanes.of(job)));
+    return finish(
+        load, lanes, Parallel.threads(), job -> send(load, splits.get(job), lanes.of(job)));
   }
 
   /** Has the nodes make synthetic rows. */
@@ -107,7 +108,9 @@ public final class Loader {
     AtomicInteger blocksSent = new AtomicInteger();
     split.read(block -> {
       int number = nextBlock.getAndIncrement();
-      store(Request.postBytes(path + number + provenance, block.encode()), turn + blocksSent.getAndIncrement());
+      store(
+          Request.postBytes(path + number + provenance, block.encode()),
+          turn + blocksSent.getAndIncrement());
     });
   }
 

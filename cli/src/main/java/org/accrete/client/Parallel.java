@@ -39,7 +39,9 @@ public final class Parallel {
           for (int turn; (turn = next.getAndIncrement()) < jobs; ) {
             int number = order[turn];
             try {
-              if (failures.floorKey(number) == null) { job.accept(number); }
+              if (failures.floorKey(number) == null) {
+                job.accept(number);
+              }
             } catch (RuntimeException | Error failure) {
               failures.put(number, failure);
             }

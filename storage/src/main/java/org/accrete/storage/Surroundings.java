@@ -1,11 +1,9 @@
 package org.accrete.storage;
 
-import org.accrete.base.world.Mailbox;
 import java.io.IOException;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.function.Consumer;
 import org.accrete.base.world.Agent;
+import org.accrete.base.world.Mailbox;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;

@@ -1,9 +1,9 @@
 package org.accrete.benchmarks.sharing;
 
-import org.accrete.base.query.QueryState;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.UUID;
+import org.accrete.base.query.QueryState;
 import org.accrete.cli.terminal.Failure;
 import org.accrete.client.Client;
 import org.accrete.cluster.api.Output;

@@ -1,8 +1,8 @@
 package org.accrete.cli.command;
 
-import org.accrete.base.query.QueryState;
 import java.io.IOException;
 import java.util.Set;
+import org.accrete.base.query.QueryState;
 import org.accrete.cli.files.OutputFiles;
 import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.Failure;

@@ -1,12 +1,11 @@
 package org.accrete.cli.command;
 
-import org.accrete.base.query.QueryState;
 import java.io.IOException;
+import org.accrete.base.query.QueryState;
 import org.accrete.cli.files.OutputFiles;
 import org.accrete.cli.terminal.Failure;
 import org.accrete.cli.terminal.Reports;
 import org.accrete.client.Client;
-import org.accrete.cluster.api.QueryStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;

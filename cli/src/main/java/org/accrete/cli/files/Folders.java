@@ -10,7 +10,9 @@ import java.util.stream.Stream;
 public final class Folders {
   private Folders() {}
 
-  /** The folder and all that is in it, each folder before what it holds; nothing if it is absent. */
+  /**
+   * The folder and all that is in it, each folder before what it holds; nothing if it is absent.
+   */
   public static List<Path> tree(Path folder) throws IOException {
     if (!Files.exists(folder)) {
       return List.of();

@@ -1,16 +1,14 @@
 package org.accrete.cli.local;
 
-import org.accrete.cli.files.Folders;
 import java.io.Closeable;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayDeque;
-import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
-import java.util.stream.Stream;
+import org.accrete.cli.files.Folders;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.Client;
 import org.accrete.client.Transport;
@@ -71,6 +69,4 @@ public final class TemporaryCluster implements Closeable {
   private synchronized void onClose(Closeable cleanUp) {
     cleanUps.push(cleanUp);
   }
-
-  
 }

@@ -1,7 +1,7 @@
 package org.accrete.cli.terminal;
 
-import org.accrete.base.query.QueryState;
 import java.util.function.Consumer;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.QueryStatus;
 
 /** Shows a query's progress. Changes of state and faults get lines that stay on the screen. */

@@ -2,7 +2,6 @@ package org.accrete.cli.terminal;
 
 import static java.util.stream.Collectors.joining;
 
-import org.accrete.base.query.QueryState;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import org.accrete.base.query.QueryState;
 import org.accrete.cluster.api.ClusterStatus;
 import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Output;

@@ -1,6 +1,5 @@
 package org.accrete.cluster.routes;
 
-import org.accrete.control.api.Provenance;
 import static org.accrete.cluster.routes.Futures.await;
 
 import java.util.List;
@@ -13,6 +12,7 @@ import org.accrete.cluster.api.Dataset;
 import org.accrete.cluster.api.Load;
 import org.accrete.cluster.api.Schema;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Provenance;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Service;
 import org.accrete.workloads.Recipe;
@@ -65,8 +65,8 @@ final class LoadRoutes {
     RowBlock rows = RowBlock.decodeInput(request.body(), new Symbols());
     int block = (int) request.number("block", 0, Integer.MAX_VALUE);
     int splits = (int) request.number("splits", 1, Integer.MAX_VALUE);
-int split = (int) request.number("split", 0, Math.max(0, splits - 1));
-store(request, request.text("relation"), block, new Provenance(split, splits), rows);
+    int split = (int) request.number("split", 0, Math.max(0, splits - 1));
+    store(request, request.text("relation"), block, new Provenance(split, splits), rows);
     return new Load.Receipt(1, rows.rows());
   }
 
@@ -86,8 +86,10 @@ store(request, request.text("relation"), block, new Provenance(split, splits), r
     return new Load.Receipt(blocks.get(), rows.get());
   }
 
-  private void store(Request request, String relation, int block, Provenance provenance, RowBlock rows) {
-    await(service.putBlock(request.caller(), request.id("load"), relation, block, provenance, rows));
+  private void store(
+      Request request, String relation, int block, Provenance provenance, RowBlock rows) {
+    await(
+        service.putBlock(request.caller(), request.id("load"), relation, block, provenance, rows));
   }
 
   private Dataset commit(Request request) {

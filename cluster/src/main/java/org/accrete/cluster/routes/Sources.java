@@ -1,6 +1,5 @@
 package org.accrete.cluster.routes;
 
-import org.accrete.control.api.Provenance;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -20,6 +19,7 @@ import org.accrete.base.wire.MalformedMessage;
 import org.accrete.cluster.api.Load;
 import org.accrete.cluster.api.Schema;
 import org.accrete.cluster.security.AllowedFolders;
+import org.accrete.control.api.Provenance;
 import org.accrete.control.api.Refusal;
 import org.accrete.formats.Inputs;
 import org.accrete.language.Compiler;
@@ -54,9 +54,11 @@ final class Sources {
       return source.heading().relation();
     }
 
-    Provenance provenance() { return new Provenance(index, source.splits()); }
+    Provenance provenance() {
+      return new Provenance(index, source.splits());
+    }
 
-void read(Consumer<RowBlock> blocks) {
+    void read(Consumer<RowBlock> blocks) {
       source.read(index, blocks);
     }
   }

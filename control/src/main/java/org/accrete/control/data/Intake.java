@@ -1,9 +1,5 @@
 package org.accrete.control.data;
 
-import org.accrete.control.message.Request;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
-import org.accrete.control.api.Provenance;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
@@ -11,10 +7,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.accrete.base.table.Part;
 import org.accrete.base.table.Statistics;
 import org.accrete.base.world.NodeId;
+import org.accrete.control.api.Provenance;
 import org.accrete.control.message.Reply;
+import org.accrete.control.message.Request;
 import org.accrete.control.state.Block;
 import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
@@ -28,14 +28,14 @@ final class Intake {
   private final int[] blocksByPartition;
   private final Map<Integer, Integer> partitionByBlock = new HashMap<>();
   private final Map<Long, Integer> partitionByStretch = new HashMap<>();
-private final Map<Integer, Part> parts = new TreeMap<>();
+  private final Map<Integer, Part> parts = new TreeMap<>();
   private Statistics statistics = Statistics.EMPTY;
   private long highestTicket = Long.MAX_VALUE;
 
   Intake(long table, int partitions, List<Block> committed) {
     this.table = table;
     this.blocksByPartition = new int[partitions];
-this.rowsByPartition = new long[partitions];
+    this.rowsByPartition = new long[partitions];
     committed.forEach(this::add);
   }
 
@@ -91,7 +91,11 @@ this.rowsByPartition = new long[partitions];
     if (partition == null && Arrays.stream(blocksByPartition).anyMatch(blocks -> blocks == 0)) {
       partition = choose(gateway, placement);
     } else if (partition == null || rowsByPartition[partition] + block.rows() / 2 > share * SLACK) {
-      partition = IntStream.range(0, partitions).boxed().min(Comparator.comparingLong(each -> rowsByPartition[each])).orElseThrow();
+      partition =
+          IntStream.range(0, partitions)
+              .boxed()
+              .min(Comparator.comparingLong(each -> rowsByPartition[each]))
+              .orElseThrow();
     }
     partitionByStretch.put(stretch, partition);
     return partition;
@@ -114,7 +118,7 @@ this.rowsByPartition = new long[partitions];
   private void assign(int block, int partition, long rows) {
     if (partitionByBlock.putIfAbsent(block, partition) == null) {
       blocksByPartition[partition]++;
-rowsByPartition[partition] += rows;
+      rowsByPartition[partition] += rows;
     }
   }
 }

@@ -1,6 +1,5 @@
 package org.accrete.control.gateway;
 
-import org.accrete.control.api.Provenance;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +16,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Provenance;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Refusal;
@@ -71,7 +71,10 @@ public final class Gateway implements Service {
   public CompletableFuture<Void> putBlock(
       Caller caller, long load, String relation, int block, Provenance provenance, RowBlock rows) {
     return uploads
-        .put(new Request.PlaceBlock(caller, load, relation, block, provenance, rows.types(), rows.rows()), rows)
+        .put(
+            new Request.PlaceBlock(
+                caller, load, relation, block, provenance, rows.types(), rows.rows()),
+            rows)
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)))
         .thenAccept(_ -> {});
   }

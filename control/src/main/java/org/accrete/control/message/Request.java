@@ -1,11 +1,11 @@
 package org.accrete.control.message;
 
-import org.accrete.control.api.Provenance;
 import java.util.List;
 import org.accrete.base.columns.Type;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Provenance;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Service;
 import org.accrete.control.state.Block;
@@ -19,7 +19,14 @@ public sealed interface Request {
   record BeginLoad(Caller caller, LoadRequest load) implements Request {}
 
   /** Asks in which partition a block is to be stored. */
-  record PlaceBlock(Caller caller, long load, String relation, int block, Provenance provenance, List<Type> types, long rows)
+  record PlaceBlock(
+      Caller caller,
+      long load,
+      String relation,
+      int block,
+      Provenance provenance,
+      List<Type> types,
+      long rows)
       implements Request {}
 
   /** Says that the block is on disk. */

@@ -96,7 +96,7 @@ final class Admission {
         .filter(table ->
             stage.pipelines().stream()
                 .flatMap(pipeline -> pipeline.source().underlying().stream())
-.anyMatch(source -> source instanceof Source.Scan s && s.table() == table.id()))
+                .anyMatch(source -> source instanceof Source.Scan s && s.table() == table.id()))
         .mapToLong(table -> table.statistics().rows())
         .sum();
   }

@@ -129,11 +129,12 @@ final class Stages {
         new Table(table, store.sealedTypes(), store.route(), seal.key(), written.statistics()),
         written.parts().stream().map(Decisions.Durable::part).toList());
     Showing showing = state.get(Showing.class, stage.query());
-// A sealed preview was not merged with its snapshots, and may be behind them.
-boolean isSealedPreview = seal.role() instanceof Seal.Preview && table == stage.id() + index;
-if (seal.role() instanceof Seal.Shown shown && !(isSealedPreview && showing.latest().containsKey(shown.relation()))) {
-  journal.put(showing.with(shown.relation(), new Showing.Latest(table, stage.id())));
-}
+    // A sealed preview was not merged with its snapshots, and may be behind them.
+    boolean isSealedPreview = seal.role() instanceof Seal.Preview && table == stage.id() + index;
+    if (seal.role() instanceof Seal.Shown shown
+        && !(isSealedPreview && showing.latest().containsKey(shown.relation()))) {
+      journal.put(showing.with(shown.relation(), new Showing.Latest(table, stage.id())));
+    }
     if (!written.parts().stream()
         .allMatch(durable -> state.roster().isWherePlaced(durable.part(), durable.holders()))) {
       journal.put(state.epoch().nextAudit());

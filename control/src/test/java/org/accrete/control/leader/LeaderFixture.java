@@ -1,6 +1,5 @@
 package org.accrete.control.leader;
 
-import org.accrete.control.api.Provenance;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.time.Instant;
@@ -25,6 +24,7 @@ import org.accrete.base.wire.Codec;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Provenance;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.control.membership.Succession;
 import org.accrete.control.message.FileReport;
@@ -170,10 +170,13 @@ final class LeaderFixture implements Consensus {
   }
 
   /** Stores a block, unless the leader has it already. */
-  void putBlock(long load, int block, long rows) { putBlock(load, block, Provenance.UNKNOWN, rows); }
+  void putBlock(long load, int block, long rows) {
+    putBlock(load, block, Provenance.UNKNOWN, rows);
+  }
 
-void putBlock(long load, int block, Provenance provenance, long rows) {
-    Request place = new Request.PlaceBlock(ADA, load, "edge", block, provenance, EDGE.types(), rows);
+  void putBlock(long load, int block, Provenance provenance, long rows) {
+    Request place =
+        new Request.PlaceBlock(ADA, load, "edge", block, provenance, EDGE.types(), rows);
     if (ask(place, Reply.class) instanceof Reply.Slot slot) {
       Part part = new Part(slot.table(), slot.partition(), block, rows, 100, 0);
       List<NodeId> holders = state().roster().placement().get(slot.partition()).holders();

@@ -1,8 +1,5 @@
 package org.accrete.control.leader;
 
-import java.util.stream.LongStream;
-import java.util.Arrays;
-import org.accrete.control.api.Provenance;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -11,9 +8,11 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.accrete.base.columns.Type;
 import org.accrete.base.rows.Heading;
 import org.accrete.base.table.Part;
@@ -21,6 +20,7 @@ import org.accrete.base.table.Statistics;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Provenance;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Reply;
 import org.accrete.control.message.Request;
@@ -49,7 +49,9 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
     Reply.Slot slot =
-        cluster.ask(new Request.PlaceBlock(ADA, load, "edge", 0, Provenance.UNKNOWN, types, 1), Reply.Slot.class);
+        cluster.ask(
+            new Request.PlaceBlock(ADA, load, "edge", 0, Provenance.UNKNOWN, types, 1),
+            Reply.Slot.class);
     Part part = new Part(slot.table(), slot.partition(), 0, 1, 100, 0);
     List<NodeId> holders = cluster.state().roster().placement().get(slot.partition()).holders();
     Identity was = cluster.state().roster().findLive(holders.getLast()).orElseThrow().identity();
@@ -74,22 +76,26 @@ class LoadingTest {
   }
 
   @Test
-void neighbouringSplitsStayTogetherAsFarAsBalanceAllows() {
-  long load = cluster.beginLoad("sky", false);
-  for (int turn = 0; turn < 80; turn++) {
-    int split = turn % 4 * 20 + turn / 4;
-    cluster.putBlock(load, split, new Provenance(split, 80), split < 20 ? 300 : 100);
+  void neighbouringSplitsStayTogetherAsFarAsBalanceAllows() {
+    long load = cluster.beginLoad("sky", false);
+    for (int turn = 0; turn < 80; turn++) {
+      int split = turn % 4 * 20 + turn / 4;
+      cluster.putBlock(load, split, new Provenance(split, 80), split < 20 ? 300 : 100);
+    }
+    commit(load, 80);
+    List<Part> parts = cluster.state().parts(load);
+    long[] rows = new long[4];
+    parts.forEach(part -> rows[part.partition()] += part.rows());
+    assertTrue(LongStream.of(rows).allMatch(each -> each <= 3_600), Arrays.toString(rows));
+    long breaks =
+        IntStream.range(1, 80)
+            .filter(at -> parts.get(at).partition() != parts.get(at - 1).partition())
+            .count();
+    assertTrue(breaks <= 16, breaks + " breaks");
   }
-  commit(load, 80);
-  List<Part> parts = cluster.state().parts(load);
-  long[] rows = new long[4];
-  parts.forEach(part -> rows[part.partition()] += part.rows());
-  assertTrue(LongStream.of(rows).allMatch(each -> each <= 3_600), Arrays.toString(rows));
-  long breaks = IntStream.range(1, 80).filter(at -> parts.get(at).partition() != parts.get(at - 1).partition()).count();
-  assertTrue(breaks <= 16, breaks + " breaks");
-}
 
-@Test void blocksSpreadEvenlyThoughOneNodeTakesThemAll() {
+  @Test
+  void blocksSpreadEvenlyThoughOneNodeTakesThemAll() {
     long load = cluster.beginLoad("sky", false);
     IntStream.range(0, 8).forEach(block -> cluster.putBlock(load, 4 * block, 1));
     commit(load, 8);

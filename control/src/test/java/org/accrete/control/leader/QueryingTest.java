@@ -250,28 +250,32 @@ class QueryingTest {
   }
 
   @Test
-void aSealedPreviewIsShownUnlessASnapshotOfItWas() {
-  String components = """
-      .decl edge(x: number, y: number) .input edge
-      .decl cc(x: number, min label: number) .output cc
-      cc(x, x), cc(y, y) :- edge(x, y).
-      cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)).
-      """;
-  for (boolean shownEarly : List.of(false, true)) {
-    long query = submit(ADA, request(components));
-    Stage uniting = outputStage(query);
-    long expected = shownEarly ? shownTable(snapshot(query, List.of())) : uniting.id();
-    seal(uniting);
-    Answer later = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
-    assertFalse(later.complete());
-    assertEquals(expected, shownTable(later));
-    assertEquals(QueryState.COMPLETE, finish(query).state());
+  void aSealedPreviewIsShownUnlessASnapshotOfItWas() {
+    String components =
+        """
+        .decl edge(x: number, y: number) .input edge
+        .decl cc(x: number, min label: number) .output cc
+        cc(x, x), cc(y, y) :- edge(x, y).
+        cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)).
+        """;
+    for (boolean shownEarly : List.of(false, true)) {
+      long query = submit(ADA, request(components));
+      Stage uniting = outputStage(query);
+      long expected = shownEarly ? shownTable(snapshot(query, List.of())) : uniting.id();
+      seal(uniting);
+      Answer later = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
+      assertFalse(later.complete());
+      assertEquals(expected, shownTable(later));
+      assertEquals(QueryState.COMPLETE, finish(query).state());
+    }
   }
-}
 
-private static long shownTable(Answer answer) { return answer.relations().getFirst().parts().getFirst().table(); }
+  private static long shownTable(Answer answer) {
+    return answer.relations().getFirst().parts().getFirst().table();
+  }
 
-@Test void aSnapshotOutlastsTheAbsenceOfItsHoldersAndGoesAfterTwoMinutes() {
+  @Test
+  void aSnapshotOutlastsTheAbsenceOfItsHoldersAndGoesAfterTwoMinutes() {
     long query = submit(ADA, request(REACH));
     outputStage(query);
     Answer taken = snapshot(query, List.of());

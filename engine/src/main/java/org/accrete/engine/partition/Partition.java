@@ -1,7 +1,5 @@
 package org.accrete.engine.partition;
 
-import org.accrete.engine.store.Forest;
-import org.accrete.engine.store.Feed;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +18,8 @@ import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Site;
 import org.accrete.engine.port.Rewind;
 import org.accrete.engine.store.Cursor;
+import org.accrete.engine.store.Feed;
+import org.accrete.engine.store.Forest;
 import org.accrete.engine.store.HubWatch;
 import org.accrete.engine.store.Lookup;
 import org.accrete.engine.store.Pending;
@@ -77,7 +77,10 @@ public final class Partition implements Site, AutoCloseable {
       stores.add(StoreState.of(Store.Merge.COLLECT, types, true, scratch));
     }
     for (Blueprint.Origin origin : blueprint.origins()) {
-      origins.add(origin.source() instanceof Source.Fired fired ? stores.get(fired.store()).pending() : new Cursor(feed(origin.source(), scratch, symbols)));
+      origins.add(
+          origin.source() instanceof Source.Fired fired
+              ? stores.get(fired.store()).pending()
+              : new Cursor(feed(origin.source(), scratch, symbols)));
     }
   }
 
@@ -88,7 +91,8 @@ public final class Partition implements Site, AutoCloseable {
           new LiteralRows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));
       case Source.Forest forest -> {
-        List<Feed> links = forest.links().stream().map(each -> feed(each, scratch, symbols)).toList();
+        List<Feed> links =
+            forest.links().stream().map(each -> feed(each, scratch, symbols)).toList();
         forests.add(new Forest(forest, links, scratch));
         yield forests.getLast();
       }

@@ -1,6 +1,5 @@
 package org.accrete.engine.pipeline;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -80,12 +79,15 @@ public final class Blueprint {
   public boolean isOnePass() {
     return plan.pipelines().stream()
         .allMatch(pipeline ->
-            !recurs(pipeline.source()) && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance)); }
+            !recurs(pipeline.source())
+                && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance));
+  }
 
-/** Links that meet in a store are only passed on to another. */
-private boolean recurs(Source source) {
-  return source instanceof Source.Fired fired && plan.stores().get(fired.store()).merge() != Store.Merge.LINK;
-}
+  /** Links that meet in a store are only passed on to another. */
+  private boolean recurs(Source source) {
+    return source instanceof Source.Fired fired
+        && plan.stores().get(fired.store()).merge() != Store.Merge.LINK;
+  }
 
   /** Whether the order in which facts fire decides how many of them there are. */
   public boolean firesBestFirst() {
@@ -181,7 +183,8 @@ private boolean recurs(Source source) {
           List.of(range.from(), range.to());
       case Step.Range range -> List.of(range.from(), range.to(), range.step());
       case Step.Exchange(Route.Hashed hashed) -> hashed.key();
-      case Step.Exchange(Route.Sliced sliced) -> Stream.concat(sliced.key().stream(), sliced.spread().stream()).toList();
+      case Step.Exchange(Route.Sliced sliced) ->
+          Stream.concat(sliced.key().stream(), sliced.spread().stream()).toList();
       case Step.Exchange _, Step.Here _ -> List.of();
       case Step.Emit emit -> emit.registers();
     };
@@ -217,7 +220,9 @@ private boolean recurs(Source source) {
           new Route.Hashed(hashed.key().stream().map(carried::indexOf).toList());
       case Route.Sliced sliced ->
           new Route.Sliced(
-              sliced.key().stream().map(carried::indexOf).toList(), sliced.hubs(), sliced.spread().stream().map(carried::indexOf).toList());
+              sliced.key().stream().map(carried::indexOf).toList(),
+              sliced.hubs(),
+              sliced.spread().stream().map(carried::indexOf).toList());
       case Route.Everywhere _, Route.Anywhere _ -> route;
     };
   }

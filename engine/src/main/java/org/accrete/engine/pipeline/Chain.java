@@ -72,7 +72,9 @@ public final class Chain {
   }
 
   /** Counts rows that the source joined to make its own. */
-  public void countJoined(int rows) { joinedByPipeline[segment.number()] += rows; }
+  public void countJoined(int rows) {
+    joinedByPipeline[segment.number()] += rows;
+  }
 
   /** Gives up the rest of the batch. */
   public void abandon() {

@@ -38,7 +38,10 @@ public record Sealer(Memory memory, Symbols symbols) {
 
   /** Merges the facts with the previous snapshot's, so the result is at least as good as either. */
   TableImage snapshot(Store store, RowList facts, List<TableFile> previous) {
-    Store.Merge merge = store.seal().orElseThrow().role() instanceof Seal.Preview preview ? preview.merge() : store.merge().ofFacts();
+    Store.Merge merge =
+        store.seal().orElseThrow().role() instanceof Seal.Preview preview
+            ? preview.merge()
+            : store.merge().ofFacts();
     Scratch scratch = new Scratch(memory, symbols, RowList.BLOCK_ROWS);
     try (StoreState merged = StoreState.of(merge, store.readTypes(), false, scratch)) {
       facts.forEachBlock(0, merged::merge);

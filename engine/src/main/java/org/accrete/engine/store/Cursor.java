@@ -32,9 +32,13 @@ public final class Cursor implements Pending {
 
   @Override
   public long urgency() {
-    return feed.holdsMemory() ? Long.MIN_VALUE : -count(); }
+    return feed.holdsMemory() ? Long.MIN_VALUE : -count();
+  }
 
-@Override public Feed.Preparation preparation() { return feed.preparation(); }
+  @Override
+  public Feed.Preparation preparation() {
+    return feed.preparation();
+  }
 
   @Override
   public int take(int limit, long[][] columns) {

@@ -75,7 +75,8 @@ public final class Forest implements Feed, AutoCloseable {
   private Plot plotAt(long start) {
     if (plot == null || plotStart != start) {
       close();
-      plotStart = start; plot = new Plot(source.type(), source.order(), (int) (plotEnd() - start) / 2, scratch);
+      plotStart = start;
+      plot = new Plot(source.type(), source.order(), (int) (plotEnd() - start) / 2, scratch);
       nextLink = start / 2;
     }
     return plot;

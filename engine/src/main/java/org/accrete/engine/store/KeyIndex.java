@@ -71,9 +71,13 @@ final class KeyIndex implements AutoCloseable {
   }
 
   /** Makes room for this many rows in all. */
-void reserve(int needed) { if (needed > limit) { grow(needed); } }
+  void reserve(int needed) {
+    if (needed > limit) {
+      grow(needed);
+    }
+  }
 
-/** Gives each key's row, or {@link #ABSENT}. */
+  /** Gives each key's row, or {@link #ABSENT}. */
   void find(long[][] keys, int count, int[] found) {
     if (mask < 0) {
       grow(0);

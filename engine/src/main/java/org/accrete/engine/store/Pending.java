@@ -17,7 +17,9 @@ public interface Pending {
   int take(int limit, long[][] columns);
 
   /** What the last {@link #take} did besides copying facts. */
-  default Feed.Preparation preparation() { return Feed.Preparation.NONE; }
+  default Feed.Preparation preparation() {
+    return Feed.Preparation.NONE;
+  }
 
   /** Stamps the facts that were last taken. */
   void fired(int generation);

@@ -1,9 +1,9 @@
 package org.accrete.engine.store;
 
-import org.accrete.base.memory.MemoryExhausted;
-import org.accrete.base.columns.Selection;
 import java.util.List;
+import org.accrete.base.columns.Selection;
 import org.accrete.base.columns.Type;
+import org.accrete.base.memory.MemoryExhausted;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
@@ -41,7 +41,13 @@ final class Plot implements AutoCloseable {
     names = new Span(scratch.memory);
     tails = new int[scratch.vectorRows];
     heads = new int[scratch.vectorRows];
-try { index.reserve(links); parents.reserveInts(links); } catch (MemoryExhausted e) { close(); throw e; }
+    try {
+      index.reserve(links);
+      parents.reserveInts(links);
+    } catch (MemoryExhausted e) {
+      close();
+      throw e;
+    }
   }
 
   int size() {
@@ -57,7 +63,7 @@ try { index.reserve(links); parents.reserveInts(links); } catch (MemoryExhausted
       parents.setInt(vertex, vertex);
     }
     // This pass has no branches, so its cache misses overlap.
-long[] apart = scratch.doubts;
+    long[] apart = scratch.doubts;
     for (int i = 0; i < count; i++) {
       apart[i] = parents.getInt(tails[i]) ^ parents.getInt(heads[i]);
     }

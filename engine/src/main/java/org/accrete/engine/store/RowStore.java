@@ -17,7 +17,7 @@ final class RowStore implements StoreState, Feed {
   private final List<Type> types;
   private final Scratch scratch;
   private final Rows rows;
-  
+
   private final @Nullable KeyIndex index;
   private final Cursor cursor = new Cursor(this);
   private int saved;
@@ -27,7 +27,7 @@ final class RowStore implements StoreState, Feed {
     this.types = types;
     this.scratch = scratch;
     rows = new Rows(scratch.memory, types.size());
-    
+
     index =
         merge == Store.Merge.COLLECT
             ? null
@@ -38,7 +38,9 @@ final class RowStore implements StoreState, Feed {
   public void merge(long[][] columns, int count) {
     if (index == null) {
       rows.append(columns, count);
-      } else { index.findOrAdd(columns, count, scratch.rows); }
+    } else {
+      index.findOrAdd(columns, count, scratch.rows);
+    }
   }
 
   @Override

@@ -17,7 +17,7 @@ public sealed interface StoreState extends AutoCloseable
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, Scratch scratch) {
     return switch (merge) {
       case SET, COLLECT -> new RowStore(types, merge, scratch);
-case LINK -> new LinkStore(types, scratch);
+      case LINK -> new LinkStore(types, scratch);
       case MIN, MAX -> new ValueStore(types, merge, fires, scratch);
       case COUNT -> new CountStore(types, fires, scratch);
       case TOTAL -> new TotalStore(types, fires, scratch);

@@ -1,6 +1,5 @@
 package org.accrete.engine.worker;
 
-import org.accrete.engine.store.Feed;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -12,6 +11,7 @@ import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Chain;
 import org.accrete.engine.pipeline.HubGauge;
 import org.accrete.engine.pipeline.Segment;
+import org.accrete.engine.store.Feed;
 import org.accrete.engine.store.Pending;
 import org.accrete.engine.store.Stamps;
 import org.accrete.language.plan.Binding;
@@ -205,8 +205,8 @@ final class Agenda {
     long fitting = (long) current.facts * firingRows / (current.work + 1);
     current.origin.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.origin.limit));
     firing = null;
-Feed.Preparation preparation = current.pending().preparation();
-chains.getFirst().countJoined(preparation.joined());
-return Math.max(1, current.facts + preparation.rows());
+    Feed.Preparation preparation = current.pending().preparation();
+    chains.getFirst().countJoined(preparation.joined());
+    return Math.max(1, current.facts + preparation.rows());
   }
 }

@@ -35,7 +35,10 @@ class LinkingTest {
     List<Link> rows = fire(forest(links, 1000), Integer.MAX_VALUE, 1);
     rows.forEach(row -> assertEquals(least[(int) row.from()], row.to()));
     assertEquals(
-        links.stream().flatMapToLong(link -> LongStream.of(link.from(), link.to())).distinct().count(),
+        links.stream()
+            .flatMapToLong(link -> LongStream.of(link.from(), link.to()))
+            .distinct()
+            .count(),
         rows.size());
   }
 
@@ -87,7 +90,10 @@ class LinkingTest {
   }
 
   private List<Link> links(int count) {
-    return random.longs(count, 0, VERTICES).mapToObj(from -> new Link(from, random.nextInt(VERTICES))).toList();
+    return random
+        .longs(count, 0, VERTICES)
+        .mapToObj(from -> new Link(from, random.nextInt(VERTICES)))
+        .toList();
   }
 
   private Cursor forest(List<Link> links, int plotLinks) {
@@ -95,7 +101,8 @@ class LinkingTest {
     links.forEach(link -> merge(rows, link));
     List<Binding> ends = List.of(new Binding(0, 0), new Binding(1, 1));
     Source.Forest source =
-        new Source.Forest(List.of(new Source.Scan(1, false, ends)), Type.NUMBER, Merge.MIN, plotLinks, ends);
+        new Source.Forest(
+            List.of(new Source.Scan(1, false, ends)), Type.NUMBER, Merge.MIN, plotLinks, ends);
     return new Cursor(new Forest(source, List.of(rows), scratch));
   }
 

@@ -17,7 +17,9 @@ public record Seal(String name, List<Integer> key, Role role, Optional<Reduction
   public sealed interface Role {}
 
   /** A role whose rows snapshots show. */
-  public sealed interface Shown extends Role { String relation(); }
+  public sealed interface Shown extends Role {
+    String relation();
+  }
 
   /** Lives as long as its query, and has full statistics. */
   public record Working() implements Role {}

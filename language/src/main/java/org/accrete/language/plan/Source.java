@@ -1,7 +1,7 @@
 package org.accrete.language.plan;
 
-import org.accrete.base.columns.Type;
 import java.util.List;
+import org.accrete.base.columns.Type;
 
 /** Where a {@link Pipeline}'s rows come from. */
 public sealed interface Source {

@@ -120,8 +120,9 @@ final class StageText {
       case Source.Scan(_, boolean keysOnly, _) ->
           (keysOnly ? "scan the keys of " : "scan ") + scanned + bound;
       case Source.Fired(int store, _) -> "fire " + storeName(store) + bound;
-      case Source.Forest _ -> "unite " + (scanned.isEmpty() ? "facts" : scanned) + " in place, giving " + bound;
-case Source.Literal _ -> source.bindings().isEmpty() ? "once" : "read facts" + bound;
+      case Source.Forest _ ->
+          "unite " + (scanned.isEmpty() ? "facts" : scanned) + " in place, giving " + bound;
+      case Source.Literal _ -> source.bindings().isEmpty() ? "once" : "read facts" + bound;
     };
   }
 

@@ -123,7 +123,8 @@ final class Strata {
     Scope scope = new Scope(worklist, stratum.relations().getFirst(), stratum.relations(), 0);
     return stratum.recursive()
         && new Recognition(worklist, this::derivations)
-            .define(lower(stratum, scope, name -> name).stream().map(filters::readThrough).toList());
+            .define(
+                lower(stratum, scope, name -> name).stream().map(filters::readThrough).toList());
   }
 
   /** Defines the group in the best way that its shape allows. */

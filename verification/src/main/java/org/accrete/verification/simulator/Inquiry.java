@@ -117,24 +117,30 @@ final class Inquiry {
     witness.count("queries " + last.state().name().toLowerCase(Locale.ROOT), 1);
     witness.count("recoveries", last.recoveries().size());
     witness.count("stages", last.stages().size());
-    countSlices(last.stages());
+    countKinds(last.stages());
     return fetchResult();
   }
 
-  private void countSlices(List<QueryStatus.Stage> stages) {
+  private void count(String kind, QueryStatus.Stage stage) {
+    witness.count(kind, 1);
+    witness.count(
+        "recoveries in " + kind,
+        last.recoveries().stream()
+            .map(recovery -> recovery.atSeconds() - stage.atSeconds())
+            .filter(seconds -> seconds > 0 && seconds < stage.seconds())
+            .count());
+  }
+
+  private void countKinds(List<QueryStatus.Stage> stages) {
     for (int at = 0; at < stages.size(); at++) {
       QueryStatus.Stage stage = stages.get(at);
       if (stage.hubs() > 0) {
         boolean late =
             at > 0 && !stages.get(at - 1).sealed() && stages.get(at - 1).hubs() < stage.hubs();
         String kind = late ? "stages planned again for a hub" : "stages planned with hubs";
-        witness.count(kind, 1);
-        witness.count(
-            "recoveries in " + kind,
-            last.recoveries().stream()
-                .map(recovery -> recovery.atSeconds() - stage.atSeconds())
-                .filter(seconds -> seconds > 0 && seconds < stage.seconds())
-                .count());
+        count(kind, stage);
+      } else if (stage.title().contains(".members")) {
+        count("stages that unite links", stage);
       }
     }
   }

@@ -1,6 +1,5 @@
 package org.accrete.verification.simulator;
 
-import org.accrete.control.api.Provenance;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import org.accrete.base.columns.RowBlock;
 import org.accrete.base.rows.Heading;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Provenance;
 import org.accrete.language.program.Relation;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.reference.Blocks;
@@ -72,7 +72,9 @@ final class Loader {
         puts.add(
             client.call(
                 "a block of load " + load,
-                service -> service.putBlock(caller, load, relation.name(), number, Provenance.UNKNOWN, block)));
+                service ->
+                    service.putBlock(
+                        caller, load, relation.name(), number, Provenance.UNKNOWN, block)));
       }
     });
     return CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))

@@ -27,7 +27,8 @@ final class InterpretedForest {
     for (int first = 0; first < links.size(); first += forest.plotLinks()) {
       int end = Math.min(links.size(), first + forest.plotLinks());
       for (List<Value> tree : trees(links.subList(first, end))) {
-        Value name = forest.order() == Store.Merge.MIN ? Collections.min(tree) : Collections.max(tree);
+        Value name =
+            forest.order() == Store.Merge.MIN ? Collections.min(tree) : Collections.max(tree);
         tree.forEach(vertex -> rows.add(List.of(vertex, name)));
       }
     }

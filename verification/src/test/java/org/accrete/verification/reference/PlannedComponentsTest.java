@@ -14,6 +14,8 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.base.columns.Type;
 import org.accrete.language.Compiler;
 import org.accrete.language.planner.Next;
 import org.accrete.language.planner.Planner;
@@ -23,8 +25,6 @@ import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.accrete.base.columns.Type;
-import java.util.stream.Stream;
 
 /** Labels that are propagated over symmetric links, and only those, are found by contraction. */
 class PlannedComponentsTest {
@@ -81,9 +81,12 @@ class PlannedComponentsTest {
           OWN_IDS
               + "link(x, y), link(y, x) :- edge(x, y). cc(y, c) :- cc(x, c), link(x, y), x < y.",
           OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y), x < y.",
-          SEEDS + "cc(y, c) :- cc(x, c), edge(x, y), !seed(y, _). cc(x, c) :- cc(y, c), edge(x, y).",
+          SEEDS
+              + "cc(y, c) :- cc(x, c), edge(x, y), !seed(y, _). cc(x, c) :- cc(y, c), edge(x, y).",
           SEEDS + "cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)), !seed(y, x).",
-          SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), edge(x, y). cc(x, MARK(c, y)) :- cc(y, c), edge(x, y).",
+          SEEDS
+              + "cc(y, MARK(c, y)) :- cc(x, c), edge(x, y). cc(x, MARK(c, y)) :- cc(y, c), edge(x,"
+              + " y).",
           SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y).",
           SEEDS + "cc(y, WORSE(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
           SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), " + EITHER_WAY + ", !seed(y, _).",
@@ -139,14 +142,16 @@ class PlannedComponentsTest {
   }
 
   /** The graph is connected, and has a vertex 0. */
-  private static long joinsToLabel(String rules, List<List<Value>> edges, int vertices, int partitions) {
+  private static long joinsToLabel(
+      String rules, List<List<Value>> edges, int vertices, int partitions) {
     Program program = Compiler.compile(Example.FILE, text(rules, "number", "min"));
     InterpretedQuery query = new InterpretedQuery(partitions, Thresholds.DEFAULT, new Random(1));
     List<Type> types = program.relation("edge").types();
     List<Value> ids = IntStream.range(0, vertices).mapToObj(Value::of).toList();
     query.load("edge", types, edges);
     query.load("seed", types, ids.stream().map(id -> List.of(id, id)).toList());
-    query.load("link", types, edges.stream().flatMap(edge -> Stream.of(edge, edge.reversed())).toList());
+    query.load(
+        "link", types, edges.stream().flatMap(edge -> Stream.of(edge, edge.reversed())).toList());
     assertEquals(
         Map.of("cc", ids.stream().map(id -> List.of(id, Value.of(0))).collect(Collectors.toSet())),
         query.rows(assertInstanceOf(Next.Done.class, query.run(program, 0))));
@@ -187,6 +192,9 @@ class PlannedComponentsTest {
   }
 
   private static String text(String rules, String type, String mark) {
-    return (DECLARATIONS + rules).replace("TYPE", type).replace("MARK", mark).replace("WORSE", mark.equals("min") ? "max" : "min");
+    return (DECLARATIONS + rules)
+        .replace("TYPE", type)
+        .replace("MARK", mark)
+        .replace("WORSE", mark.equals("min") ? "max" : "min");
   }
 }

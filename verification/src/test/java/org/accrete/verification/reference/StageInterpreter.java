@@ -1,6 +1,5 @@
 package org.accrete.verification.reference;
 
-import java.util.stream.Stream;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -15,6 +14,7 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
@@ -189,7 +189,9 @@ final class StageInterpreter {
     List<Value> old = held.get(key);
     int better = merge == Store.Merge.MIN ? -1 : 1;
     if (merge == Store.Merge.LINK) {
-      held.put(key, old == null ? fact : List.of(key.getFirst(), link(place, old.getLast(), fact.getLast())));
+      held.put(
+          key,
+          old == null ? fact : List.of(key.getFirst(), link(place, old.getLast(), fact.getLast())));
       return;
     }
     if (old == null

@@ -2,12 +2,8 @@ package org.accrete.language.planner.components;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
-import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
-import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.planner.worklist.Worklist;
 
 /**

@@ -37,7 +37,11 @@ record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type la
   }
 
   /** What a store is to become. */
-  record Shape(String name, List<Type> types, Seal.Role role) { Shape as(Seal.Role newRole) { return new Shape(name, types, newRole); } }
+  record Shape(String name, List<Type> types, Seal.Role role) {
+    Shape as(Seal.Role newRole) {
+      return new Shape(name, types, newRole);
+    }
+  }
 
   Shape links(String name) {
     return new Shape(name, List.of(vertexType, vertexType), new Seal.Working());

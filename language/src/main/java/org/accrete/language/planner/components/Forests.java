@@ -1,6 +1,5 @@
 package org.accrete.language.planner.components;
 
-import org.accrete.language.plan.Seal;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.language.planner.components.Drawing.LABEL;
 import static org.accrete.language.planner.components.Drawing.PARENT;
@@ -18,6 +17,7 @@ import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Route;
+import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Source;
 import org.accrete.language.plan.Step;
 import org.accrete.language.plan.Store.Merge;
@@ -81,7 +81,8 @@ final class Forests {
   private void unite(Drawing drawing) {
     long rows = (long) links.distinct(List.of(0));
     List<Integer> key = problem.seeds().isPresent() ? FIRST : List.of();
-int memberStore = drawing.store(drawing.links(members).as(roleOfMembers()), Merge.LINK, BY_VERTEX, key, rows);
+    int memberStore =
+        drawing.store(drawing.links(members).as(roleOfMembers()), Merge.LINK, BY_VERTEX, key, rows);
     int parentStore = drawing.store(drawing.links(parents), Merge.LINK, BY_VERTEX, FIRST, rows);
     List<Binding> both = into(VERTEX, PARENT);
     List<Step> steps = new ArrayList<>(List.of(emit(memberStore, VERTEX, PARENT)));
@@ -105,11 +106,14 @@ int memberStore = drawing.store(drawing.links(members).as(roleOfMembers()), Merg
   }
 
   /** Where vertices are their own seeds, the name of a tree is a label of all its members. */
-private Seal.Role roleOfMembers() {
-  return problem.seeds().isEmpty() && problem.labels().role() instanceof Seal.Output(String relation) ? new Seal.Preview(relation, problem.labels().merge()) : new Seal.Working();
-}
+  private Seal.Role roleOfMembers() {
+    return problem.seeds().isEmpty()
+            && problem.labels().role() instanceof Seal.Output(String relation)
+        ? new Seal.Preview(relation, problem.labels().merge())
+        : new Seal.Working();
+  }
 
-/** The most links that are united in one piece. */
+  /** The most links that are united in one piece. */
   static int plotLinks(Worklist worklist) {
     return Math.clamp(worklist.situation().thresholds().propagatedEdges() * 512, 8, 1 << 23);
   }
@@ -157,7 +161,8 @@ private Seal.Role roleOfMembers() {
 
   private void descend(Drawing drawing, String best, String children) {
     Route route = new Route.Sliced(FIRST, hubsOf(children), List.of());
-    int store = drawing.store(drawing.labels(treeLabels), Merge.SET, route, FIRST, extent(best).rows());
+    int store =
+        drawing.store(drawing.labels(treeLabels), Merge.SET, route, FIRST, extent(best).rows());
     drawing.pipe(
         extent(best),
         into(VERTEX, LABEL),
@@ -172,17 +177,20 @@ private Seal.Role roleOfMembers() {
 
   private void labelMembers(Drawing drawing, List<String> loners) {
     Drawing.Shape shape = drawing.labels(problem.labels().name()).as(problem.labels().role());
-// An answer is spared the exchange that would let other rules look its vertices up.
-boolean stays = shape.role() instanceof Seal.Output;
-Route route = stays ? new Route.Anywhere() : BY_VERTEX;
-int store = drawing.store(shape, Merge.COLLECT, route, stays ? List.of() : FIRST, extent(members).rows());
+    // An answer is spared the exchange that would let other rules look its vertices up.
+    boolean stays = shape.role() instanceof Seal.Output;
+    Route route = stays ? new Route.Anywhere() : BY_VERTEX;
+    int store =
+        drawing.store(
+            shape, Merge.COLLECT, route, stays ? List.of() : FIRST, extent(members).rows());
     drawing.pipe(
         extent(members),
         into(VERTEX, PARENT),
         new Step.Exchange(new Route.Sliced(List.of(PARENT), hubsOf(treeLabels), List.of(VERTEX))),
         drawing.probe(treeLabels, PARENT, 1, LABEL),
         emit(store, VERTEX, LABEL));
-    loners.forEach(name -> drawing.pipe(extent(name), into(VERTEX, LABEL), emit(store, VERTEX, LABEL)));
+    loners.forEach(
+        name -> drawing.pipe(extent(name), into(VERTEX, LABEL), emit(store, VERTEX, LABEL)));
   }
 
   private List<Long> hubsOf(String table) {

@@ -4,27 +4,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
-import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.plan.Route;
-import org.accrete.language.plan.Seal;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
-import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Expressions;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
-import org.accrete.language.planner.clause.Variables;
-import org.accrete.language.planner.extent.Extent;
-import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.planner.worklist.Simplifier;
-import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /**
@@ -38,7 +26,8 @@ import org.accrete.language.program.Operator;
  */
 record Gates(List<Clause> links, List<Goal> exit, List<Goal> entry) {
   static Optional<Gates> of(Propagation propagation) {
-    List<Clause> links = propagation.links().stream().map(Simplifier::withoutUnusedColumns).toList();
+    List<Clause> links =
+        propagation.links().stream().map(Simplifier::withoutUnusedColumns).toList();
     Gates gates = new Gates(links, gate(links.getFirst(), 0), gate(links.getFirst(), 1));
     boolean agree =
         links.stream()
@@ -49,7 +38,8 @@ record Gates(List<Clause> links, List<Goal> exit, List<Goal> entry) {
         gates.open().stream()
             .allMatch(link ->
                 link.atoms().stream()
-                    .anyMatch(atom -> atom.variables().containsAll(link.head().variables())) && Goal.evaluable(link.body()).size() == link.body().size());
+                        .anyMatch(atom -> atom.variables().containsAll(link.head().variables()))
+                    && Goal.evaluable(link.body()).size() == link.body().size());
     return Optional.of(gates).filter(_ -> agree && bindEnds && propagation.passesLabelsUnchanged());
   }
 
@@ -117,7 +107,8 @@ record Gates(List<Clause> links, List<Goal> exit, List<Goal> entry) {
     return switch (condition) {
       case Goal.Match(Atom atom) -> new Goal.Absent(atom);
       case Goal.Absent(Atom atom) -> new Goal.Match(atom);
-      case Goal.Test(Expression test) -> new Goal.Test(Expressions.numeric(Operator.EQUAL, test, 0));
+      case Goal.Test(Expression test) ->
+          new Goal.Test(Expressions.numeric(Operator.EQUAL, test, 0));
       case Goal.Define _, Goal.Range _ -> throw new IllegalArgumentException("not a condition");
     };
   }

@@ -83,7 +83,8 @@ record Labelling(
   Optional<String> defineSeedsOfGroups(Worklist worklist, String groups) {
     Register group = vertex("group");
     Clause seeding =
-        seedsIn(Atom.of(groups, vertex("vertex"), group), Atom.of(name("group_seeds"), group, label()));
+        seedsIn(
+            Atom.of(groups, vertex("vertex"), group), Atom.of(name("group_seeds"), group, label()));
     return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
   }
 
@@ -91,7 +92,8 @@ record Labelling(
   Optional<String> defineSeedsOutside(Worklist worklist, String vertices) {
     Register vertex = vertex("vertex");
     Clause seeding =
-        seedsWhere(vertices, Atom.of(name("unlinked"), vertex, label()), Goal.absent(vertices, vertex));
+        seedsWhere(
+            vertices, Atom.of(name("unlinked"), vertex, label()), Goal.absent(vertices, vertex));
     return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
   }
 

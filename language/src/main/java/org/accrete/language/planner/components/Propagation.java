@@ -4,27 +4,16 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.HashSet;
-import java.util.function.Function;
-import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
-import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
-import org.accrete.language.plan.Route;
-import org.accrete.language.plan.Seal;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
-import org.accrete.language.planner.clause.Expressions;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
-import org.accrete.language.planner.clause.Variables;
-import org.accrete.language.planner.extent.Extent;
-import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.planner.worklist.Simplifier;
-import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /**

@@ -1,30 +1,22 @@
 package org.accrete.language.planner.components;
 
-import java.util.function.Consumer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.HashSet;
+import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 import org.accrete.base.columns.Type;
-import org.accrete.language.plan.Expression;
-import org.accrete.language.plan.Expression.Register;
-import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
+import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Expressions;
 import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
-import org.accrete.language.planner.clause.Variables;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Feed;
-import org.accrete.language.planner.worklist.Simplifier;
 import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
@@ -116,7 +108,8 @@ public record Recognition(Worklist worklist, Function<String, Optional<List<Clau
       Goal hasSeed = Goal.match(seeded.name(), ids.head().at(0));
       worklist.define(
           labels.with(
-              List.of(copy(seeded, labels), ids.with(ids.head(), Lists.plus(ids.body(), hasSeed)))));
+              List.of(
+                  copy(seeded, labels), ids.with(ids.head(), Lists.plus(ids.body(), hasSeed)))));
     } else {
       worklist.define(labels);
     }
@@ -150,12 +143,14 @@ public record Recognition(Worklist worklist, Function<String, Optional<List<Clau
     List<Clause> oneWay = new ArrayList<>();
     for (Clause clause : symmetric) {
       Atom head = clause.head();
-      Goal rises = new Goal.Test(Expressions.numeric(Operator.LESS_OR_EQUAL, head.at(0), head.at(1)));
+      Goal rises =
+          new Goal.Test(Expressions.numeric(Operator.LESS_OR_EQUAL, head.at(0), head.at(1)));
       oneWay.add(clause.with(Atom.of(rising, head.variables()), Lists.plus(clause.body(), rises)));
     }
     Definition half = Definition.of(Merge.SET, oneWay);
     worklist.define(
-        half.as(new Definition.Keyed(new Seal.Working(), 0, new Route.Anywhere(), Optional.empty())));
+        half.as(
+            new Definition.Keyed(new Seal.Working(), 0, new Route.Anywhere(), Optional.empty())));
     Clause forth = Clause.copying(links, rising, half.types());
     Clause back = forth.deriving(links, forth.head().variables().reversed());
     return worklist.define(Definition.of(Merge.SET, List.of(forth, back)));
@@ -184,7 +179,11 @@ public record Recognition(Worklist worklist, Function<String, Optional<List<Clau
 
   private static Definition part(Definition labels, String purpose) {
     return new Definition(
-        labels.name() + "." + purpose, labels.types(), labels.merge(), new Definition.Free(), List.of());
+        labels.name() + "." + purpose,
+        labels.types(),
+        labels.merge(),
+        new Definition.Free(),
+        List.of());
   }
 
   private static Clause copy(Definition from, Definition to) {

@@ -121,8 +121,7 @@ final class Slicing {
     List<Register> variables = small.atom().variables();
     boolean whole = variables.stream().distinct().count() == source.types().size();
     Merge merge = source.merge().ofFacts();
-    Goal.Match copies =
-        addPartners(clause, List.of(small), key, whole ? merge : Merge.SET);
+    Goal.Match copies = addPartners(clause, List.of(small), key, whole ? merge : Merge.SET);
     Clause copying = clause.with(copies.atom(), List.of(small));
     firings.add(new Trigger.Linear(HubGoals.among(copying, key, some), small));
     meet(clause, List.of(small), copies, large);

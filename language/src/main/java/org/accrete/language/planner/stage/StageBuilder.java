@@ -67,7 +67,9 @@ public final class StageBuilder {
     names.add(
         new Names(
             registers,
-            pipeline.source().underlying().getFirst() instanceof Source.Scan scan ? inputName(scan.table()) : ""));
+            pipeline.source().underlying().getFirst() instanceof Source.Scan scan
+                ? inputName(scan.table())
+                : ""));
   }
 
   public void read(Table table, String name) {

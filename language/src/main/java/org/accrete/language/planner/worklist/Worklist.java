@@ -1,6 +1,5 @@
 package org.accrete.language.planner.worklist;
 
-import java.util.function.Consumer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -13,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.accrete.language.plan.Reduction;
@@ -47,7 +47,7 @@ public final class Worklist {
   private final Map<String, Job> jobs = new LinkedHashMap<>();
 
   private final Map<String, Consumer<StageBuilder>> drawings = new LinkedHashMap<>();
-private int depth;
+  private int depth;
 
   /** Unwinds a long chain of relations, which is then taken up from its far end. */
   @SuppressWarnings("serial")
@@ -72,7 +72,10 @@ private int depth;
     return situation;
   }
 
-  /** When the relation is needed, the definer defines it, needs whatever that must wait for, or names another definer. */
+  /**
+   * When the relation is needed, the definer defines it, needs whatever that must wait for, or
+   * names another definer.
+   */
   public void defineLater(String name, Runnable definer) {
     definers.put(name, definer);
   }
@@ -183,7 +186,7 @@ private int depth;
       GroupPlan.plan(job.group(), job.wanted(), situation.hubs(), moves, indexes, stage);
     }
     drawings.values().forEach(drawing -> drawing.accept(stage));
-indexes.requested().forEach(stage::build);
+    indexes.requested().forEach(stage::build);
     return stage;
   }
 
