@@ -24,6 +24,7 @@ import org.accrete.language.planner.lowering.Lowering;
 import org.accrete.language.planner.lowering.Reducing;
 import org.accrete.language.planner.lowering.Scope;
 import org.accrete.language.planner.lowering.Translation;
+import org.accrete.language.planner.rewrite.Bands;
 import org.accrete.language.planner.rewrite.Closure;
 import org.accrete.language.planner.rewrite.Filters;
 import org.accrete.language.planner.rewrite.Focus;
@@ -106,14 +107,16 @@ final class Strata {
       defineByRounds(stratum, scope.demands(), group);
       return;
     }
-    if (!stratum.recursive() && group.getFirst().merge() == Merge.COUNT) {
-      worklist.define(Reducing.spreadCount(unfolded.readThrough(group.getFirst()), worklist));
-    } else if (!stratum.recursive() && group.getFirst().merge() != Merge.SET) {
-      worklist.define(Optimism.apply(unfolded.readThrough(group.getFirst()), worklist));
+    List<Definition> prepared =
+        group.stream().map(each -> Bands.split(unfolded.readThrough(each), worklist)).toList();
+    if (!stratum.recursive() && prepared.getFirst().merge() == Merge.COUNT) {
+      worklist.define(Reducing.spreadCount(prepared.getFirst(), worklist));
+    } else if (!stratum.recursive() && prepared.getFirst().merge() != Merge.SET) {
+      worklist.define(Optimism.apply(prepared.getFirst(), worklist));
     } else {
       boolean focuses = stratum.recursive() && bodies.stream().noneMatch(Body::canFault);
       defineBest(
-          group.stream().map(unfolded::readThrough).toList(),
+          prepared,
           focuses ? focusOn(stratum, unfolded.beneath(read))::apply : UnaryOperator.identity());
     }
   }

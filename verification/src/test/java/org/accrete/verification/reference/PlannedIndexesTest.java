@@ -46,8 +46,7 @@ class PlannedIndexesTest {
   private static final String BACKWARDS =
       "traced(a) :- traced(h), member(p, s + 1, h), member(p, s, a).";
 
-  private final InterpretedQuery query =
-      new InterpretedQuery(3, new Thresholds(0, 1 << 20, 0, 0, 10), new Random(1));
+  private InterpretedQuery query = emptyCluster();
   private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
 
   @Test
@@ -96,6 +95,31 @@ class PlannedIndexesTest {
                 .formatted(mark);
     run(given(text, "member", members(), LongStream.range(900, 912).toArray()), 2);
     assertTrue(query.stages.stream().anyMatch(stage -> stage.title().contains("arrival.passed")));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t < s, t >= s - 2", "s > t, s - 3 < t", "s <= t + 2, s >= t", "t > s + 1, t < s + 4"})
+  void aNarrowBandIsLookedUpAndNotFiltered(String band) {
+    String text = TRACING + "traced(a) :- traced(h), member(p, s, h), member(p, t, a), " + band + ".";
+    run(given(text, "member", members(), 405), 1);
+    assertTrue(query.joined < 7L * members().size(), query.joined + " joins");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"t < s, t >= s - 2", "t < s, t > s - 3", "t > s, t <= s + 2", "t >= s - 1, t < s + 2"})
+  void aBandNeitherMakesAFaultNorHidesOne(String band) {
+    String text = TRACING + "traced(a) :- traced(h), member(p, s, h), member(p, t, a), " + band + ".";
+    for (long edge : new long[] {Long.MIN_VALUE, Long.MAX_VALUE - 3}) {
+      for (int pair = 0; pair < 16; pair++) {
+        List<List<Value>> members = members();
+        members.add(row(500, edge + pair / 4, 905));
+        members.add(row(500, edge + pair % 4, 7777));
+        query = emptyCluster();
+        Program program = given(text, "member", members, 905);
+        boolean fails = !(Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE)) instanceof Outcome.Fixpoint);
+        assertEquals(fails, query.run(program, 0) instanceof Next.Fail, edge + " " + pair);
+      }
+    }
   }
 
   @Test
@@ -215,6 +239,10 @@ class PlannedIndexesTest {
       })
   void aClosureIsDerivedWholeIfAnyReaderMayNeedIt(String readers) {
     assertTrue(joinedFor(readers) > 500);
+  }
+
+  private static InterpretedQuery emptyCluster() {
+    return new InterpretedQuery(3, new Thresholds(0, 1 << 20, 0, 0, 10), new Random(1));
   }
 
   private long joinedFor(String readers) {

@@ -22,7 +22,11 @@ import org.accrete.language.planner.worklist.Worklist;
  * @param rows a set, whose name and role the results take
  */
 public record Reducing(Definition rows, int groupColumns, Worklist worklist) {
-  /** A {@code count} column keeps a key's witnesses in one partition, which a large key fills. */
+  /**
+   * A {@code count} column keeps a key's witnesses in one partition, which a large key fills, and
+   * in a hash table, which is slower than grouping them afterwards unless they come many times
+   * each.
+   */
   public static Definition spreadCount(Definition counted, Worklist worklist) {
     String name = counted.name() + ".count";
     List<Clause> witnesses =
@@ -31,7 +35,7 @@ public record Reducing(Definition rows, int groupColumns, Worklist worklist) {
             .toList();
     Reducing reducing =
         new Reducing(Definition.of(Merge.SET, witnesses), counted.keyColumns().size(), worklist);
-    if (reducing.fitsWhole()) {
+    if (reducing.fitsWhole() && !reducing.isLargeWithFewRepeats()) {
       return counted;
     }
     String counts = reducing.define(Reduction.Function.COUNT, Type.NUMBER);
@@ -60,6 +64,18 @@ public record Reducing(Definition rows, int groupColumns, Worklist worklist) {
   private String define(Definition input, Reduction reduction, Route route) {
     return worklist.define(
         input.as(new Definition.Keyed(input.role(), groupColumns, route, Optional.of(reduction))));
+  }
+
+  private boolean isLargeWithFewRepeats() {
+    long largest = 0;
+    for (Clause clause : rows.clauses()) {
+      long read = worklist.largest(clause.relationsRead());
+      if (worklist.estimate(clause).orElse(Double.POSITIVE_INFINITY) > 2.0 * read + 1) {
+        return false;
+      }
+      largest = Math.max(largest, read);
+    }
+    return largest > worklist.situation().thresholds().hoistedRows();
   }
 
   private boolean fitsWhole() {

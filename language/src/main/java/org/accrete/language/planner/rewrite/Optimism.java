@@ -103,7 +103,7 @@ public record Optimism(Clause clause, List<Goal> asking, Goal.Match candidates, 
     }
     Moves moves = new Moves(extents, indexes, worklist.situation().partitions());
     Clause keys = clause.with(Atom.of("", keyOf(clause)), asking);
-    return Simplifier.simplify(keys, extents).map(moves::rows).orElse(0.0) * group * GAIN
+    return worklist.estimate(keys).orElseThrow() * group * GAIN
         < Simplifier.simplify(clause, extents).map(moves::cost).orElse(0.0);
   }
 

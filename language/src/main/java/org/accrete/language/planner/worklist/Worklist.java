@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -160,6 +161,20 @@ public final class Worklist {
         .flatMap(atom -> need(atom.relation()))
         .filter(extent -> extent.rows() == 0)
         .isPresent();
+  }
+
+  /** About how many rows a clause derives, with repeats, if all that it reads is finished. */
+  public OptionalDouble estimate(Clause clause) {
+    Map<String, Extent> inputs = new LinkedHashMap<>();
+    for (String name : clause.relationsRead()) {
+      Optional<Extent> extent = clause.projected().isPresent() ? need(name) : known(name);
+      if (extent.isEmpty()) {
+        return OptionalDouble.empty();
+      }
+      inputs.put(name, extent.get());
+    }
+    Moves moves = new Moves(inputs, new Indexes(situation), situation.partitions());
+    return OptionalDouble.of(Simplifier.simplify(clause, inputs).map(moves::rows).orElse(0.0));
   }
 
   /** The most rows that any of the relations is known to have. */
