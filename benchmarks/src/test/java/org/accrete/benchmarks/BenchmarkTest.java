@@ -51,7 +51,7 @@ class BenchmarkTest {
     benchmark(
         0,
         "--rows 20k --nodes 2 --threads 1 --memory 512M --loss none --repeats 1"
-            + " --scenarios hubs,lookups,crowd,wide-rows");
+            + " --scenarios hubs,waste,lookups,crowd,wide-rows");
   }
 
   @Test

@@ -1,13 +1,17 @@
 package org.accrete.benchmarks.sharing;
 
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.accrete.base.rows.RowSource;
 import org.accrete.workloads.direct.Answer;
 import org.accrete.workloads.direct.Direct;
+import org.accrete.workloads.direct.Solution;
 
 /** Shortest paths, as the heavy query of several scenarios. */
 final class Paths {
   static final Formula SOURCE = Formula.of("source vertex", 1, _ -> 0);
+
+  static final LongUnaryOperator BYTES = edge -> 1 + (Formula.scatter(~edge) & 255);
 
   private static final int EDGES_PER_VERTEX = 16;
 
@@ -15,17 +19,21 @@ final class Paths {
 
   /** A random graph in which all vertices are alike. */
   static Formula edges(long rows) {
+    return edges(rows, BYTES);
+  }
+
+  static Formula edges(long rows, LongUnaryOperator weights) {
     return Formula.of(
         "edge from to weight",
         rows,
         edge -> edge / EDGES_PER_VERTEX,
         edge -> Math.floorMod(Formula.scatter(edge), Math.ceilDiv(rows, EDGES_PER_VERTEX)),
-        edge -> 1 + (Formula.scatter(~edge) & 255));
+        weights);
   }
 
   /** By Dijkstra's algorithm. */
-  static Answer answer(RowSource edges) {
-    return Direct.SHORTEST_PATHS.solve(List.of(edges, SOURCE)).outputs().values().iterator().next();
+  static Solution solve(RowSource edges) {
+    return Direct.SHORTEST_PATHS.solve(List.of(edges, SOURCE));
   }
 
   /** Reads the first three columns of the edges, however many they have. */
@@ -45,6 +53,12 @@ final class Paths {
   }
 
   static Errand load(Laboratory laboratory, RowSource edges) throws InterruptedException {
-    return new Errand(program(edges), laboratory.load(edges, SOURCE), answer(edges));
+    return load(laboratory, edges, solve(edges));
+  }
+
+  static Errand load(Laboratory laboratory, RowSource edges, Solution solution)
+      throws InterruptedException {
+    Answer answer = solution.outputs().values().iterator().next();
+    return new Errand(program(edges), laboratory.load(edges, SOURCE), answer);
   }
 }

@@ -6,6 +6,7 @@ import java.util.Locale;
 /** What {@code --scenarios} can ask for. */
 public enum Scenario {
   HUBS,
+  WASTE,
   LOOKUPS,
   CROWD,
   WIDE_ROWS;
@@ -13,6 +14,7 @@ public enum Scenario {
   public void run(Laboratory laboratory) throws IOException, InterruptedException {
     switch (this) {
       case HUBS -> new Hubs(laboratory).run();
+      case WASTE -> new Waste(laboratory).run();
       case LOOKUPS -> new Lookups(laboratory).run();
       case CROWD -> new Crowd(laboratory).run();
       case WIDE_ROWS -> new WideRows(laboratory).run();
