@@ -46,6 +46,23 @@ class PlansAgreeTest {
     IntStream.range(0, 20).forEach(seed -> check(example, seed));
   }
 
+  @Test
+  void aCountThatIsOnlyTestedSetsItsJoinOffOnce() {
+    Example example =
+        Example.of(
+            """
+            .decl size(g: number, count i: number)
+            .decl found(i: number) .output found
+            found(i) :- i = range(0, 200).
+            size(0, i) :- found(i).
+            found(i + 200) :- size(0, n), n >= 10, found(i), i < 200.
+            """,
+            Map.of());
+    InterpretedQuery query = new InterpretedQuery(3, Thresholds.DEFAULT, new Random(1));
+    compare(example.expected(), query.run(example.program(), 0), query);
+    assertTrue(query.joined <= 800, () -> query.joined + " joins");
+  }
+
   /** Runs it three times, so that later runs find what earlier ones kept, and meet hubs. */
   static void check(Example example, long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);

@@ -5,6 +5,8 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
@@ -25,7 +27,7 @@ final class Splitting {
   Splitting(List<Definition> group, Moves moves) {
     this.moves = moves;
     group.forEach(definition -> relations.put(definition.name(), definition));
-    group.forEach(definition -> definition.clauses().forEach(this::split));
+    group.forEach(definition -> definition.clauses().forEach(clause -> split(testOnce(clause))));
   }
 
   /** The group's relations and the supplementary ones, by name. */
@@ -35,6 +37,44 @@ final class Splitting {
 
   List<Trigger> firings() {
     return firings;
+  }
+
+  /**
+   * An atom whose improving value is only tested, or not read at all, would repeat the rest of the
+   * join at every improvement. A set of the keys that have passed stands in for it.
+   */
+  private Clause testOnce(Clause clause) {
+    Clause rest = clause;
+    for (Goal.Match match : clause.matches(relations.keySet())) {
+      Definition relation = Objects.requireNonNull(relations.get(match.atom().relation()));
+      if (relation.merge() == Merge.SET || relation.merge() == Merge.FIRST || clause.joins() < 2) {
+        continue;
+      }
+      List<Goal> simple =
+          rest.body().stream()
+              .filter(goal -> !goal.multiplies() && goal.relation().isEmpty())
+              .toList();
+      List<Goal> done = Goal.evaluable(Lists.concat(List.of(match), simple));
+      List<Goal> later = Lists.without(Lists.minus(rest.body(), match), Lists.minus(done, match));
+      if (Collections.disjoint(improving(match.atom(), relation, done), rest.passed(done, later))) {
+        Atom passed = supplement(rest, done, later);
+        firings.add(new Trigger.Linear(rest.with(passed, done), match));
+        rest = rest.with(rest.head(), Lists.concat(List.of(new Goal.Match(passed)), later));
+      }
+    }
+    return rest;
+  }
+
+  /** The atom's merged value, and what these goals, in this order, compute from it. */
+  private static List<Register> improving(Atom atom, Definition relation, List<Goal> goals) {
+    List<Register> improving =
+        new ArrayList<>(atom.at(Lists.without(atom.columns(), relation.keyColumns())));
+    for (Goal goal : goals) {
+      if (!Collections.disjoint(goal.reads(), improving)) {
+        improving.addAll(goal.binds());
+      }
+    }
+    return improving;
   }
 
   private void split(Clause clause) {
