@@ -11,15 +11,13 @@ import org.accrete.workloads.direct.Solution;
 final class Paths {
   static final Formula SOURCE = Formula.of("source vertex", 1, _ -> 0);
 
-  static final LongUnaryOperator BYTES = edge -> 1 + (Formula.scatter(~edge) & 255);
-
   private static final int EDGES_PER_VERTEX = 16;
 
   private Paths() {}
 
   /** A random graph in which all vertices are alike. */
   static Formula edges(long rows) {
-    return edges(rows, BYTES);
+    return edges(rows, Paths::weight);
   }
 
   static Formula edges(long rows, LongUnaryOperator weights) {
@@ -29,6 +27,10 @@ final class Paths {
         edge -> edge / EDGES_PER_VERTEX,
         edge -> Math.floorMod(Formula.scatter(edge), Math.ceilDiv(rows, EDGES_PER_VERTEX)),
         weights);
+  }
+
+  static long weight(long edge) {
+    return 1 + (Formula.scatter(~edge) & 255);
   }
 
   /** By Dijkstra's algorithm. */

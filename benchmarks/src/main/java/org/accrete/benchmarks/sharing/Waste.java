@@ -9,17 +9,13 @@ import org.accrete.workloads.direct.Solution;
 /** How many rows shortest paths join for each edge that Dijkstra's algorithm relaxes. */
 record Waste(Laboratory laboratory) {
 
-  /** Every number of bits is as likely as any other. */
-  private static final LongUnaryOperator MAGNITUDES =
-      edge -> 1 + (Formula.scatter(~edge) >>> (49 + Math.floorMod(Formula.scatter(edge + 1), 15)));
-
   void run() throws InterruptedException {
     for (long rows : List.of(laboratory.rows() / 64, laboratory.rows() / 8, laboratory.rows())) {
-      measure("random, weights to 256", Paths.edges(rows, Paths.BYTES));
+      measure("random, weights to 256", Paths.edges(rows, Paths::weight));
       measure("random, weights 1", Paths.edges(rows, _ -> 1));
-      measure("random, weights to 2^15", Paths.edges(rows, MAGNITUDES));
-      measure("grid, weights to 256", grid(rows, Paths.BYTES));
-      measure("grid, weights to 2^15", grid(rows, MAGNITUDES));
+      measure("random, weights to 2^15", Paths.edges(rows, Waste::anyMagnitude));
+      measure("grid, weights to 256", grid(rows, Paths::weight));
+      measure("grid, weights to 2^15", grid(rows, Waste::anyMagnitude));
     }
   }
 
@@ -35,6 +31,11 @@ record Waste(Laboratory laboratory) {
     }
     laboratory.note(name + ", " + edges.rows() + " edges", "%s", runs.toString().strip());
     laboratory.client().drop(errand.dataset());
+  }
+
+  /** Every number of bits is as likely as any other. */
+  private static long anyMagnitude(long edge) {
+    return 1 + (Formula.scatter(~edge) >>> (49 + Math.floorMod(Formula.scatter(edge + 1), 15)));
   }
 
   /** A square whose opposite sides are joined, so that every vertex has four neighbours. */
