@@ -47,7 +47,7 @@ final class Splitting {
     Clause rest = clause;
     for (Goal.Match match : clause.matches(relations.keySet())) {
       Definition relation = Objects.requireNonNull(relations.get(match.atom().relation()));
-      if (relation.merge() == Merge.SET || relation.merge() == Merge.FIRST || clause.joins() < 2) {
+      if (relation.merge() == Merge.SET || clause.joins() < 2) {
         continue;
       }
       List<Goal> simple =
