@@ -98,17 +98,31 @@ class PlannedIndexesTest {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"t < s, t >= s - 2", "s > t, s - 3 < t", "s <= t + 2, s >= t", "t > s + 1, t < s + 4"})
+  @ValueSource(
+      strings = {
+        "t < s, t >= s - 2",
+        "s > t, s - 3 < t",
+        "s <= t + 2, s >= t",
+        "t > s + 1, t < s + 4"
+      })
   void aNarrowBandIsLookedUpAndNotFiltered(String band) {
-    String text = TRACING + "traced(a) :- traced(h), member(p, s, h), member(p, t, a), " + band + ".";
+    String text =
+        TRACING + "traced(a) :- traced(h), member(p, s, h), member(p, t, a), " + band + ".";
     run(given(text, "member", members(), 405), 1);
     assertTrue(query.joined < 7L * members().size(), query.joined + " joins");
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"t < s, t >= s - 2", "t < s, t > s - 3", "t > s, t <= s + 2", "t >= s - 1, t < s + 2"})
+  @ValueSource(
+      strings = {
+        "t < s, t >= s - 2",
+        "t < s, t > s - 3",
+        "t > s, t <= s + 2",
+        "t >= s - 1, t < s + 2"
+      })
   void aBandNeitherMakesAFaultNorHidesOne(String band) {
-    String text = TRACING + "traced(a) :- traced(h), member(p, s, h), member(p, t, a), " + band + ".";
+    String text =
+        TRACING + "traced(a) :- traced(h), member(p, s, h), member(p, t, a), " + band + ".";
     for (long edge : new long[] {Long.MIN_VALUE, Long.MAX_VALUE - 3}) {
       for (int pair = 0; pair < 16; pair++) {
         List<List<Value>> members = members();
@@ -116,7 +130,9 @@ class PlannedIndexesTest {
         members.add(row(500, edge + pair % 4, 7777));
         query = emptyCluster();
         Program program = given(text, "member", members, 905);
-        boolean fails = !(Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE)) instanceof Outcome.Fixpoint);
+        boolean fails =
+            !(Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE))
+                instanceof Outcome.Fixpoint);
         assertEquals(fails, query.run(program, 0) instanceof Next.Fail, edge + " " + pair);
       }
     }

@@ -1,0 +1,157 @@
+package org.accrete.verification.reference;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import org.accrete.base.columns.Type;
+import org.accrete.language.Compiler;
+import org.accrete.language.plan.StagePlan;
+import org.accrete.language.planner.Next;
+import org.accrete.language.planner.Thresholds;
+import org.accrete.language.program.Program;
+import org.accrete.verification.programs.Example;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Random relatives of lineage, which unguided random programs seldom are. Several run on the same
+ * data in turn, so each must also be right with whatever the others have kept.
+ */
+class PlannedSelfJoinsTest {
+  private static final int PROGRAMS_PER_DATA_SET = 6;
+
+  @Test
+  void agreeWithTheReference() {
+    Set<String> titles = Collections.synchronizedSet(new TreeSet<>());
+    IntStream.range(0, Integer.getInteger("plans.count", 150))
+        .parallel()
+        .forEach(seed -> new Trial(seed).run(titles));
+    for (String expected : List.of("counts", "join", "picked.passed")) {
+      assertTrue(titles.contains(expected), expected + " was never planned: " + titles);
+    }
+  }
+
+  private static final class Trial {
+    private final Random random;
+    private final List<Integer> order = new ArrayList<>(List.of(0, 1, 2));
+    private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
+
+    Trial(int seed) {
+      random = new Random(seed * 0x9E3779B97F4A7C15L);
+      Collections.shuffle(order, random);
+    }
+
+    void run(Set<String> titles) {
+      InterpretedQuery query =
+          new InterpretedQuery(
+              1 + random.nextInt(3),
+              new Thresholds(0, pick(3, 999), pick(0, 999), 0, pick(0, 2)),
+              random);
+      inputs.put("member", members());
+      query.load("member", Collections.nCopies(3, Type.NUMBER), inputs.get("member"));
+      for (int turn = 0; turn < PROGRAMS_PER_DATA_SET; turn++) {
+        String text = program();
+        Program program = Compiler.compile(Example.FILE, text);
+        inputs.put("start", random.ints(4, 40, 64).mapToObj(id -> List.of(Value.of(id))).toList());
+        query.supply("start", List.of(Type.NUMBER), inputs.get("start"));
+        query.forget();
+        Next.Done done =
+            assertInstanceOf(Next.Done.class, query.run(program, random.nextInt(2)), text);
+        assertEquals(
+            Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE)),
+            new Outcome.Fixpoint(query.rows(done)),
+            text);
+        query.stages.stream().map(StagePlan::title).forEach(titles::add);
+      }
+    }
+
+    /** A particle may be in no halo, or in two. */
+    private List<List<Value>> members() {
+      List<List<Value>> rows = new ArrayList<>();
+      for (long p = 0; p < 12; p++) {
+        for (long s = 0; s < 7; s++) {
+          for (int copies = pick(0, 1, 1, 1, 1, 1, 1, 2); copies > 0; copies--) {
+            long[] row = {p, s, s * 10 + (random.nextInt(5) == 0 ? random.nextInt(4) : p / 4)};
+            rows.add(order.stream().map(column -> Value.of(row[column])).toList());
+          }
+        }
+      }
+      return rows;
+    }
+
+    private String program() {
+      String mark = pick("count", "count", "count", "", "max");
+      String guard = pick("traced(_, h)", "traced(g, h)", "traced(h, h)", "traced(_, h), h != 52");
+      String first = guard.contains("g") ? pick("g", "0") : pick("0", "0", "h");
+      StringBuilder text = new StringBuilder();
+      text.append(
+          """
+          .decl member(x: number, y: number, z: number) .input member
+          .decl start(h: number) .input start
+          .decl traced(g: number, h: number) .output traced
+          .decl shared(g: number, h: number, a: number, %s p: number) %s
+          .decl link(h: number, a: number) %s
+          .decl picked(g: number, p: number, %s s: number) .output picked
+          traced(g, g) :- start(g).
+          """
+              .formatted(
+                  mark,
+                  pick("", "", ".output shared"),
+                  pick("", "", ".output link"),
+                  pick("min", "max")));
+      for (int rules = pick(1, 2); rules > 0; rules--) {
+        text.append(
+            "shared(%s, %s, %s) :- %s, %s, %s%s.\n"
+                .formatted(
+                    first,
+                    pick("h, a", "h, a", "h, a", "h, a", "a, h"),
+                    pick("p", "p", "p", "s"),
+                    guard,
+                    member("p", "s", "h"),
+                    earlier(),
+                    pick("", "", "", "", ", a != 31", ", s > 1", ", p != 3", ", !start(a)")));
+      }
+      return text
+          + "link(h, a) :- shared(_, h, a, n), n >= %d.\n".formatted(pick(1, 2, 3))
+          + pick("traced(a, a) :- link(_, a).\n", "traced(g, a) :- traced(g, h), link(h, a).\n")
+          + "picked(g, p, %s) :- start(g), %s, %s, %s.\n"
+              .formatted(
+                  pick("s", "s", "a"),
+                  member("p", "_", "g"),
+                  member("p", "s", "a"),
+                  pick(
+                      "traced(g, a)",
+                      "traced(_, a), s != 2",
+                      "!traced(_, a)",
+                      "link(a, b), !start(b)",
+                      "traced(g, a), p > 2"));
+    }
+
+    private String earlier() {
+      return pick(
+          member("p", "s - 1", "a"),
+          member("p", "s - 2", "a"),
+          member("p", "t", "a") + ", s = t + 1",
+          member("p", "t", "a") + ", t < s, t >= s - 2",
+          member("p", "s - 2", "a") + ", !" + member("p", "s - 1", "_"));
+    }
+
+    private String member(String... terms) {
+      return "member(" + String.join(", ", order.stream().map(at -> terms[at]).toList()) + ")";
+    }
+
+    @SafeVarargs
+    private <T> T pick(T... choices) {
+      return choices[random.nextInt(choices.length)];
+    }
+  }
+}
