@@ -1,5 +1,6 @@
 package org.accrete.engine;
 
+import org.accrete.engine.worker.Room;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -73,7 +74,7 @@ public final class Engine implements Network.Receiver {
     this.self = self;
     this.scheduler = scheduler;
     Surroundings around =
-        new Surroundings(self, workerCount, sizing, scheduler, network, memory, parts, checkpoints);
+        new Surroundings(self, workerCount, sizing, scheduler, network, memory, new Room(memory.pager()), parts, checkpoints);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
     for (int number = 0; number < workerCount; number++) {
       Worker worker = new Worker(around, number, this::toWaves);

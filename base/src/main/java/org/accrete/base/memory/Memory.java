@@ -14,4 +14,8 @@ public interface Memory {
 
   /** Gives back a segment that {@link #allocate} returned. It must not be used afterwards. */
   void free(MemorySegment segment);
+
+  default Pager pager() {
+    return Pager.NONE;
+  }
 }

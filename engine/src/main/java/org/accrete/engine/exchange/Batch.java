@@ -18,4 +18,9 @@ public record Batch(
     ByteBuffer columns,
     int member,
     int worker,
-    int bytes) {}
+    int bytes) {
+  /** A batch whose sender has had its credit back. */
+  static Batch paidFor(int partition, int channel, int generation, int rows, ByteBuffer columns) {
+    return new Batch(partition, channel, generation, rows, columns, 0, 0, 0);
+  }
+}

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * because the senders' {@link Credits} bound it.
  */
 public final class Inbox {
+  /** The lane that all the stores' channels share. Each exchange's channel is a lane of its own. */
+  public static final int STORES = -1;
+
   private final Queue<Batch> forStores = new ConcurrentLinkedQueue<>();
   private final List<Queue<Batch>> byChannel = new ArrayList<>();
   private final Queue<Frames.Credit> credits = new ConcurrentLinkedQueue<>();
@@ -23,13 +26,9 @@ public final class Inbox {
     }
   }
 
-  public @Nullable Batch pollForStores() {
-    return forStores.poll();
-  }
-
-  /** The next batch of an exchange's channel. */
-  public @Nullable Batch poll(int channel) {
-    return byChannel.get(channel).poll();
+  /** The next batch for the {@link #STORES}, or of an exchange's channel. */
+  public @Nullable Batch poll(int lane) {
+    return (lane == STORES ? forStores : byChannel.get(lane)).poll();
   }
 
   Frames.@Nullable Credit pollCredit() {

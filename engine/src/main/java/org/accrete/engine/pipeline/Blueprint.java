@@ -89,6 +89,16 @@ public final class Blueprint {
         && plan.stores().get(fired.store()).merge() != Store.Merge.LINK;
   }
 
+  /** Whether the stage looks up keys in the table, and so reads it in no order. */
+  public boolean probes(long table) {
+    return plan.pipelines().stream()
+        .flatMap(pipeline -> pipeline.steps().stream())
+        .anyMatch(
+            step ->
+                (step instanceof Step.Probe probe && probe.table() == table)
+                    || (step instanceof Step.Exists exists && exists.table() == table));
+  }
+
   /** Whether the order in which facts fire decides how many of them there are. */
   public boolean firesBestFirst() {
     return IntStream.range(0, plan.stores().size())

@@ -35,6 +35,18 @@ public final class Scratch {
     chosen = new int[vectorRows];
   }
 
+  /** The same arrays, for stores that take their memory from elsewhere. */
+  public Scratch(Scratch shared, Memory memory) {
+    this.memory = memory;
+    symbols = shared.symbols;
+    vectorRows = shared.vectorRows;
+    hashes = shared.hashes;
+    values = shared.values;
+    doubts = shared.doubts;
+    rows = shared.rows;
+    chosen = shared.chosen;
+  }
+
   public int vectorRows() {
     return vectorRows;
   }

@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import org.accrete.base.memory.Pager;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.memory.Memory;
@@ -28,5 +29,10 @@ final class Account implements Memory {
   public void free(MemorySegment segment) {
     bytes.addAndGet(-segment.byteSize());
     memory.free(segment);
+  }
+
+  @Override
+  public Pager pager() {
+    return memory.pager();
   }
 }

@@ -127,10 +127,13 @@ final class Agenda {
     return fired;
   }
 
-  /** Fires until the budget is spent, credit runs out or nothing is pending; returns the work. */
-  int fireBest(int budgetRows) {
+  /**
+   * Fires until the budget is spent, credit runs out or nothing is pending among the partitions
+   * given; returns the work.
+   */
+  int fireBest(int budgetRows, List<Partition> among) {
     int work = 0;
-    while (work < budgetRows && outbox.hasCredit(0) && (firing != null || begin())) {
+    while (work < budgetRows && outbox.hasCredit(0) && (firing != null || begin(among))) {
       int done = advance(budgetRows - work);
       if (done == 0) {
         break;
@@ -140,29 +143,29 @@ final class Agenda {
     return work;
   }
 
-  private boolean begin() {
+  private boolean begin(List<Partition> among) {
     for (Origin input : inputs) {
-      if (begin(input)) {
+      if (begin(input, among)) {
         return true;
       }
     }
     for (int tried = 0; tried < stores.size(); tried++) {
       turn = (turn + 1) % stores.size();
-      if (begin(stores.get(turn))) {
+      if (begin(stores.get(turn), among)) {
         return true;
       }
     }
     return false;
   }
 
-  private boolean begin(Origin origin) {
+  private boolean begin(Origin origin, List<Partition> among) {
     Settling settling = origin.settling;
     if (settling != null) {
       settling.release();
     }
     Partition best = null;
     long bestUrgency = 0;
-    for (Partition partition : partitions) {
+    for (Partition partition : among) {
       Pending pending = partition.origins().get(origin.number);
       if (pending.count() > 0 && (best == null || pending.urgency() < bestUrgency)) {
         best = partition;

@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import java.util.Collection;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -39,6 +40,9 @@ final class Evaluation implements AutoCloseable {
   /** A generation that takes this many of the shortest to drain is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
 
+  /** When partitions take turns, no generation drains before all have had one. */
+  private static final int ROTATING_ALLOWANCE = 10;
+
   /** An exchange's channel, and the batch that is passing through its segment. */
   private static final class Passage {
     final int channel;
@@ -55,6 +59,7 @@ final class Evaluation implements AutoCloseable {
   private final Partition[] byNumber;
   private final Inbox inbox;
   private final Outbox outbox;
+  private final Rotation rotation;
   private final Agenda agenda;
   private final List<Passage> passages = new ArrayList<>();
   private final Scratch scratch;
@@ -72,12 +77,13 @@ final class Evaluation implements AutoCloseable {
       Surroundings around,
       Assignment assignment,
       int worker,
-      List<Partition> partitions,
+      Collection<Holding> holdings,
       Memory memory,
       Scratch scratch,
       Meter meter) {
     this.scratch = scratch;
     this.meter = meter;
+    List<Partition> partitions = holdings.stream().map(holding -> holding.partition).toList();
     Sizing sizing =
         assignment.blueprint.firesBestFirst()
             ? around.sizing().forBestFirst(assignment.orders.members().size())
@@ -95,6 +101,7 @@ final class Evaluation implements AutoCloseable {
             sizing,
             memory,
             assignment.symbols);
+    rotation = new Rotation(around, assignment.blueprint, holdings, inbox, outbox, memory, meter);
     Function<Segment, Chain> chains =
         segment ->
             new Chain(
@@ -139,13 +146,15 @@ final class Evaluation implements AutoCloseable {
   /** Handles about a step's rows at most: waves and other queries get their turn even mid-hub. */
   int step(boolean mayFire) {
     outbox.collectCredit(inbox);
+    int paging = rotation.step(mayFire);
     int work = merge(stepRows);
     work += joinOnward(stepRows - work);
-    work += mayFire ? agenda.fireBest(stepRows - work) : 0;
+    work += mayFire ? agenda.fireBest(stepRows - work, rotation.active()) : 0;
     if (work == 0 || ++stepsSinceFlush == STEPS_PER_FLUSH) {
       stepsSinceFlush = 0;
       work += outbox.flush();
     }
+    work += paging;
     meter.effort += work;
     meter.bytesSent += outbox.takeBytesSent();
     return work;
@@ -153,7 +162,7 @@ final class Evaluation implements AutoCloseable {
 
   private int merge(int budgetRows) {
     int work = 0;
-    for (Batch batch; work < budgetRows && (batch = inbox.pollForStores()) != null; ) {
+    for (Batch batch; work < budgetRows && (batch = rotation.poll(Inbox.STORES)) != null; ) {
       Partition partition = byNumber[batch.partition()];
       if (!partition.isFinished()) {
         partition.merge(batch.channel(), unpack(batch), batch.rows());
@@ -202,7 +211,7 @@ final class Evaluation implements AutoCloseable {
   }
 
   private @Nullable Batch admit(Passage passage) {
-    Batch batch = inbox.poll(passage.channel);
+    Batch batch = rotation.poll(passage.channel);
     if (batch != null) {
       batch.columns().mark();
       passage.chain.start(unpack(batch), batch.rows(), byNumber[batch.partition()]);
@@ -227,7 +236,8 @@ final class Evaluation implements AutoCloseable {
       draining = generation - 1;
       drainingSinceNanos = nowNanos;
     }
-    overdue = drained < draining && nowNanos - drainingSinceNanos > overdueNanos;
+    long allowedNanos = overdueNanos * (rotation.hasBegun() ? ROTATING_ALLOWANCE : 1);
+    overdue = drained < draining && nowNanos - drainingSinceNanos > allowedNanos;
     outbox.enter(generation);
     Ledger ledger = outbox.settledLedger();
     return new Activity(agenda.pending() == 0, ledger.all(), ledger.before(generation));
@@ -245,6 +255,7 @@ final class Evaluation implements AutoCloseable {
 
   @Override
   public void close() {
+    rotation.close();
     outbox.close();
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import org.accrete.base.memory.Memory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -39,6 +40,7 @@ final class Holding implements AutoCloseable {
 
   final Partition partition;
   final Streamer streamer;
+  final Footprint footprint;
   private final Surroundings around;
   private final List<OpenPart> inputs;
   private final Sealer sealer;
@@ -50,11 +52,15 @@ final class Holding implements AutoCloseable {
   private long snapshotTable;
 
   private Holding(
-      Surroundings around, Assignment assignment, Partition partition, List<OpenPart> inputs) {
+      Surroundings around, Assignment assignment, Partition partition, List<OpenPart> inputs, Footprint footprint) {
+    this.footprint = footprint;
     this.inputs = inputs;
     this.around = around;
     this.assignment = assignment;
     this.partition = partition;
+    inputs.stream()
+        .filter(input -> assignment.blueprint.probes(input.table()))
+        .forEach(input -> footprint.probes(input.bytes));
     long stage = assignment.order.id();
     sealer = new Sealer(around.memory(), assignment.symbols);
     publisher =
@@ -72,12 +78,14 @@ final class Holding implements AutoCloseable {
 
   /** Takes a partition over, unless some of its input is not on this node yet. */
   static Optional<Holding> open(
-      Surroundings around, Assignment assignment, int number, Scratch scratch) {
+      Surroundings around, Assignment assignment, int number, Scratch shared, Memory memory) {
     List<OpenPart> inputs = new ArrayList<>();
+    Footprint footprint = new Footprint(memory);
+    Scratch scratch = new Scratch(shared, footprint);
     return openAll(around, assignment, assignment.order.inputs(), number, inputs::add)
         .map(files ->
             new Partition(number, assignment.blueprint, files, scratch, assignment.symbols))
-        .map(partition -> new Holding(around, assignment, partition, inputs));
+        .map(partition -> new Holding(around, assignment, partition, inputs, footprint));
   }
 
   /** Asks for every part, even after one is found missing, so that all are fetched at once. */
@@ -129,6 +137,15 @@ final class Holding implements AutoCloseable {
       restorer = null;
     }
     return restorer != null;
+  }
+
+  /** Other threads may be sealing a finished partition, so that stays where it is. */
+  boolean pageIn() {
+    return !partition.isFinished() && footprint.pageIn();
+  }
+
+  boolean pageOut() {
+    return !partition.isFinished() && footprint.pageOut();
   }
 
   boolean checkpoint(ByteSink buffer, long nowNanos) {

@@ -40,6 +40,10 @@ final class OpenPart {
     return parts.open(part).map(bytes -> new OpenPart(parts, part, bytes, revision));
   }
 
+  long table() {
+    return part.table();
+  }
+
   /** Cheap, unless the file has changed. */
   void requireIntact() {
     long latest = parts.revision(part);

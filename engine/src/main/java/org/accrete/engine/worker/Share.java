@@ -98,18 +98,25 @@ final class Share implements AutoCloseable {
   private int prepare() {
     for (int number : assigned) {
       if (!holdings.containsKey(number)) {
-        Holding.open(around, assignment, number, scratch)
+        Holding.open(around, assignment, number, scratch, memory)
             .ifPresent(holding -> holdings.put(number, holding));
       }
     }
-    if (holdings.values().stream().anyMatch(Holding::restore)) {
+    if (makeRoomToRestore() || holdings.values().stream().anyMatch(Holding::restore)) {
       return around.sizing().stepRows();
     } else if (!isReady() || !assignment.mayFire()) {
       return 0;
     }
-    List<Partition> partitions = holdings.values().stream().map(each -> each.partition).toList();
-    evaluation = new Evaluation(around, assignment, worker, partitions, memory, scratch, meter);
+    evaluation =
+        new Evaluation(around, assignment, worker, holdings.values(), memory, scratch, meter);
     return 1;
+  }
+
+  /** Restoring is random access too, so when memory is short the other partitions leave it. */
+  private boolean makeRoomToRestore() {
+    return !holdings.values().stream().allMatch(Holding::isRestored)
+        && memory.pager().isShort()
+        && holdings.values().stream().filter(Holding::isRestored).anyMatch(Holding::pageOut);
   }
 
   private int evaluate(Evaluation current, long nowNanos) {

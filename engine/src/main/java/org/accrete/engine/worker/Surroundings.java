@@ -16,5 +16,6 @@ public record Surroundings(
     Scheduler scheduler,
     Network network,
     Memory memory,
+    Room room,
     Parts parts,
     Checkpoints checkpoints) {}

@@ -2,46 +2,45 @@ package org.accrete.storage.local;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.MemoryExhausted;
+import org.accrete.base.memory.Pager;
 
 /**
  * A node's off-heap memory. What is in use, together with what is kept for reuse, stays within the
- * budget; past it, allocations are {@link Spills}.
+ * budget; past it, blocks are in a file, which the system caches as far as it can.
  *
- * <p>Blocks too small to be worth a file come from the C library and are never refused, so the
- * others leave them a sixteenth of the budget.
+ * <p>Blocks too small to be worth a mapping come from the C library and never spill, so the others
+ * leave them a sixteenth of the budget.
  */
-public final class BudgetedMemory implements Memory {
-  private static final long SMALL_BYTES = 2 * Region.UNIT_BYTES;
+public final class BudgetedMemory implements Memory, Pager {
+  private static final long SMALL_BYTES = 2 * Backing.UNIT_BYTES;
   private static final int SMALL_SHARE_DIVISOR = 16;
 
-  /** More addresses than memory, so that scattered blocks rarely leave no gap for a large one. */
+  /** More addresses than bytes, so that scattered blocks rarely leave no gap for a large one. */
   private static final int ADDRESSES_PER_BYTE = 4;
 
   private final long budgetBytes;
-  private final Optional<Region> region;
-  private final Spills spills;
-  private final AtomicLong regionBytes = new AtomicLong();
+  private final Region region;
+  private final Pressure pressure = new Pressure();
   private final AtomicLong libraryBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
 
-  public BudgetedMemory(long budgetBytes, FileDisk disk) {
+  public BudgetedMemory(long budgetBytes, FileDisk disk) throws IOException {
     this.budgetBytes = budgetBytes;
-    this.region = Region.reserve(ADDRESSES_PER_BYTE * budgetBytes);
-    this.spills = new Spills(disk);
+    long addresses = ADDRESSES_PER_BYTE * (budgetBytes + Math.min(disk.totalBytes(), 1L << 43));
+    region = new Region(addresses, disk, Kernel.mostMappings() / 2);
   }
 
   /** In use and in memory. */
   public long usedBytes() {
-    return regionBytes.get() + libraryBytes.get();
+    return region.bytesInMemory() + libraryBytes.get();
   }
 
-  /** In use and backed by files. */
+  /** In use and backed by a file. */
   public long spilledBytes() {
-    return spills.bytes();
+    return region.bytesInFile();
   }
 
   /** The most that was ever in use at once, spilled or not. */
@@ -51,43 +50,68 @@ public final class BudgetedMemory implements Memory {
 
   @Override
   public MemorySegment allocate(long bytes) {
-    long address =
-        bytes >= SMALL_BYTES && region.isPresent()
-            ? fromRegion(region.get(), bytes)
-            : fromLibrary(bytes);
-    MemorySegment segment = address == 0 ? spill(bytes) : Libc.segment(address, bytes);
+    MemorySegment segment =
+        Libc.segment(bytes < SMALL_BYTES ? fromLibrary(bytes) : fromRegion(bytes), bytes);
     peakBytes.accumulateAndGet(usedBytes() + spilledBytes(), Math::max);
     return segment;
   }
 
   @Override
   public void free(MemorySegment segment) {
-    if (region.isPresent() && region.get().free(segment)) {
-      regionBytes.addAndGet(-segment.byteSize());
-    } else if (!spills.free(segment)) {
+    if (region.holds(segment)) {
+      region.free(segment);
+    } else {
       Libc.free(segment.address());
       libraryBytes.addAndGet(-segment.byteSize());
     }
   }
 
-  private long fromRegion(Region from, long bytes) {
-    long address =
-        from.allocate(
-            bytes, budgetBytes - Math.max(libraryBytes.get(), budgetBytes / SMALL_SHARE_DIVISOR));
-    regionBytes.addAndGet(address == 0 ? 0 : bytes);
-    return address;
+  @Override
+  public Pager pager() {
+    return this;
+  }
+
+  @Override
+  public boolean isShort() {
+    return pressure.isHigh(spilledBytes());
+  }
+
+  @Override
+  public long roomBytes() {
+    return budgetBytes - Math.max(libraryBytes.get(), budgetBytes / SMALL_SHARE_DIVISOR);
+  }
+
+  @Override
+  public void pageIn(MemorySegment block) {
+    try {
+      if (region.holds(block)) {
+        region.pageIn(block, roomBytes());
+      }
+    } catch (IOException e) {
+      throw new MemoryExhausted("what it spilled cannot be read back: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void pageOut(MemorySegment block) {
+    if (region.holds(block)) {
+      region.pageOut(block);
+    }
   }
 
   private long fromLibrary(long bytes) {
-    boolean fits = libraryBytes.addAndGet(bytes) <= budgetBytes;
-    long address = fits || bytes < SMALL_BYTES ? Libc.calloc(Math.max(1, bytes)) : 0;
-    libraryBytes.addAndGet(address == 0 ? -bytes : 0);
+    long address = Libc.calloc(Math.max(1, bytes));
+    if (address == 0) {
+      throw new MemoryExhausted("the system refuses the node any more memory");
+    }
+    libraryBytes.addAndGet(bytes);
     return address;
   }
 
-  private MemorySegment spill(long bytes) {
+  private long fromRegion(long bytes) {
+    long address = region.allocate(bytes, roomBytes());
     try {
-      return spills.allocate(bytes);
+      return address == 0 ? region.spill(bytes) : address;
     } catch (IOException e) {
       throw new MemoryExhausted(
           "the node's "

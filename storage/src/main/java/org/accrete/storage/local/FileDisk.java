@@ -153,6 +153,14 @@ public final class FileDisk implements Disk {
     }
   }
 
+  long totalBytes() throws IOException {
+    return volume.getTotalSpace();
+  }
+
+  Path path(String name) {
+    return root.resolve(name);
+  }
+
   /** Opens a file for reading and writing, creating it and its folder if need be. */
   FileChannel create(String name) throws IOException {
     Path file = root.resolve(name);

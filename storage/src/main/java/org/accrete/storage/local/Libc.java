@@ -1,5 +1,8 @@
 package org.accrete.storage.local;
 
+import org.jspecify.annotations.Nullable;
+import java.nio.file.Path;
+import java.lang.foreign.Arena;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
@@ -17,13 +20,16 @@ import java.lang.invoke.MethodHandle;
 final class Libc {
   static final long HUGE_PAGE_BYTES = 2 << 20;
 
-  /** The flags below are Linux's. */
+  /** Elsewhere the flags are BSD's, and there are no huge pages or holes. */
   private static final boolean LINUX = System.getProperty("os.name", "").equals("Linux");
 
   private static final int READ_WRITE = 0x3;
-  private static final int PRIVATE_ANONYMOUS_UNRESERVED = 0x4022;
-  private static final int ADVISE_NOT_NEEDED = 4;
+  private static final int SHARED = 0x1;
+  private static final int FIXED = 0x10;
+  private static final int PRIVATE_ANONYMOUS_UNRESERVED = LINUX ? 0x4022 : 0x1002;
   private static final int ADVISE_HUGE_PAGES = 14;
+  private static final int OPEN_READ_WRITE = 0x2;
+  private static final int PUNCH_HOLE = 0x3;
   private static final long MAP_FAILED = -1;
 
   private static final MethodHandle CALLOC = link("calloc", JAVA_LONG, JAVA_LONG, JAVA_LONG);
@@ -32,6 +38,9 @@ final class Libc {
       link("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MADVISE =
       link("madvise", JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT);
+  private static final MethodHandle OPEN = link("open", JAVA_INT, JAVA_LONG, JAVA_INT);
+  private static final @Nullable MethodHandle FALLOCATE =
+      LINUX ? link("fallocate", JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG) : null;
 
   private Libc() {}
 
@@ -49,25 +58,57 @@ final class Libc {
 
   /** Zeroed huge pages that take no memory until they are touched, or 0 if there are none. */
   static long reserve(long bytes) {
-    long padded = bytes + HUGE_PAGE_BYTES;
-    long start =
-        LINUX
-            ? call(() ->
-                (long)
-                    MMAP.invokeExact(0L, padded, READ_WRITE, PRIVATE_ANONYMOUS_UNRESERVED, -1, 0L))
-            : MAP_FAILED;
+    long start = map(0, bytes + HUGE_PAGE_BYTES, PRIVATE_ANONYMOUS_UNRESERVED, -1, 0);
     if (start == MAP_FAILED) {
       return 0;
     }
     long aligned = Math.ceilDiv(start, HUGE_PAGE_BYTES) * HUGE_PAGE_BYTES;
-    call(() -> (int) MADVISE.invokeExact(aligned, bytes, ADVISE_HUGE_PAGES));
+    adviseHugePages(aligned, bytes);
     return aligned;
   }
 
-  /** Gives reserved pages back to the system, after which they read as zeros. */
-  static void discard(long address, long bytes) {
-    if (call(() -> (int) MADVISE.invokeExact(address, bytes, ADVISE_NOT_NEEDED)) != 0) {
-      segment(address, bytes).fill((byte) 0);
+  /** Makes reserved addresses as they were at first, whatever memory or file they show now. */
+  static void renew(long address, long bytes) {
+    if (map(address, bytes, PRIVATE_ANONYMOUS_UNRESERVED | FIXED, -1, 0) == MAP_FAILED) {
+      throw new IllegalStateException("the system refuses to map " + bytes + " bytes of memory");
+    }
+    adviseHugePages(address, bytes);
+  }
+
+  static boolean mapFile(long address, long bytes, int descriptor, long offset) {
+    return map(address, bytes, SHARED | FIXED, descriptor, offset) != MAP_FAILED;
+  }
+
+  /** A descriptor for reading and writing, or a negative number. */
+  static int open(Path file) {
+    try (Arena arena = Arena.ofConfined()) {
+      long name = arena.allocateFrom(file.toString()).address();
+      return (int) call(() -> (int) OPEN.invokeExact(name, OPEN_READ_WRITE));
+    }
+  }
+
+  static boolean reserveSpace(int descriptor, long offset, long bytes) {
+    return fallocate(descriptor, 0, offset, bytes);
+  }
+
+  static boolean punchHole(int descriptor, long offset, long bytes) {
+    return fallocate(descriptor, PUNCH_HOLE, offset, bytes);
+  }
+
+  private static boolean fallocate(int descriptor, int mode, long offset, long bytes) {
+    MethodHandle function = FALLOCATE;
+    return function != null
+        && call(() -> (int) function.invokeExact(descriptor, mode, offset, bytes)) == 0;
+  }
+
+  private static long map(long address, long bytes, int flags, int descriptor, long offset) {
+    return call(
+        () -> (long) MMAP.invokeExact(address, bytes, READ_WRITE, flags, descriptor, offset));
+  }
+
+  private static void adviseHugePages(long address, long bytes) {
+    if (LINUX) {
+      call(() -> (int) MADVISE.invokeExact(address, bytes, ADVISE_HUGE_PAGES));
     }
   }
 

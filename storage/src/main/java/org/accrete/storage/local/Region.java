@@ -1,109 +1,216 @@
 package org.accrete.storage.local;
 
+import static org.accrete.storage.local.Backing.UNITS_PER_PAGE;
+import static org.accrete.storage.local.Backing.UNIT_BYTES;
+
+import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.BitSet;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * One reserved range of addresses, backed by huge pages, from which all large blocks are cut. Safe
- * for any thread.
+ * One reserved range of addresses from which all large blocks are cut. A block is in memory or in
+ * the spill file, and keeps its address when it moves. Safe for any thread.
  *
  * <p>Clearing a page costs a fraction of faulting in a fresh one, so freed pages stay resident and
  * blocks are placed as low as they fit, where those are. Pages go back to the system when they
  * would exceed the caller's limit, or have been idle for a while.
  */
 final class Region {
-  static final long UNIT_BYTES = 32 << 10;
-
-  private static final int UNITS_PER_PAGE = (int) (Libc.HUGE_PAGE_BYTES / UNIT_BYTES);
   private static final int IDLE_SECONDS = 20;
 
   private final long base;
   private final int units;
+  private final Backing backing;
   private final BitSet takenUnits = new BitSet();
-  private final BitSet takenPages = new BitSet();
-  private final BitSet residentPages = new BitSet();
 
-  /** Resident pages that no block has used since the last look. */
+  /** Open pages that no block has used since the last look. */
   private final BitSet idlePages = new BitSet();
 
   private boolean lookScheduled;
+  private volatile long unitsInMemory;
+  private volatile long unitsInFile;
 
-  private Region(long base, int units) {
-    this.base = base;
-    this.units = units;
-  }
-
-  /** Nothing if this system cannot do it. Addresses cost nothing until they are used. */
-  static Optional<Region> reserve(long bytes) {
-    int units = (int) Math.min(Integer.MAX_VALUE / 2, bytes / UNIT_BYTES);
-    long base = Libc.reserve(Math.ceilDiv(units, UNITS_PER_PAGE) * Libc.HUGE_PAGE_BYTES);
-    return base == 0 ? Optional.empty() : Optional.of(new Region(base, units));
+  /** Addresses cost nothing until they are used. It makes do with fewer if it must. */
+  Region(long bytes, FileDisk disk, long mostMappings) {
+    long pages = Math.clamp(bytes / Libc.HUGE_PAGE_BYTES, 1, (1 << 30) / UNITS_PER_PAGE);
+    long start = 0;
+    while (pages > 0 && (start = Libc.reserve(pages * Libc.HUGE_PAGE_BYTES)) == 0) {
+      pages /= 2;
+    }
+    base = start;
+    units = (int) pages * UNITS_PER_PAGE;
+    backing = new Backing(base, disk, mostMappings);
   }
 
   synchronized long residentBytes() {
-    return residentPages.cardinality() * Libc.HUGE_PAGE_BYTES;
+    return backing.residentUnits() * UNIT_BYTES;
+  }
+
+  long bytesInMemory() {
+    return unitsInMemory * UNIT_BYTES;
+  }
+
+  long bytesInFile() {
+    return unitsInFile * UNIT_BYTES;
+  }
+
+  boolean holds(MemorySegment block) {
+    return block.address() >= base && block.address() - base < units * UNIT_BYTES;
   }
 
   /** The address of zeroed memory, or 0 if that would keep more than the limit resident. */
   long allocate(long bytes, long limitBytes) {
     BitSet dirtyPages = new BitSet();
-    int first =
-        bytes > limitBytes
-            ? -1
-            : take(unitsFor(bytes), limitBytes / Libc.HUGE_PAGE_BYTES, dirtyPages);
+    int first = bytes > limitBytes ? -1 : take(unitsFor(bytes), limitBytes, dirtyPages);
     if (first < 0) {
       return 0;
     }
     long start = first * UNIT_BYTES;
     dirtyPages.stream()
-        .forEach(index -> {
-          long page = (first / UNITS_PER_PAGE + (long) index) * Libc.HUGE_PAGE_BYTES;
-          long from = Math.max(start, page);
-          long to = Math.min(start + bytes, page + Libc.HUGE_PAGE_BYTES);
-          Libc.segment(base + from, to - from).fill((byte) 0);
-        });
+        .forEach(
+            index -> {
+              long page = (first / UNITS_PER_PAGE + (long) index) * Libc.HUGE_PAGE_BYTES;
+              long from = Math.max(start, page);
+              long to = Math.min(start + bytes, page + Libc.HUGE_PAGE_BYTES);
+              Libc.segment(base + from, to - from).fill((byte) 0);
+            });
     return base + start;
   }
 
-  /** Says false, and does nothing, if the segment is not from here. */
-  boolean free(MemorySegment segment) {
-    long offset = segment.address() - base;
-    if (offset < 0 || offset >= units * UNIT_BYTES) {
-      return false;
+  /** The address of zeros in the file. */
+  synchronized long spill(long bytes) throws IOException {
+    int from = bytes > units * UNIT_BYTES ? units : lowestGap(unitsFor(bytes));
+    if (bytes > (units - from) * UNIT_BYTES) {
+      throw new IOException("its range of addresses is full");
     }
-    giveBack((int) (offset / UNIT_BYTES), unitsFor(segment.byteSize()));
-    return true;
+    int to = from + unitsFor(bytes);
+    try {
+      backing.file.reserve(backing.segment(from, to));
+      backing.useFile(from, to);
+    } catch (IOException e) {
+      backing.file.discard(backing.segment(from, to));
+      throw e;
+    }
+    mark(from, to);
+    unitsInFile += to - from;
+    return base + from * UNIT_BYTES;
+  }
+
+  synchronized void free(MemorySegment block) {
+    int from = firstUnit(block);
+    int to = from + unitsFor(block.byteSize());
+    if (takenUnits.get(from, to).cardinality() < to - from) {
+      throw new IllegalStateException("a block of memory was freed twice");
+    } else if (backing.isFiled(from)) {
+      backing.file.discard(backing.segment(from, to));
+      unitsInFile -= to - from;
+    } else {
+      unitsInMemory -= to - from;
+    }
+    takenUnits.clear(from, to);
+    scheduleLook();
+  }
+
+  /** Leaves the block where it is if the disk refuses it. */
+  void pageOut(MemorySegment block) {
+    int from = firstUnit(block);
+    int to = from + unitsFor(block.byteSize());
+    synchronized (this) {
+      if (backing.isFiled(from) || !backing.mayBecome(true, from, to)) {
+        return;
+      }
+    }
+    try {
+      backing.file.write(backing.segment(from, to));
+      synchronized (this) {
+        backing.useFile(from, to);
+        unitsInMemory -= to - from;
+        unitsInFile += to - from;
+      }
+    } catch (IOException refused) {
+      backing.file.discard(backing.segment(from, to));
+    }
+  }
+
+  /** Leaves the block where it is if it would keep more than the limit resident. */
+  void pageIn(MemorySegment block, long limitBytes) throws IOException {
+    int from = firstUnit(block);
+    int to = from + unitsFor(block.byteSize());
+    synchronized (this) {
+      if (!backing.isFiled(from) || !makeResident(from, to, limitBytes)) {
+        return;
+      }
+      unitsInFile -= to - from;
+    }
+    try {
+      backing.file.read(backing.segment(from, to));
+    } finally {
+      backing.file.discard(backing.segment(from, to));
+    }
   }
 
   /** Notes in {@code dirtyPages}, counting from the block's first, those that were used before. */
-  private synchronized int take(int count, long limitPages, BitSet dirtyPages) {
-    int first = lowestGap(takenUnits, count);
-    int fromPage = first / UNITS_PER_PAGE;
-    int toPage = Math.ceilDiv(first + count, UNITS_PER_PAGE);
-    int newPages = toPage - fromPage - takenPages.get(fromPage, toPage).cardinality();
-    if (first + count > units || takenPages.cardinality() + newPages > limitPages) {
+  private synchronized int take(int count, long limitBytes, BitSet dirtyPages) {
+    int from = lowestGap(count);
+    if (count > units - from) {
       return -1;
     }
-    dirtyPages.or(residentPages.get(fromPage, toPage));
-    takenUnits.set(first, first + count);
-    takenPages.set(fromPage, toPage);
-    residentPages.set(fromPage, toPage);
-    idlePages.clear(fromPage, toPage);
-    long excess = residentPages.cardinality() - limitPages;
-    for (int page = residentPages.length(); excess > 0; ) {
-      page = residentPages.previousSetBit(page - 1);
-      if (!takenPages.get(page)) {
-        release(page);
-        excess--;
+    int to = from + count;
+    if (!backing.anyFiled(from, to)) {
+      for (int page = from / UNITS_PER_PAGE; page * UNITS_PER_PAGE < to; page++) {
+        dirtyPages.set(page - from / UNITS_PER_PAGE, backing.isOpen(page));
       }
     }
-    return first;
+    mark(from, to);
+    if (makeResident(from, to, limitBytes)) {
+      return from;
+    }
+    takenUnits.clear(from, to);
+    return -1;
   }
 
-  static int lowestGap(BitSet takenUnits, int count) {
+  private boolean makeResident(int from, int to, long limitBytes) {
+    long limit = limitBytes / UNIT_BYTES;
+    if (unitsInMemory + to - from > limit
+        || !backing.mayBecome(false, from, to)
+        || !shrinkTo(limit - backing.costOf(from, to))) {
+      return false;
+    }
+    backing.useMemory(from, to);
+    unitsInMemory += to - from;
+    return true;
+  }
+
+  /** Gives back free pages, and then the gaps between blocks, until so few units are resident. */
+  private boolean shrinkTo(long limit) {
+    if (backing.residentUnits() <= limit) {
+      return true;
+    }
+    BitSet gaps = backing.resident();
+    gaps.andNot(takenUnits);
+    for (int end = gaps.length(); backing.residentUnits() > limit && end > 0; ) {
+      int page = (end - 1) / UNITS_PER_PAGE;
+      if (isFree(page)) {
+        release(page);
+        gaps.clear(page * UNITS_PER_PAGE, end);
+      }
+      end = gaps.previousSetBit(page * UNITS_PER_PAGE - 1) + 1;
+    }
+    try {
+      for (int end = gaps.length(); backing.residentUnits() > limit && end > 0; ) {
+        int start = gaps.previousClearBit(end - 1) + 1;
+        backing.useFile(start, end);
+        end = gaps.previousSetBit(start - 1) + 1;
+      }
+    } catch (IOException refused) {
+      return false;
+    }
+    return backing.residentUnits() <= limit;
+  }
+
+  private int lowestGap(int count) {
     int start = takenUnits.nextClearBit(0);
     for (int end; (end = takenUnits.nextSetBit(start)) >= 0 && end - start < count; ) {
       start = takenUnits.nextClearBit(end);
@@ -111,16 +218,9 @@ final class Region {
     return start;
   }
 
-  private synchronized void giveBack(int first, int count) {
-    if (takenUnits.nextClearBit(first) < first + count) {
-      throw new IllegalStateException("a block of memory was freed twice");
-    }
-    takenUnits.clear(first, first + count);
-    for (int page = first / UNITS_PER_PAGE; page * UNITS_PER_PAGE < first + count; page++) {
-      takenPages.set(
-          page, !takenUnits.get(page * UNITS_PER_PAGE, (page + 1) * UNITS_PER_PAGE).isEmpty());
-    }
-    scheduleLook();
+  private void mark(int from, int to) {
+    takenUnits.set(from, to);
+    idlePages.clear(from / UNITS_PER_PAGE, Math.ceilDiv(to, UNITS_PER_PAGE));
   }
 
   private void scheduleLook() {
@@ -137,20 +237,26 @@ final class Region {
     for (int page : idlePages.stream().toArray()) {
       release(page);
     }
-    idlePages.or(residentPages);
-    idlePages.andNot(takenPages);
+    backing.openPages().stream().filter(this::isFree).forEach(idlePages::set);
     if (!idlePages.isEmpty()) {
       scheduleLook();
     }
   }
 
   private void release(int page) {
-    Libc.discard(base + page * Libc.HUGE_PAGE_BYTES, Libc.HUGE_PAGE_BYTES);
-    residentPages.clear(page);
+    backing.close(page);
     idlePages.clear(page);
   }
 
-  static int unitsFor(long bytes) {
+  private boolean isFree(int page) {
+    return takenUnits.get(page * UNITS_PER_PAGE, (page + 1) * UNITS_PER_PAGE).isEmpty();
+  }
+
+  private int firstUnit(MemorySegment block) {
+    return (int) ((block.address() - base) / UNIT_BYTES);
+  }
+
+  private static int unitsFor(long bytes) {
     return (int) Math.ceilDiv(bytes, UNIT_BYTES);
   }
 }

@@ -1,70 +1,99 @@
 package org.accrete.storage.local;
 
+import java.io.EOFException;
 import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
-import java.util.BitSet;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
 
-/** One nameless, mapped file, from which blocks are cut. Not safe for several threads. */
-final class SpillFile implements AutoCloseable {
+/**
+ * One nameless, sparse file that can stand behind any part of a {@link Region}, at the same offset.
+ * A crash leaves nothing behind. Safe for any thread.
+ */
+final class SpillFile {
   private static final MemorySegment ZEROS = Arena.global().allocate(1 << 20);
+  private static final int SLICE_BYTES = 8 << 20;
 
-  final long address;
+  /** Made when first needed, and kept for the life of the process. */
+  private record Open(FileChannel channel, int descriptor) {}
 
-  private final Arena arena;
-  private final int units;
-  private final BitSet taken = new BitSet();
+  private final FileDisk disk;
+  private final long base;
+  private @Nullable Open open;
 
-  /** No block has reached this unit, so from here on the file is still all zeros. */
-  private int fresh;
+  SpillFile(FileDisk disk, long base) {
+    this.disk = disk;
+    this.base = base;
+  }
 
-  @SuppressWarnings("MustBeClosedChecker") // The arena is closed with this object.
-  SpillFile(FileDisk disk, String name, long bytes) throws IOException {
-    disk.requireRoom(bytes);
-    units = Region.unitsFor(bytes);
-    long size = units * Region.UNIT_BYTES;
-    try (FileChannel file = disk.create(name)) {
-      disk.delete(name);
-      // Writing reserves the space. A sparse file would meet a full disk as a signal, mid-store.
-      for (long done = 0; done < size; ) {
-        done +=
-            file.write(ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), size - done)).asByteBuffer());
+  /** Reserves zeros for a block. A hole would meet a full disk as a signal, mid-store. */
+  void reserve(MemorySegment block) throws IOException {
+    disk.requireRoom(block.byteSize());
+    int descriptor = open().descriptor();
+    if (!Libc.punchHole(descriptor, offset(block), block.byteSize())
+        || !Libc.reserveSpace(descriptor, offset(block), block.byteSize())) {
+      for (long done = 0; done < block.byteSize(); ) {
+        MemorySegment zeros = ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), block.byteSize() - done));
+        done += open().channel().write(zeros.asByteBuffer(), offset(block) + done);
       }
-      arena = Arena.ofShared();
-      address = file.map(FileChannel.MapMode.READ_WRITE, 0, size, arena).address();
     }
   }
 
-  /** The address of a block of zeros, or 0 if there is no gap for it. */
-  long cut(long bytes) {
-    int count = Region.unitsFor(bytes);
-    int first = Region.lowestGap(taken, count);
-    if (first + count > units) {
-      return 0;
+  /** Copies a block that is in memory to the file. */
+  void write(MemorySegment block) throws IOException {
+    disk.requireRoom(block.byteSize());
+    for (long done = 0; done < block.byteSize(); ) {
+      done += open().channel().write(slice(block, done).asByteBuffer(), offset(block) + done);
     }
-    long start = address + first * Region.UNIT_BYTES;
-    if (first < fresh) {
-      Libc.segment(start, bytes).fill((byte) 0);
+  }
+
+  /** Copies the file to a block that is in memory. */
+  void read(MemorySegment block) throws IOException {
+    for (long done = 0; done < block.byteSize(); ) {
+      int count = open().channel().read(slice(block, done).asByteBuffer(), offset(block) + done);
+      if (count < 0) {
+        throw new EOFException("the spill file is cut short");
+      }
+      done += count;
     }
-    taken.set(first, first + count);
-    fresh = Math.max(fresh, first + count);
-    return start;
   }
 
-  boolean holds(MemorySegment block) {
-    return block.address() - address < units * Region.UNIT_BYTES;
+  /** From now on the block's addresses show the file, and the memory that they had is free. */
+  void map(MemorySegment block) throws IOException {
+    if (!Libc.mapFile(block.address(), block.byteSize(), open().descriptor(), offset(block))) {
+      throw new IOException("the system refuses to map the spill file");
+    }
   }
 
-  /** Says whether the file is now unused. */
-  boolean giveBack(MemorySegment block) {
-    int first = (int) ((block.address() - address) / Region.UNIT_BYTES);
-    taken.clear(first, first + Region.unitsFor(block.byteSize()));
-    return taken.isEmpty();
+  /** Gives back the block's space on disk, where the system can. */
+  synchronized void discard(MemorySegment block) {
+    if (open != null) {
+      var _ = Libc.punchHole(open.descriptor(), offset(block), block.byteSize());
+    }
   }
 
-  @Override
-  public void close() {
-    arena.close();
+  private synchronized Open open() throws IOException {
+    if (open == null) {
+      String name = "spills/" + UUID.randomUUID();
+      FileChannel channel = disk.create(name);
+      int descriptor = Libc.open(disk.path(name));
+      disk.delete(name);
+      if (descriptor < 0) {
+        channel.close();
+        throw new IOException("the system refuses to open the spill file");
+      }
+      open = new Open(channel, descriptor);
+    }
+    return open;
+  }
+
+  private long offset(MemorySegment block) {
+    return block.address() - base;
+  }
+
+  private static MemorySegment slice(MemorySegment block, long from) {
+    return block.asSlice(from, Math.min(SLICE_BYTES, block.byteSize() - from));
   }
 }

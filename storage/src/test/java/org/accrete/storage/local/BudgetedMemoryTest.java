@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.Random;
 import org.accrete.base.memory.MemoryExhausted;
 import org.junit.jupiter.api.Test;
@@ -20,7 +23,7 @@ class BudgetedMemoryTest {
   @TempDir Path folder;
 
   @Test
-  void blocksAreZeroedAndApartWhetherFreshReusedOrSpilled() throws IOException {
+  void blocksAreZeroedAndApartWhetherFreshReusedSpilledOrMoved() throws IOException {
     FileDisk disk = new FileDisk(folder);
     BudgetedMemory memory = new BudgetedMemory(BUDGET, disk);
     Random random = new Random(1);
@@ -31,11 +34,17 @@ class BudgetedMemoryTest {
       MemorySegment segment = memory.allocate(bytes);
       assertEquals(-1, segment.mismatch(MemorySegment.ofArray(new byte[bytes])));
       assertEquals(0, segment.address() % Long.BYTES);
-      held.add(segment.fill((byte) 1));
+      held.add(segment.fill(markOf(segment)));
+      memory.pageOut(held.get(random.nextInt(held.size())));
+      memory.pageIn(held.get(random.nextInt(held.size())));
       spilled |= memory.spilledBytes() > 0;
       assertTrue(memory.usedBytes() <= BUDGET);
       if (held.size() > 50) {
-        memory.free(held.remove(random.nextInt(held.size())));
+        MemorySegment old = held.remove(random.nextInt(held.size()));
+        byte[] expected = new byte[(int) old.byteSize()];
+        Arrays.fill(expected, markOf(old));
+        assertEquals(-1, old.mismatch(MemorySegment.ofArray(expected)));
+        memory.free(old);
       }
     }
     assertTrue(spilled && memory.peakBytes() > BUDGET);
@@ -45,15 +54,17 @@ class BudgetedMemoryTest {
   }
 
   @Test
-  void pagesThatSpillShareFewFilesWhichGoWithThem() throws IOException {
-    Spills spills = new Spills(new FileDisk(folder));
-    List<MemorySegment> pages = new ArrayList<>();
-    while (pages.size() < 256) {
-      pages.add(spills.allocate(128 << 10));
-    }
-    assertEquals(2, spills.files());
-    pages.forEach(page -> assertTrue(spills.free(page)));
-    assertEquals(0, spills.files());
+  void memoryIsShortAfterLastingFaultsOrWhenSpillsOutgrowTheCache() {
+    Pressure pressure = new Pressure();
+    assertFalse(pressure.judge(1000, 0, BUDGET));
+    assertFalse(pressure.judge(1000, BUDGET / 16, BUDGET));
+    assertTrue(pressure.judge(1000, BUDGET / 4, BUDGET));
+    assertEquals(
+        9,
+        IntStream.iterate(2, look -> look + 1)
+            .filter(look -> pressure.judge(look * 1000L, 0, BUDGET))
+            .findFirst()
+            .orElseThrow());
   }
 
   @Test
@@ -62,5 +73,9 @@ class BudgetedMemoryTest {
     Exception refusal = assertThrows(MemoryExhausted.class, () -> memory.allocate(1L << 58));
     assertTrue(refusal.toString().contains("is full"));
     assertEquals(0, memory.usedBytes() + memory.spilledBytes());
+  }
+
+  private static byte markOf(MemorySegment block) {
+    return (byte) (block.byteSize() | 1);
   }
 }

@@ -6,7 +6,10 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.lang.foreign.MemorySegment;
+import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
+import org.junit.jupiter.api.io.TempDir;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -17,7 +20,35 @@ class RegionTest {
   private static final long PAGE = Libc.HUGE_PAGE_BYTES;
   private static final long LIMIT = 8 * PAGE;
 
-  private final Region region = Region.reserve(4 * LIMIT).orElseThrow();
+  private static final int MAPPINGS = 8;
+
+  private final Region region;
+
+  RegionTest(@TempDir Path folder) throws IOException {
+    region = new Region(4 * LIMIT, new FileDisk(folder), MAPPINGS);
+  }
+
+  @Test
+  void blocksThatSharePagesTradePlacesWithinTheLimit() throws IOException {
+    List<MemorySegment> blocks = IntStream.range(0, 16).mapToObj(_ -> allocate(PAGE / 2)).toList();
+    MemorySegment spilled = Libc.segment(region.spill(PAGE), PAGE).fill((byte) 2);
+    region.pageIn(spilled, LIMIT);
+    assertEquals(PAGE, region.bytesInFile());
+    region.pageOut(blocks.get(1));
+    region.free(blocks.get(4));
+    region.pageIn(spilled, LIMIT);
+    assertEquals(PAGE / 2, region.bytesInFile());
+    assertEquals(LIMIT, region.residentBytes());
+    assertEquals(2, spilled.get(JAVA_BYTE, PAGE - 1));
+    assertEquals(-1, blocks.get(1).mismatch(blocks.get(5)));
+  }
+
+  @Test
+  void pagingStopsShortOfTheLimitOnMappings() {
+    List<MemorySegment> blocks = IntStream.range(0, 16).mapToObj(_ -> allocate(PAGE / 2)).toList();
+    IntStream.range(0, 8).forEach(index -> region.pageOut(blocks.get(2 * index + 1)));
+    assertEquals(MAPPINGS / 2 * PAGE / 2, region.bytesInFile());
+  }
 
   @Test
   void freedNeighboursMakeRoomForALargerBlock() {

@@ -1,5 +1,7 @@
 package org.accrete.verification.simulator;
 
+import java.util.TreeMap;
+import java.util.Map;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
@@ -23,6 +25,11 @@ final class Cluster implements AutoCloseable {
   final SimulatedLog log;
   final List<NodeId> coordinators;
   final List<Machine> machines = new ArrayList<>();
+  final Map<String, Long> tally = new TreeMap<>();
+
+  /** What a node started from now on may hold before its memory is short. */
+  long budgetBytes = Long.MAX_VALUE;
+
   private final Arena mappings = Arena.ofConfined();
 
   Cluster(Timeline timeline, Layout layout, Pace pace, Tuning tuning, Dice dice) {

@@ -33,6 +33,11 @@ public record Setup(long seed, boolean calm, int nodes) {
     return calm && seed % 50 == 0;
   }
 
+  /** In every seventh, nodes are short of memory, from the first byte or from up to 32 KiB on. */
+  public long budgetBytes() {
+    return seed % 7 == 3 ? 1L << (seed / 7 % 16) : Long.MAX_VALUE;
+  }
+
   public String replayCommand() {
     return "bin/simulate --seed "
         + seed

@@ -43,6 +43,7 @@ public final class Simulation {
     Layout layout = Layout.draw(dice, setup);
     Pace pace = drawPace();
     cluster = new Cluster(timeline, layout, pace, Tunings.draw(dice, layout, setup), dice.fork());
+    cluster.budgetBytes = setup.budgetBytes();
     client = new Client(cluster, dice.fork());
     operator = new Operator(cluster, client, witness);
 
@@ -59,6 +60,7 @@ public final class Simulation {
       failure = Optional.of(thrown);
     }
     simulation.witness.count("simulated seconds", simulation.timeline.now() / SECOND);
+    simulation.cluster.tally.forEach(simulation.witness::count);
     simulation.witness.count("events", simulation.timeline.events());
     return new Report(
         setup,

@@ -1,5 +1,7 @@
 package org.accrete.verification.simulator.world;
 
+import org.accrete.base.memory.Pager;
+import java.util.function.Consumer;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
@@ -8,11 +10,20 @@ import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.MemoryExhausted;
 
 /** One process's memory. Freeing twice throws, and so does using what was freed. */
-public final class SimulatedMemory implements Memory, AutoCloseable {
+public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   private record Allocation(Arena arena, long bytes) {}
 
   private final Map<Long, Allocation> allocations = new HashMap<>();
+  private final long budgetBytes;
+  private final Consumer<String> tally;
+  private long allocatedBytes;
   private int refusals;
+
+  /** It is short while it holds more than its budget. {@code tally} hears of each block paged. */
+  public SimulatedMemory(long budgetBytes, Consumer<String> tally) {
+    this.budgetBytes = budgetBytes;
+    this.tally = tally;
+  }
 
   @Override
   @SuppressWarnings("MustBeClosedChecker") // By free, or else by close.
@@ -25,6 +36,7 @@ public final class SimulatedMemory implements Memory, AutoCloseable {
     // Never empty, so that every allocation has an address of its own.
     MemorySegment segment = arena.allocate(Math.max(1, bytes), Long.BYTES).asSlice(0, bytes);
     allocations.put(segment.address(), new Allocation(arena, bytes));
+    allocatedBytes += bytes;
     return segment;
   }
 
@@ -37,6 +49,39 @@ public final class SimulatedMemory implements Memory, AutoCloseable {
     // Code that kept the bare address will read nonsense, and not what it expects.
     segment.fill((byte) 0xDB);
     allocation.arena().close();
+    allocatedBytes -= segment.byteSize();
+  }
+
+  @Override
+  public Pager pager() {
+    return this;
+  }
+
+  @Override
+  public boolean isShort() {
+    return allocatedBytes > budgetBytes;
+  }
+
+  @Override
+  public long roomBytes() {
+    return budgetBytes;
+  }
+
+  @Override
+  public void pageIn(MemorySegment block) {
+    page(block, "blocks paged in");
+  }
+
+  @Override
+  public void pageOut(MemorySegment block) {
+    page(block, "blocks paged out");
+  }
+
+  private void page(MemorySegment block, String what) {
+    if (!allocations.containsKey(block.address()) || !block.scope().isAlive()) {
+      throw new AssertionError("paged " + block.byteSize() + " bytes that were not allocated");
+    }
+    tally.accept(what);
   }
 
   /** Refuses that many of the next allocations. */
@@ -45,7 +90,7 @@ public final class SimulatedMemory implements Memory, AutoCloseable {
   }
 
   public long allocatedBytes() {
-    return allocations.values().stream().mapToLong(Allocation::bytes).sum();
+    return allocatedBytes;
   }
 
   @Override

@@ -1,0 +1,47 @@
+package org.accrete.storage.local;
+
+/**
+ * Judges whether the machine's page cache can no longer hide the disk. Safe for any thread.
+ *
+ * <p>There are two signs. Linux slows a writer to the disk's pace once about a sixth of the
+ * available memory is dirty, which spills that are updated at random always are. And a process
+ * whose mapped files do not fit keeps waiting for their pages.
+ */
+final class Pressure {
+  private static final long LOOK_NANOS = 250_000_000;
+  private static final int AVAILABLE_TO_DIRTY = 8;
+
+  /** Even a spinning disk can be kept this busy. */
+  private static final int FAULTS_PER_LOOK = 12;
+
+  /** A file that is merely cold has been read ahead sooner than this. */
+  private static final int FAULTING_LOOKS = 8;
+
+  private volatile long nextLookNanos = System.nanoTime();
+  private volatile boolean high;
+  private long faults;
+  private int faultingLooks;
+
+  /** Cheap, but for a few calls a second. */
+  boolean isHigh(long spilledBytes) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextLookNanos >= 0) {
+      look(nowNanos, spilledBytes);
+    }
+    return high;
+  }
+
+  private synchronized void look(long nowNanos, long spilledBytes) {
+    if (nowNanos - nextLookNanos >= 0) {
+      nextLookNanos = nowNanos + LOOK_NANOS;
+      judge(Kernel.majorFaults(), spilledBytes, Kernel.availableBytes());
+    }
+  }
+
+  synchronized boolean judge(long faultsSoFar, long spilledBytes, long availableBytes) {
+    faultingLooks = faultsSoFar - faults >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
+    faults = faultsSoFar;
+    high = faultingLooks >= FAULTING_LOOKS || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
+    return high;
+  }
+}
