@@ -13,7 +13,7 @@ import org.accrete.base.table.Part;
  * @param lacking the committed tables that keep the other partitions from being whole
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
  *     it keeps asking, so they leave this set when a holder returns
- * @param diskFault why the disk refuses parts that this node needs, while it does
+ * @param diskFault why the disk refused something, until it has room for this node's share
  */
 public record Holdings(
     long version,

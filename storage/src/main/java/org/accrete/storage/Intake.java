@@ -97,9 +97,7 @@ final class Intake {
     return Collections.unmodifiableSet(unavailable);
   }
 
-  Optional<String> diskFault() {
-    return wishes.values().stream().flatMap(wish -> Stream.ofNullable(wish.fault)).findFirst();
-  }
+  
 
   void advance() {
     wishes.values().removeIf(Wish::advance);

@@ -25,8 +25,10 @@ final class PartFiles {
           FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
 
   private final Disk disk;
+  private final Fullness fullness;
 
-  PartFiles(Disk disk) {
+  PartFiles(Disk disk, Fullness fullness) {
+    this.fullness = fullness;
     this.disk = disk;
   }
 
@@ -44,7 +46,12 @@ final class PartFiles {
     if (position == 0) {
       delete(part);
     }
-    disk.write(name(part), position, bytes);
+    try {
+      disk.write(name(part), position, bytes);
+    } catch (IOException e) {
+      fullness.refused(String.valueOf(e.getMessage()), part.bytes());
+      throw e;
+    }
   }
 
   void sync(Part part) throws IOException {

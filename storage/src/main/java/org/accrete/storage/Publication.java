@@ -29,13 +29,18 @@ final class Publication {
   /** Bytes in an offer pass no window, so only a part of this fraction of a chunk rides in one. */
   private static final int INLINE_DIVISOR = 4;
 
+  /** By then a keeper whose disk is full has been replaced, if the cluster can spare it. */
+  private static final long REFUSAL_PATIENCE_NANOS = 10 * SECOND;
+
+  private record Refusal(String reason, long sinceNanos) {}
+
   private final Surroundings world;
   private final ManifestView view;
   private final Part part;
   private final MemorySegment bytes;
   private final CompletableFuture<Durable> outcome;
   private final Set<NodeId> holders = new LinkedHashSet<>();
-  private final Map<NodeId, String> refusals = new LinkedHashMap<>();
+  private final Map<NodeId, Refusal> refusals = new LinkedHashMap<>();
   private final Map<NodeId, Long> offeredNanos = new HashMap<>();
   private int readers;
   private boolean ending;
@@ -63,10 +68,12 @@ final class Publication {
 
   void storedAt(NodeId node) {
     holders.add(node);
+    refusals.remove(node);
   }
 
   void refusedAt(NodeId node, String reason) {
-    refusals.put(node, reason);
+    refusals.putIfAbsent(node, new Refusal(reason, world.nanos()));
+    offeredNanos.put(node, world.nanos());
   }
 
   /** The bytes, which stay valid until a matching {@link #release}; nothing once it is ending. */
@@ -87,16 +94,17 @@ final class Publication {
     // A node that left may come back with an empty disk.
     holders.removeIf(node -> !view.isUp(node));
     List<NodeId> keepers = view.keepers(part.partition());
-    Optional<String> failure = failure(keepers);
+    refusals.keySet().retainAll(keepers);
+    Optional<String> failure = failure();
     boolean durable = holders.containsAll(keepers) && view.spanEnoughHosts(keepers);
     ending = durable || failure.isPresent();
     if (!ending) {
       for (NodeId keeper : keepers) {
         if (!holders.contains(keeper)) {
-          if (keeper.equals(world.self())) {
-            keepHere.accept(this);
-          } else {
+          if (!keeper.equals(world.self())) {
             offer(keeper);
+          } else if (!refusals.containsKey(keeper) || isDue(keeper)) {
+            keepHere.accept(this);
           }
         }
       }
@@ -109,20 +117,24 @@ final class Publication {
     return false;
   }
 
-  private Optional<String> failure(List<NodeId> keepers) {
+  private Optional<String> failure() {
     if (view.isDead(part)) {
       return Optional.of("table " + part.table() + " is no longer wanted");
     }
-    return keepers.stream()
-        .filter(refusals::containsKey)
+    return refusals.entrySet().stream()
+        .filter(each -> world.nanos() - each.getValue().sinceNanos() > REFUSAL_PATIENCE_NANOS)
         .findFirst()
-        .map(node -> "node " + node + " cannot store a table: " + refusals.get(node));
+        .map(each -> "node " + each.getKey() + " cannot store a table: " + each.getValue().reason());
+  }
+
+  private boolean isDue(NodeId keeper) {
+    Long last = offeredNanos.get(keeper);
+    return last == null || world.nanos() - last > REPEAT_NANOS;
   }
 
   private void offer(NodeId keeper) {
-    Long last = offeredNanos.get(keeper);
-    if (last == null || world.nanos() - last > REPEAT_NANOS) {
-      offeredNanos.put(keeper, world.nanos());
+    if (isDue(keeper)) {
+      Long last = offeredNanos.put(keeper, world.nanos());
       boolean inline =
           last == null && part.bytes() <= world.chunking().chunkBytes() / INLINE_DIVISOR;
       Frame frame = Frame.of(new Message.Offer(part), inline ? (int) part.bytes() : 0);

@@ -29,6 +29,7 @@ public final class Storage implements Parts {
   private final Surroundings world;
   private final LocalParts local;
   private final PartFiles files;
+  private final Fullness fullness;
   private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
@@ -47,10 +48,11 @@ public final class Storage implements Parts {
       Disk disk,
       Memory memory,
       Chunking chunking) {
-    files = new PartFiles(disk);
     world = new Surroundings(self, scheduler, network, chunking);
+    fullness = new Fullness(world, disk);
+    files = new PartFiles(disk, fullness);
     local = new LocalParts(world, files);
-    agent = new StorageAgent(world, files, local, memory);
+    agent = new StorageAgent(world, files, local, fullness, memory);
     world.start(agent);
   }
 
@@ -100,6 +102,11 @@ public final class Storage implements Parts {
   @Override
   public long revision(Part part) {
     return files.revision(part);
+  }
+
+  @Override
+  public void diskRefused(String reason) {
+    fullness.refused(reason, 0);
   }
 
   /** Works from any node: the part goes to its partition's replicas, be this node one or not. */

@@ -28,10 +28,14 @@ final class StorageAgent implements Agent {
   private final Repair repair;
   private final Disposal disposal;
   private final Patrol patrol;
+  private final LocalParts local;
+  private final Fullness fullness;
   private volatile Holdings holdings =
       new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
-  StorageAgent(Surroundings world, PartFiles files, LocalParts local, Memory memory) {
+  StorageAgent(Surroundings world, PartFiles files, LocalParts local, Fullness fullness, Memory memory) {
+    this.local = local;
+    this.fullness = fullness;
     this.world = world;
     view = new ManifestView(world.self());
     downloads = new Downloads(world, view);
@@ -56,13 +60,14 @@ final class StorageAgent implements Agent {
       intake.advance();
       downloads.advance();
       disposal.advance();
+      fullness.advance(view.manifest(), local);
       holdings =
           new Holdings(
               view.manifest().version(),
               repair.whole(),
               repair.lacking(),
               intake.unavailable(),
-              intake.diskFault());
+              fullness.reason());
     }
     return events;
   }

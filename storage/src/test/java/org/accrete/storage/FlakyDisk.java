@@ -54,6 +54,11 @@ final class FlakyDisk implements Disk {
   }
 
   @Override
+  public long roomBytes() throws IOException {
+    return full ? 0 : real.roomBytes();
+  }
+
+  @Override
   public long revision(String name) throws IOException {
     return real.revision(name);
   }

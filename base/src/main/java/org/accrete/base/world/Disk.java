@@ -28,6 +28,9 @@ public interface Disk {
 
   long size(String name) throws IOException;
 
+  /** How much more may be written. It never waits for the disk. */
+  long roomBytes() throws IOException;
+
   /** A number that changes when any program writes to the file. It never waits for the disk. */
   long revision(String name) throws IOException;
 

@@ -1,5 +1,6 @@
 package org.accrete.control.api;
 
+import org.accrete.base.memory.MemoryExhausted;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
 
@@ -50,7 +51,7 @@ public final class Refusal extends RuntimeException {
     return new Refusal(Kind.UNAVAILABLE, message);
   }
 
-  /** The refusal that a future failed with. Any other failure counts as {@code FAILED}. */
+  /** The refusal that a future failed with. Any other failure counts as {@code FAILED}, unless another node may have the room that this one lacks. */
   public static Refusal of(Throwable failure) {
     Throwable cause = failure.getCause();
     if (failure instanceof CompletionException && cause != null) {
@@ -58,7 +59,9 @@ public final class Refusal extends RuntimeException {
     }
     return failure instanceof Refusal refusal
         ? refusal
-        : failed(Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
+        : new Refusal(
+            MemoryExhausted.isForDisk(failure) ? Kind.UNAVAILABLE : Kind.FAILED,
+            Objects.requireNonNullElse(failure.getMessage(), failure.toString()));
   }
 
   public Kind kind() {

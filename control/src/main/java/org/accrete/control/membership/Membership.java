@@ -172,6 +172,7 @@ public final class Membership {
       String cause = "the link from " + brokenLink.from + " to " + brokenLink.to + " broke";
       startEpoch(cause, brokenLink.atMillis);
     }
+    seating.followDisks().ifPresent(cause -> startEpoch(cause, journal.millis()));
   }
 
   /**

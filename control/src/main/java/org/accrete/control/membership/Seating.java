@@ -39,6 +39,7 @@ public final class Seating {
   private final Journal journal;
   private final Catalogue state;
   private final Census census;
+  private final FullDisks fullDisks;
   private List<Seats> target = List.of();
   private List<Seats> moving = List.of();
   private boolean enrolled;
@@ -51,6 +52,7 @@ public final class Seating {
     this.journal = journal;
     this.state = journal.state();
     this.census = census;
+    fullDisks = new FullDisks(journal, census);
   }
 
   /**
@@ -64,10 +66,10 @@ public final class Seating {
             <= context.coordinators().size()) {
       return false;
     }
-    if (holdsNothing() && !placedFor.equals(roster.live())) {
-      placedFor = roster.live();
+    if (holdsNothing() && !placedFor.equals(fullDisks.seatable())) {
+      placedFor = fullDisks.seatable();
       int partitions =
-          context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(placedFor);
+          context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(roster.live());
       roster.placement().stream().skip(partitions).forEach(journal::remove);
       moving = List.of();
       seat(Placement.fresh(partitions, placedFor), true);
@@ -134,7 +136,7 @@ public final class Seating {
    *     seats before it deletes its files; after a loss, the recovery needs the network more.
    */
   void membersChanged(Set<NodeId> restarted, boolean atOnce) {
-    List<Member> live = state.roster().live();
+    List<Member> live = fullDisks.seatable();
     List<Seats> repaired =
         Placement.repaired(state.roster().placement(), live, restarted, census::wasWhole);
     target = Placement.balanced(repaired, live);
@@ -152,6 +154,19 @@ public final class Seating {
     } else {
       seat(repaired, false);
     }
+  }
+
+  /**
+   * Takes a full node's seats at once, as if it were lost, and says why if so: that needs an epoch.
+   * A node that has room again gets its share as a new one would.
+   */
+  Optional<String> followDisks() {
+    boolean returned = fullDisks.takeBack();
+    Optional<String> spared = fullDisks.spareAnother();
+    if (returned || spared.isPresent()) {
+      membersChanged(Set.of(), spared.isEmpty());
+    }
+    return spared;
   }
 
   /** Whether the node holds any partition. */

@@ -1,5 +1,6 @@
 package org.accrete.control.reign;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ public final class Census {
   private final Catalogue state;
   private final Map<NodeId, FileReport> reports = new TreeMap<>();
   private final Map<NodeId, Set<Long>> wanting = new TreeMap<>();
+  private final Map<NodeId, String> full = new TreeMap<>();
   private long audit;
 
   public Census(Catalogue state) {
@@ -31,6 +33,9 @@ public final class Census {
 
   public void record(FileReport report) {
     reports.put(report.node(), report);
+    report
+        .diskFault()
+        .ifPresentOrElse(why -> full.put(report.node(), why), () -> full.remove(report.node()));
     if (!isCurrent(report) || report.unavailable().isEmpty()) {
       wanting.remove(report.node());
     } else {
@@ -41,6 +46,12 @@ public final class Census {
   /** Forgets a node whose disk may no longer be what it reported. */
   public void forget(NodeId node) {
     reports.remove(node);
+    full.remove(node);
+  }
+
+  /** The nodes whose disks were full when they last reported, and what each said. */
+  public Map<NodeId, String> full() {
+    return Collections.unmodifiableMap(full);
   }
 
   /** Whether the node has reported at all since it was admitted. */
@@ -95,7 +106,7 @@ public final class Census {
   /** Why some node cannot store the copies that it should have, if that is so. */
   public Optional<String> diskFault() {
     return reports.values().stream()
-        .filter(this::isCurrent)
+        .filter(report -> isCurrent(report) && !report.partial().isEmpty())
         .flatMap(report ->
             report
                 .diskFault()

@@ -111,7 +111,11 @@ final class Reporter {
   private Report seal(Holding holding, Wave wave, Assignment assignment) {
     Sealing sealing = holding.seal();
     if (!sealing.isDurable()) {
-      return sealing.failure().map(e -> Report.failed(explain(e, assignment))).orElse(Report.NONE);
+      Optional<Throwable> failure = sealing.failure();
+      if (failure.orElse(null) instanceof MemoryExhausted exhausted) {
+        throw exhausted;
+      }
+      return failure.map(e -> Report.failed(explain(e, assignment))).orElse(Report.NONE);
     }
     boolean gathered = wave.gather() == Gather.SEALED;
     return Report.of(

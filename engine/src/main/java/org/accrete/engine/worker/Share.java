@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,6 +23,11 @@ import org.jspecify.annotations.Nullable;
  * <p>Whatever goes wrong in here fails this stage and leaves the worker and its other stages alone.
  */
 final class Share implements AutoCloseable {
+  /** By then a node whose disk is full has lost its partitions, if the cluster can spare it. */
+  private static final long FULL_DISK_PATIENCE_NANOS = 5_000_000_000L;
+
+  private record Failure(String reason, boolean forFullDisk, long atNanos) {}
+
   private final Surroundings around;
   private final int worker;
   private final Account memory;
@@ -33,7 +39,7 @@ final class Share implements AutoCloseable {
   private Assignment assignment;
   private List<Integer> assigned;
   private @Nullable Evaluation evaluation;
-  private @Nullable String failure;
+  private @Nullable Failure failure;
 
   /** The {@code buffer} is the worker's, and holds nothing between steps. */
   Share(Surroundings around, int worker, Assignment assignment, ByteSink buffer) {
@@ -60,6 +66,7 @@ final class Share implements AutoCloseable {
           .filter(holding -> !assigned.contains(holding.partition.number()))
           .forEach(Holding::close);
       holdings.keySet().retainAll(assigned);
+      failure = failure != null && failure.forFullDisk() && assigned.isEmpty() ? null : failure;
     }
     assignment = latest;
     holdings.values().forEach(holding -> holding.update(latest));
@@ -80,7 +87,13 @@ final class Share implements AutoCloseable {
     }
     Report report =
         guarded(() -> reporter.answer(wave, assignment, isReady(), evaluation), Report.NONE);
-    return failure == null ? report : Report.failed(failure);
+    if (failure == null) {
+      return report;
+    }
+    boolean mayPass =
+        failure.forFullDisk()
+            && around.scheduler().nanos() - failure.atNanos() < FULL_DISK_PATIENCE_NANOS;
+    return mayPass ? Report.NONE : Report.failed(failure.reason());
   }
 
   void receive(NodeId from, CheckpointMessage reply) {
@@ -140,7 +153,11 @@ final class Share implements AutoCloseable {
     try {
       return action.get();
     } catch (RuntimeException e) {
-      failure = reporter.explain(e, assignment);
+      boolean forFullDisk = MemoryExhausted.isForDisk(e);
+      if (forFullDisk) {
+        around.parts().diskRefused(String.valueOf(e.getMessage()));
+      }
+      failure = new Failure(reporter.explain(e, assignment), forFullDisk, around.scheduler().nanos());
       buffer.truncate(0);
       close();
       return otherwise;

@@ -117,7 +117,7 @@ public final class BudgetedMemory implements Memory, Pager {
           "the node's "
               + (budgetBytes >> 20)
               + " MiB of memory for data is in use, and it cannot spill: "
-              + e.getMessage());
+              + e.getMessage(), e);
     }
   }
 }

@@ -116,6 +116,11 @@ public final class FileDisk implements Disk {
   }
 
   @Override
+  public long roomBytes() throws IOException {
+    return usableBytes() - reserveBytes;
+  }
+
+  @Override
   public long revision(String name) throws IOException {
     BasicFileAttributes file = Files.readAttributes(root.resolve(name), BasicFileAttributes.class);
     return file.lastModifiedTime().to(TimeUnit.NANOSECONDS) + file.size();

@@ -50,6 +50,7 @@ final class Inquiry {
 
   /** Says how the query ended. */
   CompletableFuture<QueryState> pursue(Caller caller) {
+    witness.beginQuery();
     List<CompletableFuture<?>> doings = new ArrayList<>();
     for (int watchers = dice.oneOf(0, 0, 1, 1, 2); watchers > 0; watchers--) {
       doings.add(takeSnapshots(dice.magnitude(20 * MILLISECOND, SECOND), 8));
@@ -58,7 +59,7 @@ final class Inquiry {
       doings.add(
           client.sleep(dice.magnitude(MILLISECOND, SECOND)).thenCompose(_ -> cancel(caller)));
     }
-    doings.add(awaitEnd().thenCompose(_ -> conclude()));
+    doings.add(awaitEnd().whenComplete((_, _) -> witness.endQuery()).thenCompose(_ -> conclude()));
     return CompletableFuture.allOf(doings.toArray(CompletableFuture<?>[]::new))
         .thenCompose(_ -> readAgain())
         .thenApply(_ -> last.state());

@@ -15,6 +15,7 @@ final class Witness {
   private final Timeline timeline;
   private final List<Promise> promises = Promise.all();
   private final Map<String, Long> tally = new TreeMap<>();
+  private int openQueries;
 
   Witness(Timeline timeline) {
     this.timeline = timeline;
@@ -42,6 +43,14 @@ final class Witness {
       }
       return null;
     });
+  }
+
+  void beginQuery() {
+    count("queries submitted beside another", openQueries++ > 0 ? 1 : 0);
+  }
+
+  void endQuery() {
+    openQueries--;
   }
 
   void count(String what, long amount) {

@@ -30,6 +30,9 @@ final class SimulationTest {
     assertAtLeast(500, tally, "partial snapshots with rows");
     assertAtLeast(200, tally, "recoveries in stages planned with hubs");
     assertAtLeast(15, tally, "recoveries in stages planned again for a hub");
+    assertAtLeast(10_000, tally, "blocks paged in");
+    assertAtLeast(10_000, tally, "blocks paged out");
+    assertAtLeast(500, tally, "queries submitted beside another");
     for (Mishap mishap : Mishap.values()) {
       assertAtLeast(20, tally, "faults: " + mishap);
     }

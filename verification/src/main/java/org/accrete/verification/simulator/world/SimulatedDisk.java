@@ -67,6 +67,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
+  public long roomBytes() {
+    return full ? 0 : Long.MAX_VALUE;
+  }
+
+  @Override
   public long revision(String name) throws IOException {
     return Arrays.hashCode(contents(name));
   }

@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.world;
 
+import java.io.IOException;
 import org.accrete.base.memory.Pager;
 import java.util.function.Consumer;
 import java.lang.foreign.Arena;
@@ -18,6 +19,7 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   private final Consumer<String> tally;
   private long allocatedBytes;
   private int refusals;
+  private boolean spillsRefused;
 
   /** It is short while it holds more than its budget. {@code tally} hears of each block paged. */
   public SimulatedMemory(long budgetBytes, Consumer<String> tally) {
@@ -31,6 +33,8 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
     if (refusals > 0) {
       refusals--;
       throw new MemoryExhausted("the simulated memory is full");
+    } else if (spillsRefused) {
+      throw new MemoryExhausted("it cannot spill", new IOException("No space left on device"));
     }
     Arena arena = Arena.ofConfined();
     // Never empty, so that every allocation has an address of its own.
@@ -87,6 +91,11 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   /** Refuses that many of the next allocations. */
   public void refuse(int count) {
     refusals = count;
+  }
+
+  /** As if the budget were spent and the disk full. */
+  public void refuseToSpill(boolean refused) {
+    spillsRefused = refused;
   }
 
   public long allocatedBytes() {

@@ -1,0 +1,46 @@
+package org.accrete.engine.worker;
+
+import org.accrete.engine.port.Sizing;
+
+/**
+ * How a worker's heavy stages behave while a lookup runs beside them. Each hop of a lookup waits
+ * for the step in hand, so they take short ones. It also waits for the threads that carry and
+ * commit it, so they leave the core to those for part of the time.
+ */
+final class Courtesy {
+  private static final int STEP_DIVISOR = Integer.getInteger("x.div", 16);
+  private static final int REST_TO_WORK = Integer.getInteger("x.rest", 1);
+
+  /** Shorter spells than this would be spent mostly on going to sleep. */
+  private static final long SPELL_NANOS = Long.getLong("x.spell", 300_000);
+
+  /** One slow step, such as a table's doubling, earns no more rest than this. */
+  private static final long LONGEST_SPELL_NANOS = 10 * SPELL_NANOS;
+
+  private final int stepRows;
+  private long workedNanos;
+  private long restFromNanos;
+  private long restForNanos;
+
+  Courtesy(Sizing sizing) {
+    stepRows = Math.ceilDiv(sizing.stepRows(), STEP_DIVISOR);
+  }
+
+  int stepRows() {
+    return stepRows;
+  }
+
+  /** How much longer heavy stages must rest. */
+  long restNanos(long nowNanos) {
+    return restForNanos == 0 ? 0 : Math.max(0, restForNanos - (nowNanos - restFromNanos));
+  }
+
+  void worked(long fromNanos, long toNanos) {
+    workedNanos += toNanos - fromNanos;
+    if (workedNanos >= SPELL_NANOS) {
+      restFromNanos = toNanos;
+      restForNanos = REST_TO_WORK * Math.min(workedNanos, LONGEST_SPELL_NANOS);
+      workedNanos = 0;
+    }
+  }
+}

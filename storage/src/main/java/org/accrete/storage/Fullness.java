@@ -1,0 +1,81 @@
+package org.accrete.storage;
+
+import static java.util.Objects.requireNonNull;
+import static org.accrete.storage.Surroundings.SECOND;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.accrete.base.table.Part;
+import org.accrete.base.world.Disk;
+
+/**
+ * Whether this node's disk counts as full: from any refusal until it has room for its share of all
+ * tables, and a little more. Merely having room would not do, since a full node loses its
+ * partitions, deletes their files, and would then be given them back.
+ */
+final class Fullness {
+  /** Long enough for the leader to hear of it, and for whatever filled the disk to end. */
+  private static final long LEAST_NANOS = 10 * SECOND;
+
+  private static final double MARGIN = 1.25;
+
+  private record Refusal(String reason, long bytes, long atNanos) {}
+
+  private final Surroundings world;
+  private final Disk disk;
+  private final AtomicReference<Optional<Refusal>> latest = new AtomicReference<>(Optional.empty());
+  private long lookedNanos;
+
+  Fullness(Surroundings world, Disk disk) {
+    this.world = world;
+    this.disk = disk;
+    lookedNanos = world.nanos();
+  }
+
+  /** Safe for any thread. The first reason is kept, so that reports do not keep changing. */
+  void refused(String reason, long bytes) {
+    boolean first = reason().isEmpty();
+    latest.set(Optional.of(new Refusal(reason().orElse(reason), bytes, world.nanos())));
+    if (first) {
+      world.post(() -> {});
+    }
+  }
+
+  Optional<String> reason() {
+    return current().map(Refusal::reason);
+  }
+
+  void advance(Manifest manifest, LocalParts local) {
+    Optional<Refusal> refusal = current();
+    long now = world.nanos();
+    if (refusal.isPresent()
+        && now - refusal.get().atNanos() >= LEAST_NANOS
+        && now - lookedNanos >= SECOND) {
+      lookedNanos = now;
+      long all = manifest.committed().values().stream().mapToLong(Fullness::bytes).sum();
+      double share = (double) all * manifest.copies() / Math.max(1, manifest.hosts().size());
+      double lacking = Math.max(0, MARGIN * share - bytes(local.olderThan(0)));
+      if (roomBytes() > lacking + refusal.get().bytes()) {
+        latest.compareAndSet(refusal, Optional.empty());
+      }
+    }
+  }
+
+  private Optional<Refusal> current() {
+    return requireNonNull(latest.get());
+  }
+
+  private long roomBytes() {
+    try {
+      return disk.roomBytes();
+    } catch (IOException unknown) {
+      return 0;
+    }
+  }
+
+  private static long bytes(List<Part> parts) {
+    return parts.stream().mapToLong(Part::bytes).sum();
+  }
+}
