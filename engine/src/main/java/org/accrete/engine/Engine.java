@@ -1,6 +1,5 @@
 package org.accrete.engine;
 
-import org.accrete.engine.worker.Room;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -28,6 +27,7 @@ import org.accrete.engine.port.StageOrder;
 import org.accrete.engine.wave.WaveMessage;
 import org.accrete.engine.wave.Waves;
 import org.accrete.engine.worker.Assignment;
+import org.accrete.engine.worker.Room;
 import org.accrete.engine.worker.Surroundings;
 import org.accrete.engine.worker.Worker;
 
@@ -74,7 +74,16 @@ public final class Engine implements Network.Receiver {
     this.self = self;
     this.scheduler = scheduler;
     Surroundings around =
-        new Surroundings(self, workerCount, sizing, scheduler, network, memory, new Room(memory.pager()), parts, checkpoints);
+        new Surroundings(
+            self,
+            workerCount,
+            sizing,
+            scheduler,
+            network,
+            memory,
+            new Room(memory.pager()),
+            parts,
+            checkpoints);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
     for (int number = 0; number < workerCount; number++) {
       Worker worker = new Worker(around, number, this::toWaves);

@@ -27,6 +27,8 @@ record Lookups(Laboratory laboratory) {
   private static final class Times {
     private final Map<Way, Queue<Double>> seconds = new EnumMap<>(Way.class);
 
+    private final Queue<Double> heavySeconds = new ConcurrentLinkedQueue<>();
+
     Times() {
       List.of(Way.values()).forEach(way -> seconds.put(way, new ConcurrentLinkedQueue<>()));
     }
@@ -45,7 +47,11 @@ record Lookups(Laboratory laboratory) {
             millis.get(millis.size() * 99 / 100),
             millis.getLast(),
             millis.size());
-      });
+          });
+      heavySeconds.stream()
+          .mapToDouble(each -> each)
+          .average()
+          .ifPresent(mean -> laboratory.note("heavy, " + setting, "mean %.1f s", mean));
     }
   }
 
@@ -56,9 +62,10 @@ record Lookups(Laboratory laboratory) {
     heavy.run(laboratory.client());
     idle(small, large, "warming up");
     idle(small, large, "idle");
-    peak(large, heavy, Loss.NONE).report(laboratory, "at the peak");
+    peak(large, heavy, 0, Loss.NONE).report(laboratory, "six analysts alone");
+    peak(large, heavy, HEAVY_QUERIES, Loss.NONE).report(laboratory, "at the peak");
     if (laboratory.losing()) {
-      peak(large, heavy, Loss.SILENT).report(laboratory, "at the peak, a machine lost");
+      peak(large, heavy, HEAVY_QUERIES, Loss.SILENT).report(laboratory, "at the peak, a machine lost");
     }
     List.of(small.dataset(), large.dataset(), heavy.dataset()).forEach(laboratory.client()::drop);
   }
@@ -75,19 +82,19 @@ record Lookups(Laboratory laboratory) {
   }
 
   /** Everybody submits their next query as soon as the last has ended. */
-  private Times peak(Forest forest, Errand heavy, Loss loss)
+  private Times peak(Forest forest, Errand heavy, int heavyQueries, Loss loss)
       throws IOException, InterruptedException {
     Member victim = laboratory.testbed().awaitHealth().getLast();
     Duration length = PEAK.multipliedBy(laboratory.repeats());
     Instant end = Instant.now().plus(length);
     Times times = new Times();
     List<Callable<Boolean>> people = new ArrayList<>();
-    for (int number = 0; number < ANALYSTS + HEAVY_QUERIES; number++) {
+    for (int number = 0; number < ANALYSTS + heavyQueries; number++) {
       Client analyst = laboratory.analyst(number);
       people.add(
           until(
               end,
-              number < ANALYSTS ? () -> times.lookUp(forest, analyst) : () -> heavy.run(analyst)));
+              number < ANALYSTS ? () -> times.lookUp(forest, analyst) : () -> times.heavySeconds.add(heavy.run(analyst).seconds())));
     }
     if (loss != Loss.NONE) {
       people.add(() -> {

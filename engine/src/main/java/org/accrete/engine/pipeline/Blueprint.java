@@ -93,10 +93,14 @@ public final class Blueprint {
   public boolean probes(long table) {
     return plan.pipelines().stream()
         .flatMap(pipeline -> pipeline.steps().stream())
-        .anyMatch(
-            step ->
-                (step instanceof Step.Probe probe && probe.table() == table)
-                    || (step instanceof Step.Exists exists && exists.table() == table));
+        .anyMatch(step ->
+            switch (step) {
+              case Step.Probe probe -> probe.table() == table;
+              case Step.Seek seek -> seek.table() == table;
+              case Step.Miss miss -> miss.table() == table;
+              case Step.Exists exists -> exists.table() == table;
+              default -> false;
+            });
   }
 
   /** Whether the order in which facts fire decides how many of them there are. */

@@ -3,8 +3,10 @@ package org.accrete.engine.sealing;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.accrete.base.table.Statistics;
 import org.accrete.base.table.TableImage;
@@ -16,20 +18,29 @@ import org.accrete.engine.port.Parts;
  * Builds table files off the workers' threads, and sees them onto two disks.
  *
  * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
+ * @param wanted false once the partition has been given up, after which no more files are begun
  */
-public record Publisher(Parts parts, Executor compute, int fewRows) {
+public record Publisher(Parts parts, Executor compute, int fewRows, BooleanSupplier wanted) {
   /** An empty partition has no file. */
   static final CompletableFuture<Written> NOTHING =
       CompletableFuture.completedFuture(new Written(List.of(), Statistics.EMPTY));
 
   CompletableFuture<Written> publish(
       long table, int partition, int rows, Supplier<TableImage> build) {
-    return CompletableFuture.supplyAsync(build, rows <= fewRows ? Runnable::run : compute)
+    return CompletableFuture.supplyAsync(
+            () -> ifWanted(build), rows <= fewRows ? Runnable::run : compute)
         .thenCompose(image ->
             parts
                 .publish(image.part(table, partition, 0), image.bytes())
                 .whenComplete((_, _) -> image.close())
                 .thenApply(durable -> new Written(List.of(durable), image.statistics())));
+  }
+
+  private TableImage ifWanted(Supplier<TableImage> build) {
+    if (!wanted.getAsBoolean()) {
+      throw new CancellationException();
+    }
+    return build.get();
   }
 
   /** Makes a part durable again, unless this node's copy cannot be read yet. */

@@ -112,11 +112,11 @@ final class Conductor {
         chronicle.legacy(orders));
   }
 
-  void returned(Wave wave, Report report, long nowNanos) {
+  void returned(Wave wave, Report report, int stages, long nowNanos) {
     if (wave.id().number() != waves || wave.phase() != phase) {
       return;
     }
-    pacer.returned(nowNanos - chronicle.startNanos, nowNanos);
+    pacer.returned(nowNanos - chronicle.startNanos, stages, nowNanos);
     gather = Gather.NOTHING;
     usageNanos = report.usage().isEmpty() ? usageNanos : nowNanos;
     boolean complete = report.roll().answered() == partitions;

@@ -32,9 +32,13 @@ final class Pacer {
     nextNanos = nowNanos + timeoutNanos;
   }
 
-  void returned(long ageNanos, long nowNanos) {
+  /**
+   * The more {@code stages} are running, the rarer each one's waves, or they would crowd it out.
+   */
+  void returned(long ageNanos, int stages, long nowNanos) {
     waveIsOut = false;
-    rest(nowNanos, Math.clamp(ageNanos / AGE_PER_GAP, leastGapNanos, greatestGapNanos));
+    long gapNanos = Math.max(ageNanos / AGE_PER_GAP, leastGapNanos) * stages;
+    rest(nowNanos, Math.min(gapNanos, greatestGapNanos));
   }
 
   void hurry(long nowNanos) {

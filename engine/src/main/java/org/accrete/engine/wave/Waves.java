@@ -179,7 +179,7 @@ public final class Waves implements Agent {
     tree.parent().ifPresent(parent -> post.accept(parent, new Echo(echo.id(), poll.sum)));
     Conductor conductor = conductors.get(echo.id().stage());
     if (conductor != null) {
-      conductor.returned(poll.wave, poll.sum, clock.getAsLong());
+      conductor.returned(poll.wave, poll.sum, conductors.size(), clock.getAsLong());
     }
   }
 }

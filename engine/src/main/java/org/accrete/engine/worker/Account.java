@@ -1,9 +1,9 @@
 package org.accrete.engine.worker;
 
-import org.accrete.base.memory.Pager;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.memory.Memory;
+import org.accrete.base.memory.Pager;
 
 /** Counts the memory of one worker's share of one stage, towards the stage's quota. */
 final class Account implements Memory {

@@ -8,11 +8,11 @@ import org.accrete.engine.port.Sizing;
  * commit it, so they leave the core to those for part of the time.
  */
 final class Courtesy {
-  private static final int STEP_DIVISOR = Integer.getInteger("x.div", 16);
-  private static final int REST_TO_WORK = Integer.getInteger("x.rest", 1);
+  private static final int STEP_DIVISOR = 16;
+  private static final int MOST_REST_TO_WORK = 3;
 
   /** Shorter spells than this would be spent mostly on going to sleep. */
-  private static final long SPELL_NANOS = Long.getLong("x.spell", 300_000);
+  private static final long SPELL_NANOS = 300_000;
 
   /** One slow step, such as a table's doubling, earns no more rest than this. */
   private static final long LONGEST_SPELL_NANOS = 10 * SPELL_NANOS;
@@ -35,11 +35,16 @@ final class Courtesy {
     return restForNanos == 0 ? 0 : Math.max(0, restForNanos - (nowNanos - restFromNanos));
   }
 
-  void worked(long fromNanos, long toNanos) {
+  /**
+   * Heavy stages keep about the share that they would have if the light ones used all of theirs.
+   */
+  void worked(long fromNanos, long toNanos, int lightStages, int heavyStages) {
     workedNanos += toNanos - fromNanos;
     if (workedNanos >= SPELL_NANOS) {
       restFromNanos = toNanos;
-      restForNanos = REST_TO_WORK * Math.min(workedNanos, LONGEST_SPELL_NANOS);
+      long spellNanos = Math.min(workedNanos, LONGEST_SPELL_NANOS);
+      restForNanos =
+          Math.min(spellNanos * lightStages / heavyStages, spellNanos * MOST_REST_TO_WORK);
       workedNanos = 0;
     }
   }

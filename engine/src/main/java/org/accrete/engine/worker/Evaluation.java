@@ -1,7 +1,7 @@
 package org.accrete.engine.worker;
 
-import java.util.Collection;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
 import org.accrete.base.columns.Type;
@@ -70,7 +70,7 @@ final class Evaluation implements AutoCloseable {
   private int draining = Rewind.NOTHING;
   private long drainingSinceNanos;
   private boolean overdue;
-  private int stepsSinceFlush;
+  private long budgetSinceFlush;
   private boolean caughtUp;
 
   Evaluation(
@@ -143,15 +143,16 @@ final class Evaluation implements AutoCloseable {
         });
   }
 
-  /** Handles about a step's rows at most: waves and other queries get their turn even mid-hub. */
-  int step(boolean mayFire) {
+  /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
+  int step(int budgetRows, boolean mayFire) {
     outbox.collectCredit(inbox);
     int paging = rotation.step(mayFire);
-    int work = merge(stepRows);
-    work += joinOnward(stepRows - work);
-    work += mayFire ? agenda.fireBest(stepRows - work, rotation.active()) : 0;
-    if (work == 0 || ++stepsSinceFlush == STEPS_PER_FLUSH) {
-      stepsSinceFlush = 0;
+    int work = merge(budgetRows);
+    work += joinOnward(budgetRows - work);
+    work += mayFire ? agenda.fireBest(budgetRows - work, rotation.active()) : 0;
+    budgetSinceFlush += budgetRows;
+    if (work == 0 || budgetSinceFlush >= (long) STEPS_PER_FLUSH * stepRows) {
+      budgetSinceFlush = 0;
       work += outbox.flush();
     }
     work += paging;
@@ -241,6 +242,11 @@ final class Evaluation implements AutoCloseable {
     outbox.enter(generation);
     Ledger ledger = outbox.settledLedger();
     return new Activity(agenda.pending() == 0, ledger.all(), ledger.before(generation));
+  }
+
+  /** Whether memory is so short that the partitions must be sealed one after another. */
+  boolean sealsInTurn() {
+    return rotation.beginIfShort();
   }
 
   long pending() {

@@ -1,12 +1,12 @@
 package org.accrete.engine.worker;
 
-import java.util.function.Consumer;
-import java.util.Set;
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
 import org.accrete.base.memory.Memory;
 
 /**
@@ -57,10 +57,10 @@ final class Footprint implements Memory {
   }
 
   /** Starts over, since a block that was wanted in memory may have found no room there. */
-  synchronized void beginPagingIn() {
+  synchronized void beginPagingIn(boolean withTables) {
     outside.addAll(inside);
     inside.clear();
-    tablesRead = 0;
+    tablesRead = withTables ? 0 : tables.size();
     position = 0;
   }
 

@@ -1,6 +1,5 @@
 package org.accrete.engine.worker;
 
-import org.accrete.base.memory.Memory;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -8,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.base.columns.ByteSink;
+import org.accrete.base.memory.Memory;
 import org.accrete.base.table.Part;
 import org.accrete.base.table.TableFile;
 import org.accrete.base.wire.Codec;
@@ -50,9 +50,15 @@ final class Holding implements AutoCloseable {
   private @Nullable Sealing sealing;
   private @Nullable Sealing snapshot;
   private long snapshotTable;
+  private boolean awaitsSealing;
+  private volatile boolean closed;
 
   private Holding(
-      Surroundings around, Assignment assignment, Partition partition, List<OpenPart> inputs, Footprint footprint) {
+      Surroundings around,
+      Assignment assignment,
+      Partition partition,
+      List<OpenPart> inputs,
+      Footprint footprint) {
     this.footprint = footprint;
     this.inputs = inputs;
     this.around = around;
@@ -64,7 +70,11 @@ final class Holding implements AutoCloseable {
     long stage = assignment.order.id();
     sealer = new Sealer(around.memory(), assignment.symbols);
     publisher =
-        new Publisher(around.parts(), around.scheduler()::compute, around.sizing().stepRows() / 8);
+        new Publisher(
+            around.parts(),
+            around.scheduler()::compute,
+            around.sizing().stepRows() / 8,
+            () -> !closed);
     streamer =
         new Streamer(
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
@@ -139,31 +149,52 @@ final class Holding implements AutoCloseable {
     return restorer != null;
   }
 
-  /** Other threads may be sealing a finished partition, so that stays where it is. */
   boolean pageIn() {
-    return !partition.isFinished() && footprint.pageIn();
+    return !isBeingSealed() && footprint.pageIn();
   }
 
   boolean pageOut() {
-    return !partition.isFinished() && footprint.pageOut();
+    return !isBeingSealed() && footprint.pageOut();
   }
 
   boolean checkpoint(ByteSink buffer, long nowNanos) {
     return streamer.step(buffer, nowNanos);
   }
 
-  /** The stage has reached its fixpoint: starts sealing, if that has not begun. */
-  Sealing seal() {
-    if (sealing == null) {
-      requireIntactInput();
-      StageOrder order = assignment.order;
+  /** The stage has reached its fixpoint: starts sealing, at once or else in its next visit. */
+  Optional<Sealing> seal(boolean inTurn) {
+    if (sealing == null && !awaitsSealing) {
       partition.drained(Generation.EVERYTHING);
       holdOffCheckpoints(SEALING_GRACE);
+      awaitsSealing = true;
+    }
+    if (!inTurn) {
+      beginSealing();
+    }
+    if (sealing != null) {
+      sealing.renew(around.scheduler().nanos());
+    }
+    return Optional.ofNullable(sealing);
+  }
+
+  boolean awaitsSealing() {
+    return awaitsSealing;
+  }
+
+  /** Does nothing unless it {@link #awaitsSealing}. */
+  void beginSealing() {
+    if (awaitsSealing) {
+      requireIntactInput();
+      StageOrder order = assignment.order;
+      awaitsSealing = false;
       sealing =
           Sealing.ofFinal(order.plan().stores(), partition, order.firstTable(), sealer, publisher);
     }
-    sealing.renew(around.scheduler().nanos());
-    return sealing;
+  }
+
+  /** Whether other threads may be reading the partition. */
+  boolean isBeingSealed() {
+    return sealing != null && !sealing.settled().isDone();
   }
 
   /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
@@ -198,6 +229,7 @@ final class Holding implements AutoCloseable {
   @Override
   @SuppressWarnings("FutureReturnValueIgnored")
   public void close() {
+    closed = true;
     if (sealing == null) {
       partition.close();
     } else {

@@ -75,8 +75,10 @@ final class Reporter {
             Harvest.NONE,
             Optional.empty(),
             Optional.empty());
+    boolean inTurn =
+        wave.phase() == Phase.SEALING && evaluation != null && evaluation.sealsInTurn();
     for (Holding holding : holdings) {
-      report = report.plus(answerFor(holding, wave, assignment));
+      report = report.plus(answerFor(holding, wave, assignment, inTurn));
     }
     return report;
   }
@@ -86,7 +88,7 @@ final class Reporter {
     return holdings.stream().flatMap(holding -> holding.partition.hubs(leastWork)).toList();
   }
 
-  private Report answerFor(Holding holding, Wave wave, Assignment assignment) {
+  private Report answerFor(Holding holding, Wave wave, Assignment assignment, boolean inTurn) {
     StageOrder order = assignment.order;
     if (wave.phase() == Phase.RECOVERING) {
       int covers = holding.partition.covers(order.rewinds());
@@ -98,7 +100,12 @@ final class Reporter {
     holding.partition.drained(wave.drained());
     Report report = Report.of(Roll.ANSWERED, Harvest.NONE);
     if (wave.phase() == Phase.SEALING) {
-      report = report.plus(seal(holding, wave, assignment));
+      report =
+          report.plus(
+              holding
+                  .seal(inTurn)
+                  .map(sealing -> sealed(holding, sealing, wave, assignment))
+                  .orElse(Report.NONE));
     }
     return order
         .snapshot()
@@ -108,8 +115,7 @@ final class Reporter {
         .plus(report);
   }
 
-  private Report seal(Holding holding, Wave wave, Assignment assignment) {
-    Sealing sealing = holding.seal();
+  private Report sealed(Holding holding, Sealing sealing, Wave wave, Assignment assignment) {
     if (!sealing.isDurable()) {
       Optional<Throwable> failure = sealing.failure();
       if (failure.orElse(null) instanceof MemoryExhausted exhausted) {

@@ -1,10 +1,10 @@
 package org.accrete.engine.worker;
 
-import org.accrete.language.plan.Store;
 import static java.util.Objects.requireNonNull;
-import org.accrete.engine.pipeline.Blueprint;
-import java.util.Collection;
+
+import java.lang.System.Logger.Level;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,6 +14,8 @@ import org.accrete.engine.exchange.Channel;
 import org.accrete.engine.exchange.Inbox;
 import org.accrete.engine.exchange.Outbox;
 import org.accrete.engine.partition.Partition;
+import org.accrete.engine.pipeline.Blueprint;
+import org.accrete.language.plan.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * merges its backlog for the stores, which takes no credit, and no visit waits for long.
  */
 final class Rotation implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(Rotation.class.getName());
+
   /** A stage that has done fewer steps' work than this may be a lookup, and is left alone. */
   private static final int LIGHT_STEPS = 2;
 
@@ -34,6 +38,7 @@ final class Rotation implements AutoCloseable {
 
   private final Surroundings around;
   private final List<Channel> channels;
+  private final String title;
   private final Inbox inbox;
   private final Outbox outbox;
   private final Meter meter;
@@ -59,9 +64,11 @@ final class Rotation implements AutoCloseable {
     this.inbox = inbox;
     this.outbox = outbox;
     this.meter = meter;
+    title = blueprint.plan().title();
     channels = blueprint.channels();
     onlyAppends =
-        blueprint.onlyMovesRows()
+        blueprint.isOnePass()
+            && blueprint.plan().inputs().stream().noneMatch(table -> blueprint.probes(table.id()))
             && channels.stream().allMatch(channel -> channel.merge() == Store.Merge.COLLECT);
     partitions = holdings.stream().map(holding -> holding.partition).toList();
     lanes.addAll(blueprint.onward().keySet());
@@ -71,6 +78,15 @@ final class Rotation implements AutoCloseable {
     }
   }
 
+  /** Says whether the partitions take turns, as they then will for the rest of the epoch. */
+  boolean beginIfShort() {
+    if (!begun && isShort()) {
+      begun = true;
+      LOG.log(Level.INFO, "memory is short, so partitions take turns in " + title);
+    }
+    return begun;
+  }
+
   boolean hasBegun() {
     return begun;
   }
@@ -78,7 +94,10 @@ final class Rotation implements AutoCloseable {
   /** The partitions that may start firing. */
   List<Partition> active() {
     if (!begun) {
-      return partitions;
+      // Appends need no turns, but even scans thrash if they all go on at once.
+      return onlyAppends && isShort()
+          ? partitions.stream().filter(each -> Waiting.pending(each) > 0).limit(1).toList()
+          : partitions;
     }
     return visit != null && visit.isWorking()
         ? List.of(visit.waiting.holding.partition)
@@ -95,13 +114,7 @@ final class Rotation implements AutoCloseable {
 
   /** Puts arrivals by, moves the turns on, and returns the work that this was. */
   int step(boolean mayFire) {
-    int stepRows = around.sizing().stepRows();
-    begun =
-        begun
-            || (!onlyAppends
-                && meter.effort > (long) LIGHT_STEPS * stepRows
-                && around.memory().pager().isShort());
-    if (!begun) {
+    if (onlyAppends ? !begun : !beginIfShort()) {
       return 0;
     }
     int work = 0;
@@ -109,7 +122,7 @@ final class Rotation implements AutoCloseable {
       work += putBy(lane) ? 1 : 0;
     }
     if (visit != null && visit.step()) {
-      return stepRows;
+      return around.sizing().stepRows();
     } else if (visit == null || visit.isOver()) {
       beginVisit(mayFire && channels.stream().allMatch(each -> outbox.hasCredit(each.level())));
       return visit == null ? work : 1;
@@ -118,6 +131,11 @@ final class Rotation implements AutoCloseable {
       meter.effort++;
     }
     return work;
+  }
+
+  private boolean isShort() {
+    return meter.effort > (long) LIGHT_STEPS * around.sizing().stepRows()
+        && around.memory().pager().isShort();
   }
 
   private boolean putBy(int lane) {
@@ -144,7 +162,8 @@ final class Rotation implements AutoCloseable {
     for (int tried = 0; visit == null && tried < line.size(); tried++) {
       Map.Entry<Integer, Waiting> next = line.firstEntry();
       line.putLast(next.getKey(), next.getValue());
-      if (next.getValue().rows(mayFire, this::mayMove) > 0) {
+      if (next.getValue().holding.awaitsSealing()
+          || next.getValue().rows(mayFire, this::mayMove) > 0) {
         visit = new Visit(around, next.getValue(), line.values());
       }
     }

@@ -1,6 +1,5 @@
 package org.accrete.engine.worker;
 
-import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,7 +9,6 @@ import org.accrete.base.columns.ByteSink;
 import org.accrete.base.memory.MemoryExhausted;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.checkpoint.CheckpointMessage;
-import org.accrete.engine.partition.Partition;
 import org.accrete.engine.store.Scratch;
 import org.accrete.engine.wave.Report;
 import org.accrete.engine.wave.WaveMessage.Wave;
@@ -26,6 +24,8 @@ final class Share implements AutoCloseable {
   /** By then a node whose disk is full has lost its partitions, if the cluster can spare it. */
   private static final long FULL_DISK_PATIENCE_NANOS = 5_000_000_000L;
 
+  private static final int LIGHT_GENERATIONS = 10;
+
   private record Failure(String reason, boolean forFullDisk, long atNanos) {}
 
   private final Surroundings around;
@@ -36,6 +36,7 @@ final class Share implements AutoCloseable {
   private final ByteSink buffer;
   private final Map<Integer, Holding> holdings = new TreeMap<>();
   private final Reporter reporter;
+  private final long bornNanos;
   private Assignment assignment;
   private List<Integer> assigned;
   private @Nullable Evaluation evaluation;
@@ -47,6 +48,7 @@ final class Share implements AutoCloseable {
     this.worker = worker;
     this.assignment = assignment;
     this.buffer = buffer;
+    bornNanos = around.scheduler().nanos();
     assigned = assignment.partitionsOf(worker);
     memory = new Account(around.memory());
     scratch = new Scratch(memory, assignment.symbols, around.sizing().vectorRows());
@@ -72,9 +74,17 @@ final class Share implements AutoCloseable {
     holdings.values().forEach(holding -> holding.update(latest));
   }
 
-  int step() {
+  /** Whether the stage is young and has done little here, as a lookup has. */
+  boolean isLight(long nowNanos) {
+    return meter.effort < around.sizing().stepRows()
+        && nowNanos - bornNanos < LIGHT_GENERATIONS * around.sizing().generationNanos();
+  }
+
+  int step(int budgetRows) {
     long startNanos = around.scheduler().nanos();
-    int work = guarded(() -> evaluation == null ? prepare() : evaluate(evaluation, startNanos), 0);
+    int work =
+        guarded(
+            () -> evaluation == null ? prepare() : evaluate(evaluation, budgetRows, startNanos), 0);
     meter.busyNanos += work == 0 ? 0 : around.scheduler().nanos() - startNanos;
     return work;
   }
@@ -83,7 +93,7 @@ final class Share implements AutoCloseable {
     if (wave.id().epoch() != assignment.epoch()) {
       return Report.NONE;
     } else if (evaluation == null) {
-      step();
+      step(around.sizing().stepRows());
     }
     Report report =
         guarded(() -> reporter.answer(wave, assignment, isReady(), evaluation), Report.NONE);
@@ -132,14 +142,14 @@ final class Share implements AutoCloseable {
         && holdings.values().stream().filter(Holding::isRestored).anyMatch(Holding::pageOut);
   }
 
-  private int evaluate(Evaluation current, long nowNanos) {
+  private int evaluate(Evaluation current, int budgetRows, long nowNanos) {
     int work = 0;
     boolean lagging = false;
     for (Holding holding : holdings.values()) {
       work += holding.checkpoint(buffer, nowNanos) ? around.sizing().stepRows() : 0;
       lagging |= holding.streamer.lags(nowNanos);
     }
-    work += current.step(!lagging);
+    work += current.step(budgetRows, !lagging);
     if (work > 0 && assignment.symbols.heapBytes() > around.sizing().symbolBytes()) {
       throw new MemoryExhausted("its symbols no longer fit in the node's heap");
     }
@@ -157,7 +167,8 @@ final class Share implements AutoCloseable {
       if (forFullDisk) {
         around.parts().diskRefused(String.valueOf(e.getMessage()));
       }
-      failure = new Failure(reporter.explain(e, assignment), forFullDisk, around.scheduler().nanos());
+      failure =
+          new Failure(reporter.explain(e, assignment), forFullDisk, around.scheduler().nanos());
       buffer.truncate(0);
       close();
       return otherwise;

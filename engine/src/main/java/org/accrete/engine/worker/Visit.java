@@ -1,11 +1,11 @@
 package org.accrete.engine.worker;
 
-import java.util.List;
 import java.util.Collection;
+import java.util.List;
 
 /**
- * One partition's turn in a {@link Rotation}: wait for room, page in, work, page out. If there is
- * too little work to pay for the paging, it is done where the partition lies.
+ * One partition's turn in a {@link Rotation}: wait for room, page in, work or be sealed, page out.
+ * If there is too little work to pay for the paging, it is done where the partition lies.
  */
 final class Visit implements AutoCloseable {
   /** A disk reads a piece in order while it finds the scattered pages of this many rows. */
@@ -37,7 +37,10 @@ final class Visit implements AutoCloseable {
     this.waiting = waiting;
     holding = waiting.holding;
     others = all.stream().filter(each -> each != waiting).map(each -> each.holding).toList();
-    inPlace = waiting.rows() * (around.sizing().pieceBytes() / ROWS_PER_PIECE) < holding.footprint.bytes();
+    inPlace =
+        !holding.awaitsSealing()
+            && waiting.rows() * (around.sizing().pieceBytes() / ROWS_PER_PIECE)
+                < holding.footprint.bytes();
     phase = inPlace ? Phase.WORKING : Phase.CLEARING;
     sinceNanos = around.scheduler().nanos();
     lengthNanos = inPlace ? 0 : 2 * around.sizing().generationNanos();
@@ -67,7 +70,7 @@ final class Visit implements AutoCloseable {
       case CLEARING -> phase = others.stream().anyMatch(Holding::pageOut) ? phase : Phase.WAITING;
       case WAITING -> {
         if (around.room().admits(this, holding.footprint.bytes())) {
-          holding.footprint.beginPagingIn();
+          holding.footprint.beginPagingIn(!holding.awaitsSealing());
           sinceNanos = nowNanos;
           phase = Phase.PAGING_IN;
         }
@@ -80,7 +83,10 @@ final class Visit implements AutoCloseable {
         }
       }
       case WORKING -> {
-        if (waiting.hasArrears()) {
+        if (!inPlace) {
+          holding.beginSealing();
+        }
+        if (waiting.hasArrears() || (!inPlace && holding.isBeingSealed())) {
           sinceNanos = nowNanos;
         } else if (waiting.rows() == 0 || nowNanos - sinceNanos >= lengthNanos) {
           phase = inPlace ? Phase.OVER : Phase.PAGING_OUT;

@@ -7,6 +7,7 @@ import org.accrete.base.memory.Memory;
 import org.accrete.engine.exchange.Backlog;
 import org.accrete.engine.exchange.Batch;
 import org.accrete.engine.exchange.Inbox;
+import org.accrete.engine.partition.Partition;
 import org.accrete.engine.store.Pending;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +25,10 @@ final class Waiting implements AutoCloseable {
     this.chunkBytes = chunkBytes;
   }
 
+  static long pending(Partition partition) {
+    return partition.origins().stream().mapToLong(Pending::count).sum();
+  }
+
   Backlog backlog(int lane) {
     return byLane.computeIfAbsent(
         lane, _ -> new Backlog(holding.partition.number(), memory, chunkBytes));
@@ -37,7 +42,7 @@ final class Waiting implements AutoCloseable {
 
   /** The rows that could be dealt with now. */
   long rows(boolean mayFire, IntPredicate laneMayMove) {
-    long rows = mayFire ? holding.partition.origins().stream().mapToLong(Pending::count).sum() : 0;
+    long rows = mayFire ? pending(holding.partition) : 0;
     for (Map.Entry<Integer, Backlog> lane : byLane.entrySet()) {
       rows += laneMayMove.test(lane.getKey()) ? lane.getValue().rows() : 0;
     }

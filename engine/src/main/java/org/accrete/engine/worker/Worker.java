@@ -36,6 +36,7 @@ public final class Worker implements Agent {
   private final Surroundings around;
   private final int number;
   private final Consumer<Echo> echoes;
+  private final Courtesy courtesy;
   private final ByteSink buffer = new ByteSink();
 
   /** Waves and checkpoint replies: at most a few for each stage and partition. */
@@ -46,11 +47,13 @@ public final class Worker implements Agent {
   private volatile Map<Long, Assignment> latest = Map.of();
   private Map<Long, Assignment> applied = Map.of();
   private long served;
+  private boolean resting;
 
   public Worker(Surroundings around, int number, Consumer<Echo> echoes) {
     this.around = around;
     this.number = number;
     this.echoes = echoes;
+    courtesy = new Courtesy(around.sizing());
   }
 
   /** Takes the assignments of all the stages that should be running, by stage. */
@@ -87,15 +90,32 @@ public final class Worker implements Agent {
 
   @Override
   public long patienceNanos() {
+    if (resting) {
+      return Math.max(1, courtesy.restNanos(around.scheduler().nanos()));
+    }
     return turns.isEmpty() ? 1_000_000_000L : Agent.super.patienceNanos();
   }
 
   private int takeTurn() {
     turns.sort(Comparator.comparingLong(turn -> turn.had));
+    resting = false;
+    long nowNanos = around.scheduler().nanos();
+    int light = 0;
+    for (Turn turn : turns) {
+      light += turn.share.isLight(nowNanos) ? 1 : 0;
+    }
     for (Turn turn : turns) {
       turn.had = Math.max(turn.had, served);
-      int work = turn.share.step();
+      boolean yields = light > 0 && !turn.share.isLight(nowNanos);
+      if (yields && courtesy.restNanos(nowNanos) > 0) {
+        resting = true;
+        continue;
+      }
+      int work = turn.share.step(yields ? courtesy.stepRows() : around.sizing().stepRows());
       if (work > 0) {
+        if (yields) {
+          courtesy.worked(nowNanos, around.scheduler().nanos(), light, turns.size() - light);
+        }
         served = turn.had;
         turn.had += (long) work * stagesOfSameAnalyst(turn);
         return work;

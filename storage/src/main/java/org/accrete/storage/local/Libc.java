@@ -27,6 +27,7 @@ final class Libc {
   private static final int SHARED = 0x1;
   private static final int FIXED = 0x10;
   private static final int PRIVATE_ANONYMOUS_UNRESERVED = LINUX ? 0x4022 : 0x1002;
+  private static final int ADVISE_RANDOM = 1;
   private static final int ADVISE_HUGE_PAGES = 14;
   private static final int OPEN_READ_WRITE = 0x2;
   private static final int PUNCH_HOLE = 0x3;
@@ -75,8 +76,11 @@ final class Libc {
     adviseHugePages(address, bytes);
   }
 
+  /** A fault reads only its own page: those around it belong to other partitions. */
   static boolean mapFile(long address, long bytes, int descriptor, long offset) {
-    return map(address, bytes, SHARED | FIXED, descriptor, offset) != MAP_FAILED;
+    boolean mapped = map(address, bytes, SHARED | FIXED, descriptor, offset) != MAP_FAILED;
+    call(() -> (int) MADVISE.invokeExact(address, bytes, ADVISE_RANDOM));
+    return mapped;
   }
 
   /** A descriptor for reading and writing, or a negative number. */
@@ -87,18 +91,11 @@ final class Libc {
     }
   }
 
-  static boolean reserveSpace(int descriptor, long offset, long bytes) {
-    return fallocate(descriptor, 0, offset, bytes);
-  }
-
-  static boolean punchHole(int descriptor, long offset, long bytes) {
-    return fallocate(descriptor, PUNCH_HOLE, offset, bytes);
-  }
-
-  private static boolean fallocate(int descriptor, int mode, long offset, long bytes) {
-    MethodHandle function = FALLOCATE;
-    return function != null
-        && call(() -> (int) function.invokeExact(descriptor, mode, offset, bytes)) == 0;
+  static void punchHole(int descriptor, long offset, long bytes) {
+    MethodHandle fallocate = FALLOCATE;
+    if (fallocate != null) {
+      call(() -> (int) fallocate.invokeExact(descriptor, PUNCH_HOLE, offset, bytes));
+    }
   }
 
   private static long map(long address, long bytes, int flags, int descriptor, long offset) {

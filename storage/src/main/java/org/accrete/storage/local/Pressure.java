@@ -11,6 +11,9 @@ final class Pressure {
   private static final long LOOK_NANOS = 250_000_000;
   private static final int AVAILABLE_TO_DIRTY = 8;
 
+  /** For a container, whose limit the kernel does not show among its figures, and for tests. */
+  private static final long MOST_CACHED_BYTES = Long.getLong("accrete.page-cache", Long.MAX_VALUE);
+
   /** Even a spinning disk can be kept this busy. */
   private static final int FAULTS_PER_LOOK = 12;
 
@@ -34,7 +37,7 @@ final class Pressure {
   private synchronized void look(long nowNanos, long spilledBytes) {
     if (nowNanos - nextLookNanos >= 0) {
       nextLookNanos = nowNanos + LOOK_NANOS;
-      judge(Kernel.majorFaults(), spilledBytes, Kernel.availableBytes());
+      judge(Kernel.majorFaults(), spilledBytes, Math.min(Kernel.availableBytes(), MOST_CACHED_BYTES));
     }
   }
 

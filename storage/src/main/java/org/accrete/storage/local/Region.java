@@ -80,37 +80,35 @@ final class Region {
   }
 
   /** The address of zeros in the file. */
-  synchronized long spill(long bytes) throws IOException {
-    int from = bytes > units * UNIT_BYTES ? units : lowestGap(unitsFor(bytes));
-    if (bytes > (units - from) * UNIT_BYTES) {
-      throw new IOException("its range of addresses is full");
-    }
+  long spill(long bytes) throws IOException {
+    int from = claim(bytes);
     int to = from + unitsFor(bytes);
     try {
       backing.file.reserve(backing.segment(from, to));
-      backing.useFile(from, to);
+      synchronized (this) {
+        backing.useFile(from, to);
+        unitsInFile += to - from;
+      }
+      return base + from * UNIT_BYTES;
     } catch (IOException e) {
-      backing.file.discard(backing.segment(from, to));
+      giveBack(from, to, true);
       throw e;
     }
-    mark(from, to);
-    unitsInFile += to - from;
-    return base + from * UNIT_BYTES;
   }
 
-  synchronized void free(MemorySegment block) {
+  void free(MemorySegment block) {
     int from = firstUnit(block);
     int to = from + unitsFor(block.byteSize());
-    if (takenUnits.get(from, to).cardinality() < to - from) {
-      throw new IllegalStateException("a block of memory was freed twice");
-    } else if (backing.isFiled(from)) {
-      backing.file.discard(backing.segment(from, to));
-      unitsInFile -= to - from;
-    } else {
-      unitsInMemory -= to - from;
+    boolean filed;
+    synchronized (this) {
+      if (takenUnits.get(from, to).cardinality() < to - from) {
+        throw new IllegalStateException("a block of memory was freed twice");
+      }
+      filed = backing.isFiled(from);
+      unitsInFile -= filed ? to - from : 0;
+      unitsInMemory -= filed ? 0 : to - from;
     }
-    takenUnits.clear(from, to);
-    scheduleLook();
+    giveBack(from, to, filed);
   }
 
   /** Leaves the block where it is if the disk refuses it. */
@@ -148,6 +146,26 @@ final class Region {
       backing.file.read(backing.segment(from, to));
     } finally {
       backing.file.discard(backing.segment(from, to));
+    }
+  }
+
+  private synchronized int claim(long bytes) throws IOException {
+    int from = bytes > units * UNIT_BYTES ? units : lowestGap(unitsFor(bytes));
+    if (bytes > (units - from) * UNIT_BYTES) {
+      throw new IOException("its range of addresses is full");
+    }
+    mark(from, from + unitsFor(bytes));
+    return from;
+  }
+
+  /** The disk is never waited for with the lock held. */
+  private void giveBack(int from, int to, boolean filed) {
+    if (filed) {
+      backing.file.discard(backing.segment(from, to));
+    }
+    synchronized (this) {
+      takenUnits.clear(from, to);
+      scheduleLook();
     }
   }
 

@@ -13,31 +13,29 @@ import org.jspecify.annotations.Nullable;
  * A crash leaves nothing behind. Safe for any thread.
  */
 final class SpillFile {
-  private static final MemorySegment ZEROS = Arena.global().allocate(1 << 20);
-  private static final int SLICE_BYTES = 8 << 20;
+  /** The system may cache each write as one piece, all of which a later store makes dirty. */
+  private static final int SLICE_BYTES = 256 << 10;
+
+  private static final MemorySegment ZEROS = Arena.global().allocate(SLICE_BYTES);
 
   /** Made when first needed, and kept for the life of the process. */
   private record Open(FileChannel channel, int descriptor) {}
 
   private final FileDisk disk;
   private final long base;
-  private @Nullable Open open;
+  private volatile @Nullable Open open;
 
   SpillFile(FileDisk disk, long base) {
     this.disk = disk;
     this.base = base;
   }
 
-  /** Reserves zeros for a block. A hole would meet a full disk as a signal, mid-store. */
+  /** Writes zeros for a block. A hole would meet a full disk as a signal, mid-store. */
   void reserve(MemorySegment block) throws IOException {
     disk.requireRoom(block.byteSize());
-    int descriptor = open().descriptor();
-    if (!Libc.punchHole(descriptor, offset(block), block.byteSize())
-        || !Libc.reserveSpace(descriptor, offset(block), block.byteSize())) {
-      for (long done = 0; done < block.byteSize(); ) {
-        MemorySegment zeros = ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), block.byteSize() - done));
-        done += open().channel().write(zeros.asByteBuffer(), offset(block) + done);
-      }
+    for (long done = 0; done < block.byteSize(); ) {
+      MemorySegment zeros = ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), block.byteSize() - done));
+      done += open().channel().write(zeros.asByteBuffer(), offset(block) + done);
     }
   }
 
@@ -68,14 +66,16 @@ final class SpillFile {
   }
 
   /** Gives back the block's space on disk, where the system can. */
-  synchronized void discard(MemorySegment block) {
-    if (open != null) {
-      var _ = Libc.punchHole(open.descriptor(), offset(block), block.byteSize());
+  void discard(MemorySegment block) {
+    Open file = open;
+    if (file != null) {
+      Libc.punchHole(file.descriptor(), offset(block), block.byteSize());
     }
   }
 
   private synchronized Open open() throws IOException {
-    if (open == null) {
+    Open file = open;
+    if (file == null) {
       String name = "spills/" + UUID.randomUUID();
       FileChannel channel = disk.create(name);
       int descriptor = Libc.open(disk.path(name));
@@ -84,9 +84,10 @@ final class SpillFile {
         channel.close();
         throw new IOException("the system refuses to open the spill file");
       }
-      open = new Open(channel, descriptor);
+      file = new Open(channel, descriptor);
+      open = file;
     }
-    return open;
+    return file;
   }
 
   private long offset(MemorySegment block) {

@@ -1,5 +1,8 @@
 package org.accrete.verification.faults;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import org.accrete.cli.files.Folders;
+import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -73,7 +76,18 @@ final class LocalCommand implements Callable<Integer> {
         vandal.keepLogs(logs);
       }
     }
+    System.out.println("times that a worker ran short of memory: " + count(logs, "take turns"));
     return CheckCommand.check(workload.record, faultList);
+  }
+
+  private static long count(Path logs, String words) throws IOException {
+    long lines = 0;
+    for (Path log : Folders.tree(logs)) {
+      if (Files.isRegularFile(log)) {
+        lines += Files.readString(log, ISO_8859_1).lines().filter(l -> l.contains(words)).count();
+      }
+    }
+    return lines;
   }
 
   private Target target(ClusterFolder folder) throws IOException {

@@ -41,6 +41,9 @@ final class Verdict {
                     .flatMap(life -> life.ending().stream())
                     .map(Seen::value)
                     .flatMap(Verdict::slices)));
+    out.println(
+        "complete queries that ran beside another: "
+            + complete(history).filter(life -> hadCompany(life, history)).count());
     out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
     out.println("seconds that a query lost to a crash: " + spread(Costs.reported(history)));
     out.println("seconds from a crash to a new answer: " + spread(Costs.felt(history)));
@@ -59,6 +62,16 @@ final class Verdict {
 
   private static Stream<Life> complete(History history) {
     return history.lives().stream().filter(life -> life.endedAs(QueryState.COMPLETE));
+  }
+
+  /** Whether another query was accepted before this one, and seen unended after it was accepted. */
+  private static boolean hadCompany(Life life, History history) {
+    Seen<QueryStatus> first = life.statuses().getFirst();
+    return history.lives().stream()
+        .filter(other -> !other.name().equals(life.name()) && !other.statuses().isEmpty())
+        .filter(other -> other.statuses().getFirst().answered() < first.sent())
+        .flatMap(other -> other.statuses().stream())
+        .anyMatch(seen -> seen.sent() > first.answered() && !seen.value().state().ended());
   }
 
   /** A query is named ANALYST-NUMBER-KIND.dl. */

@@ -53,7 +53,7 @@ enum Flaw {
       engine(
           "worker/Evaluation",
           "new Activity(agenda.pending() == 0,",
-          "new Activity(agenda.pending() == 0 && stepsSinceFlush == 0,")),
+          "new Activity(agenda.pending() == 0 && budgetSinceFlush == 0,")),
 
   /** Harmless alone, since the engine drains one generation at a time; so that goes too. */
   EARLIER_GENERATIONS_NOT_COUNTED(
