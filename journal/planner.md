@@ -57,8 +57,7 @@ The third index, by particle, served one probe that read a third of it. Scanning
 the particles wanted (`Prefixes`) took 0.23 to 0.34 s where the probe had taken 0.19 to 0.25 s, and
 saves a build of 1.3 s.
 
-Keeping the *counts* of shared particles would be smaller and faster still. It was not built: that
-keeps most of an answer, and a comparison with programs that count afresh would mean little.
+This is still how a query from a few seeds is planned. [Lineage](lineage.md) has what replaced it for the rest.
 
 ## Faults
 The engine drops a row that faults and reports the rule. Guarding every expression in every plan

@@ -126,7 +126,7 @@ final class GroupIndex {
   }
 
   private int slotOf(long value) {
-    int slot = (int) (value * GOLDEN_RATIO >>> (Long.SIZE - slotBits));
+    int slot = (int) ((value * GOLDEN_RATIO) >>> (Long.SIZE - slotBits));
     for (int entry; (entry = slots.getInt(slot)) != 0 && values.get(entry - 1) != value; ) {
       slot = (slot + 1) & ((1 << slotBits) - 1);
     }

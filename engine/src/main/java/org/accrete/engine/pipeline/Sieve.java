@@ -51,6 +51,6 @@ final class Sieve {
   }
 
   private int bit(long value) {
-    return (int) (value * GOLDEN_RATIO >>> shift);
+    return (int) ((value * GOLDEN_RATIO) >>> shift);
   }
 }
