@@ -3,6 +3,7 @@ package org.accrete.benchmarks;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -89,7 +90,7 @@ public final class Benchmark implements Callable<Integer> {
         if (settings.text || !settings.peers.isEmpty()) {
           Exchange.write(input, question.sources(), settings.text ? ".facts" : ".parquet");
         }
-        new Trial(question, testbed, settings, report, losses).run(input);
+        new Trial(question, input, testbed, settings, report, losses).run();
         for (Peer peer : peers(workload)) {
           Path output = temporary.scratch();
           peer.compete(question, input, output, 1 + settings.repeats, report);
@@ -98,8 +99,9 @@ public final class Benchmark implements Callable<Integer> {
         Folders.delete(input);
       }
     }
-    report.finish(
-        losing ? List.of(Sort.FIRST, Sort.KEPT, Sort.LOST) : List.of(Sort.FIRST, Sort.KEPT));
+    List<Sort> sorts = new ArrayList<>(List.of(Sort.FIRST, Sort.KEPT, Sort.LOST));
+    sorts.removeIf(sort -> (sort == Sort.KEPT && settings.fresh) || (sort == Sort.LOST && !losing));
+    report.finish(sorts);
     return 0;
   }
 

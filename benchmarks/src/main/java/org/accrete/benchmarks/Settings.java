@@ -114,6 +114,11 @@ final class Settings {
   boolean text;
 
   @Option(
+      names = "--fresh",
+      description = "Load the data anew for each run, so that all build their indexes.")
+  boolean fresh;
+
+  @Option(
       names = "--time-limit",
       paramLabel = "SECONDS",
       converter = Commands.Positive.class,

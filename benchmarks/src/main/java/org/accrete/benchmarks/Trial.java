@@ -39,9 +39,18 @@ final class Trial {
   private final Settings settings;
   private final Report report;
   private final Random random;
+  private final Path files;
   private final String dataset;
 
-  Trial(Question question, Testbed testbed, Settings settings, Report report, Random random) {
+  /** The folder holds the input as text, if the settings ask for that. */
+  Trial(
+      Question question,
+      Path files,
+      Testbed testbed,
+      Settings settings,
+      Report report,
+      Random random) {
+    this.files = files;
     this.question = question;
     this.testbed = testbed;
     this.settings = settings;
@@ -51,13 +60,13 @@ final class Trial {
     dataset = "benchmark-" + UUID.randomUUID().toString().substring(0, 8);
   }
 
-  /** The folder holds the input as text, if the settings ask for that. */
-  void run(Path files) throws IOException, InterruptedException {
-    load(files);
+  void run() throws IOException, InterruptedException {
+    load();
     if (report.add(faultFree(Sort.FIRST)).verdict() == Verdict.EXACT) {
       List<Run> kept = new ArrayList<>();
       while (kept.size() < settings.repeats) {
-        kept.add(report.add(faultFree(Sort.KEPT)));
+        reloadIfAsked();
+        kept.add(report.add(faultFree(settings.fresh ? Sort.FIRST : Sort.KEPT)));
       }
       if (settings.loss != Loss.NONE) {
         loseMachines(Summary.median(kept));
@@ -66,7 +75,14 @@ final class Trial {
     client.drop(dataset);
   }
 
-  private void load(Path files) throws InterruptedException {
+  private void reloadIfAsked() throws InterruptedException {
+    if (settings.fresh) {
+      client.drop(dataset);
+      load();
+    }
+  }
+
+  private void load() throws InterruptedException {
     testbed.awaitHealth();
     Loader loader = client.load(dataset, false, testbed.terminal().meter("Loading"));
     long start = System.nanoTime();
@@ -97,6 +113,7 @@ final class Trial {
 
   private void loseMachines(double faultFreeSeconds) throws IOException, InterruptedException {
     for (int hits = 0, misses = 0; hits < settings.repeats; ) {
+      reloadIfAsked();
       Run run = report.add(withLoss(faultFreeSeconds));
       if (run.sort() == Sort.LOST) {
         hits++;
