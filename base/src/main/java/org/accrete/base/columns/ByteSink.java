@@ -1,5 +1,7 @@
 package org.accrete.base.columns;
 
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 
@@ -38,6 +40,12 @@ public final class ByteSink {
   public ByteSink put(byte[] bytes) {
     int at = claim(bytes.length);
     buffer.put(at, bytes);
+    return this;
+  }
+
+  public ByteSink put(MemorySegment source, long offset, int length) {
+    int at = claim(length);
+    MemorySegment.copy(source, ValueLayout.JAVA_BYTE, offset, buffer.array(), at, length);
     return this;
   }
 

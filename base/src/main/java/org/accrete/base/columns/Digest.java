@@ -29,9 +29,7 @@ public final class Digest {
     for (int column = 0; column < block.columns().length; column++) {
       long[] values = block.columns()[column];
       if (block.types().get(column) == Type.SYMBOL) {
-        for (int row = 0; row < block.rows(); row++) {
-          hashes[row] = Hashing.extend(hashes[row], block.symbols().hash(values[row]));
-        }
+        block.symbols().extendAll(hashes, values, block.rows());
       } else {
         Hashing.extendAll(hashes, values, -1L, block.rows());
       }

@@ -44,13 +44,14 @@ public final class Hashing {
 
   static long bytes(byte[] bytes, int from, int to) {
     long hash = extend(SEED, to - from);
-    for (int start = from; start < to; start += Long.BYTES) {
-      long word = 0;
-      for (int i = Math.min(to, start + Long.BYTES) - 1; i >= start; i--) {
-        word = word << 8 | (bytes[i] & 0xFF);
-      }
-      hash = extend(hash, word);
+    int start = from;
+    for (; start + Long.BYTES <= to; start += Long.BYTES) {
+      hash = extend(hash, (long) Packing.LONGS.get(bytes, start));
     }
-    return hash;
+    long word = 0;
+    for (int i = to - 1; i >= start; i--) {
+      word = word << 8 | (bytes[i] & 0xFF);
+    }
+    return start < to ? extend(hash, word) : hash;
   }
 }

@@ -12,7 +12,7 @@ import java.nio.ByteOrder;
  * base in that many bytes. A symbol column is each value's length (four bytes) and its bytes.
  */
 public final class Packing {
-  private static final VarHandle LONGS =
+  static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
   private Packing() {}
@@ -30,9 +30,7 @@ public final class Packing {
   /** Appends {@code values[0..rows)}. */
   public static void write(ByteSink out, Type type, long[] values, int rows, Symbols symbols) {
     if (type == Type.SYMBOL) {
-      for (int row = 0; row < rows; row++) {
-        symbols.write(values[row], out.putInt(symbols.length(values[row])));
-      }
+      symbols.write(values, rows, out);
       return;
     }
     if (rows > 0 && width(Math.abs(values[rows - 1] - values[0])) == Long.BYTES) {

@@ -52,6 +52,10 @@ final class SymbolPages {
     return start(address) + (int) LENGTHS.get(page(address), start(address) - Integer.BYTES);
   }
 
+  boolean holds(int address, byte[] source, int from, int to) {
+    return Arrays.equals(page(address), start(address), end(address), source, from, to);
+  }
+
   long heapBytes() {
     return heapBytes;
   }

@@ -49,7 +49,11 @@ public final class Symbols {
       sum += table.getPlain(home(hashes[i], table));
     }
     for (int i = 0; i < count; i++) {
-      sum += pages.end((int) table.getAcquire(home(hashes[i], table)));
+      int slot = home(hashes[i], table);
+      long first = table.getAcquire(slot);
+      long second = table.getAcquire(next(slot, table));
+      int address = (int) (((first ^ hashes[i]) & CONTENT_BITS) == 0 ? first : second);
+      sum += pages.end(address);
     }
     touched = sum;
   }
@@ -65,17 +69,36 @@ public final class Symbols {
     return pages.end((int) id) - SymbolPages.start((int) id);
   }
 
-  /** {@link Hashing#bytes} of the symbol's bytes. */
-  long hash(long id) {
-    int address = (int) id;
-    return Hashing.bytes(pages.page(address), SymbolPages.start(address), pages.end(address));
+  /** Extends each hash by {@link Hashing#bytes} of a symbol's bytes. */
+  void extendAll(long[] hashes, long[] symbols, int count) {
+    touched = lengthOf(symbols, count);
+    for (int i = 0; i < count; i++) {
+      int address = (int) symbols[i];
+      long hash =
+          Hashing.bytes(pages.page(address), SymbolPages.start(address), pages.end(address));
+      hashes[i] = Hashing.extend(hashes[i], hash);
+    }
   }
 
-  /** Appends the symbol's bytes. */
-  void write(long id, ByteSink out) {
-    int address = (int) id;
-    int at = out.claim(length(id));
-    System.arraycopy(pages.page(address), SymbolPages.start(address), out.array(), at, length(id));
+  /** Appends each symbol's length and bytes, which is how they lie in their pages. */
+  void write(long[] symbols, int count, ByteSink out) {
+    int at = out.claim(Math.toIntExact(lengthOf(symbols, count) + (long) count * Integer.BYTES));
+    for (int i = 0; i < count; i++) {
+      int address = (int) symbols[i];
+      int from = SymbolPages.start(address) - Integer.BYTES;
+      int length = pages.end(address) - from;
+      System.arraycopy(pages.page(address), from, out.array(), at, length);
+      at += length;
+    }
+  }
+
+  /** In bytes, together. It brings them all into the processor's cache at once, too. */
+  private long lengthOf(long[] symbols, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += length(symbols[i]);
+    }
+    return sum;
   }
 
   public String text(long id) {
@@ -84,14 +107,15 @@ public final class Symbols {
 
   /** Orders two symbols by their bytes. */
   public int compare(long left, long right) {
-    int address = (int) right;
-    return compare(left, pages.page(address), SymbolPages.start(address), pages.end(address));
-  }
-
-  private int compare(long id, byte[] other, int from, int to) {
-    int address = (int) id;
+    int first = (int) left;
+    int second = (int) right;
     return Arrays.compareUnsigned(
-        pages.page(address), SymbolPages.start(address), pages.end(address), other, from, to);
+        pages.page(first),
+        SymbolPages.start(first),
+        pages.end(first),
+        pages.page(second),
+        SymbolPages.start(second),
+        pages.end(second));
   }
 
   /** Roughly how much heap the dictionary holds. */
@@ -103,7 +127,8 @@ public final class Symbols {
     AtomicLongArray table = ids;
     for (int slot = home(hash, table); ; slot = next(slot, table)) {
       long id = table.getAcquire(slot);
-      if (id == NONE || (((id ^ hash) & CONTENT_BITS) == 0 && compare(id, source, from, to) == 0)) {
+      if (id == NONE
+          || (((id ^ hash) & CONTENT_BITS) == 0 && pages.holds((int) id, source, from, to))) {
         return id;
       }
     }

@@ -1,7 +1,6 @@
 package org.accrete.base.table;
 
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.lang.ref.Reference;
 import java.util.Arrays;
 import java.util.List;
@@ -24,12 +23,11 @@ public final class TableFile {
   private final Field.Placed[] columns;
   private final Field.Placed buckets;
   private final Field.Placed starts;
-  private final Field.Placed symbolStarts;
+  private final FileSymbols listed;
   private final int[] key;
   private final boolean[] isKey;
   private final boolean[] isSymbol;
   private final boolean oneRowEach;
-  private long[] symbolIds = new long[0];
 
   /**
    * Holds the result of reads that are made only to warm the cache, so that they are not elided.
@@ -52,7 +50,7 @@ public final class TableFile {
     }
     buckets = new Field.Placed(header.buckets(), file.address());
     starts = new Field.Placed(header.starts(), file.address());
-    symbolStarts = new Field.Placed(header.symbolStarts(), file.address());
+    listed = new FileSymbols(file, header.symbolStarts(), symbols);
     key = header.key().stream().mapToInt(Integer::intValue).toArray();
     oneRowEach = header.groups() == header.rows();
   }
@@ -223,28 +221,13 @@ public final class TableFile {
 
   private long value(int column, int position) {
     long stored = columns[column].get(position);
-    return isSymbol[column] ? symbolId((int) stored) : stored;
+    return isSymbol[column] ? listed.id((int) stored) : stored;
   }
 
   private void translate(int column, long[] values, int start, int count) {
     if (isSymbol[column]) {
-      for (int i = start; i < start + count; i++) {
-        values[i] = symbolId((int) values[i]);
-      }
+      listed.translate(values, start, count);
     }
     Reference.reachabilityFence(file);
-  }
-
-  /** Symbols join the dictionary only when read, so a selective query pays for few of them. */
-  private long symbolId(int place) {
-    if (symbolIds.length == 0) {
-      symbolIds = new long[header.symbolStarts().count()];
-    }
-    if (symbolIds[place] == 0) {
-      long start = symbolStarts.get(place);
-      MemorySegment bytes = file.asSlice(start, symbolStarts.get(place + 1) - start);
-      symbolIds[place] = symbols.intern(bytes.toArray(ValueLayout.JAVA_BYTE));
-    }
-    return symbolIds[place];
   }
 }
