@@ -53,7 +53,7 @@ final class Sender implements AutoCloseable {
     cache =
         channel.route() instanceof Route.Anywhere
             ? null
-            : new SentCache(channel, vectorRows, sizing.cacheAfterRows(), memory);
+            : new SentCache(channel, sizing, memory);
     runs =
         channel
             .ranking()

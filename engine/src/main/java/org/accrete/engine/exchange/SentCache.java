@@ -6,15 +6,20 @@ import org.accrete.base.columns.Selection;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
+import org.accrete.engine.port.Sizing;
 import org.accrete.engine.store.Ranking;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Merges at the sender: drops a row if this worker has sent the same or a better one in this epoch.
  * It is direct-mapped, so busy keys stay in it, and it stands aside while it rarely helps.
+ *
+ * <p>For values that improve it starts again, larger, each time that it has let as many rows pass
+ * as it has slots. There a miss in memory costs less than sending and merging a row.
  */
 final class SentCache implements AutoCloseable {
   private static final int WORDS_PER_ROW_AWAITED = 128;
+  private static final int GROWTH_BITS = 2;
   private static final int TRIAL_ROWS = 1 << 17;
   private static final int WORTHWHILE_ONE_IN = 8;
 
@@ -28,7 +33,7 @@ final class SentCache implements AutoCloseable {
   private final int width;
   private final @Nullable Ranking ranking;
   private final Span slots;
-  private final int slotBits;
+  private final int mostSlotBits;
   private final long[] hashes;
   private final int[] places;
   private final long[] held;
@@ -37,29 +42,44 @@ final class SentCache implements AutoCloseable {
   private final long[][] survivors;
 
   /** A slot of zeros means nothing, except in the one slot where a key of zeros belongs. */
-  private final int placeOfZeros;
+  private int placeOfZeros;
 
   private boolean placeOfZerosUsed;
+  private int slotBits;
+  private long passed;
   private long restingRows;
   private boolean standsAside;
   private long vectorsAside;
   private int tried;
   private int dropped;
 
-  SentCache(Channel channel, int vectorRows, int afterRows, Memory memory) {
+  SentCache(Channel channel, Sizing sizing, Memory memory) {
+    int vectorRows = sizing.vectorRows();
     width = channel.types().size();
     ranking = channel.ranking().orElse(null);
     keyWidth = ranking != null ? width - 1 : width;
     key = Key.leading(channel.types(), keyWidth);
     slots = new Span(memory);
-    slotBits = Key.bitsFor(afterRows * WORDS_PER_ROW_AWAITED / (2 * Math.max(1, width)) + 1);
+    mostSlotBits = ranking == null ? 0 : bitsFor(sizing.cacheBytes() / Long.BYTES);
     hashes = new long[vectorRows];
     places = new int[vectorRows];
     held = new long[vectorRows];
     differences = new long[vectorRows];
     chosen = new int[vectorRows];
     survivors = new long[width][vectorRows];
-    restingRows = afterRows;
+    restingRows = sizing.cacheAfterRows();
+    empty(bitsFor(sizing.cacheAfterRows() * WORDS_PER_ROW_AWAITED));
+  }
+
+  private int bitsFor(int words) {
+    return Key.bitsFor(words / (2 * Math.max(1, width)) + 1);
+  }
+
+  private void empty(int bits) {
+    slots.close();
+    slotBits = bits;
+    passed = 0;
+    placeOfZerosUsed = false;
     long hashOfZeros = Hashing.SEED;
     for (int column = 0; column < keyWidth; column++) {
       hashOfZeros = Hashing.extend(hashOfZeros, 0);
@@ -75,6 +95,9 @@ final class SentCache implements AutoCloseable {
 
   /** Puts the rows that are worth sending in {@link #survivors}, as sent, and says how many. */
   int sift(long[][] columns, int count) {
+    if (passed > 1L << slotBits && slotBits < mostSlotBits && !standsAside) {
+      empty(Math.min(slotBits + GROWTH_BITS, mostSlotBits));
+    }
     slots.reserve(width << slotBits);
     key.hashAll(columns, count, hashes);
     for (int i = 0; i < count; i++) {
@@ -85,6 +108,7 @@ final class SentCache implements AutoCloseable {
     for (int column = 0; column < width; column++) {
       remember(columns[column], column, kept);
     }
+    passed += kept;
     judge(count, count - kept);
     return kept;
   }

@@ -8,6 +8,7 @@ package org.accrete.engine.port;
  * @param stepRows about how many rows a worker handles before it looks for other duties
  * @param creditBytes what a worker may have unmerged at all nodes together, for each credit level
  * @param cacheAfterRows a worker remembers what it sends to a store once it has sent this many
+ * @param cacheBytes what that memory may grow to, for a store whose values improve
  * @param pieceBytes the size of a checkpoint piece
  * @param generationNanos the shortest generation; they lengthen as a stage ages
  * @param symbolBytes the most heap that one stage's symbols may take on one node
@@ -17,6 +18,7 @@ public record Sizing(
     int stepRows,
     int creditBytes,
     int cacheAfterRows,
+    int cacheBytes,
     int pieceBytes,
     long generationNanos,
     long symbolBytes) {
@@ -28,11 +30,13 @@ public record Sizing(
   public Sizing forBestFirst(int members) {
     int narrowed = (int) ((long) creditBytes * Math.clamp(members, 4, 32) / 32);
     return new Sizing(
-        vectorRows, stepRows, narrowed, cacheAfterRows, pieceBytes, generationNanos, symbolBytes);
+        vectorRows, stepRows, narrowed, cacheAfterRows, cacheBytes, pieceBytes, generationNanos, symbolBytes);
   }
 
   public static Sizing standard() {
     long heapBytes = Runtime.getRuntime().maxMemory();
-    return new Sizing(1024, 16_384, 4 << 20, 4096, 256 << 10, 100_000_000, heapBytes / 3);
+    long heapPerThread = heapBytes / Runtime.getRuntime().availableProcessors();
+    int cacheBytes = (int) Math.min(32 << 20, heapPerThread / 16);
+    return new Sizing(1024, 16_384, 4 << 20, 4096, cacheBytes, 256 << 10, 100_000_000, heapBytes / 3);
   }
 }

@@ -37,6 +37,7 @@ final class Tunings {
             (int) dice.magnitude(4L * scale, hurried ? 8 : 16_384),
             (int) dice.magnitude(200L * scale, 4 << 20),
             (int) dice.magnitude(1, 100),
+            1 << 20,
             (int) dice.magnitude(setup.isStorm() ? 500 : 64L * scale, 100_000),
             small && !setup.isBulky()
                 ? dice.magnitude(2_000_000, hurried ? 4_000_000 : 100_000_000)
