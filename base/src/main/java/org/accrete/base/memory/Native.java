@@ -20,6 +20,8 @@ public final class Native {
   private static final ValueLayout.OfShort SHORT =
       ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
 
+  private static final int CACHE_LINE_BYTES = 64;
+
   private Native() {}
 
   public static long getLong(long address) {
@@ -36,6 +38,15 @@ public final class Native {
 
   public static void putLongs(long address, long[] values, int from, int count) {
     MemorySegment.copy(values, from, ALL, LONG, address, count);
+  }
+
+  /** Reads a word in each cache line of a stretch. The caller must keep the result. */
+  public static long touch(long address, long bytes) {
+    long sum = 0;
+    for (long at = address; at < address + bytes; at += CACHE_LINE_BYTES) {
+      sum += getLong(at);
+    }
+    return sum;
   }
 
   public static int getInt(long address) {

@@ -11,6 +11,12 @@ public final class Span implements AutoCloseable {
   private long address;
   private int longs;
 
+  /**
+   * Holds the result of reads that are made only to warm the cache, so that they are not elided.
+   */
+  @SuppressWarnings("unused")
+  private long touched;
+
   public Span(Memory memory) {
     this.memory = memory;
   }
@@ -39,6 +45,20 @@ public final class Span implements AutoCloseable {
   /** Copies the longs from {@code index} on to {@code values[from..from + count)}. */
   public void read(int index, int count, long[] values, int from) {
     Native.getLongs(addressOf(index, count), values, from, count);
+  }
+
+  /** Begins to bring the first longs into the processor's cache. */
+  public void prefetch(int count) {
+    touched = Native.touch(addressOf(0, count), (long) count * Long.BYTES);
+  }
+
+  /** Begins to bring the ints {@code indexes[chosen[0..count)]} into the processor's cache. */
+  public void prefetchInts(int[] indexes, int[] chosen, int count) {
+    int sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += getInt(indexes[chosen[i]]);
+    }
+    touched = sum;
   }
 
   private long addressOf(int index, int count) {

@@ -14,8 +14,6 @@ import org.accrete.base.memory.Native;
 record Field(long offset, int stride, int count, long base, int width) {
   /** A field in memory. Files end in a spare word, so that whole words can be read. */
   static final class Placed {
-    private static final int CACHE_LINE_BYTES = 64;
-
     private final long address;
     private final long stride;
     private final long base;
@@ -71,11 +69,7 @@ record Field(long offset, int stride, int count, long base, int width) {
     /** Begins to bring consecutive values into the processor's cache. */
     void prefetch(int from, int length) {
       long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
-      long sum = 0;
-      for (long at = start; at < start + length * stride; at += CACHE_LINE_BYTES) {
-        sum += Native.getLong(at);
-      }
-      touched = sum;
+      touched = Native.touch(start, length * stride);
     }
 
     private boolean isPlain() {

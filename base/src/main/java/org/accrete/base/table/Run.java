@@ -29,6 +29,7 @@ final class Run {
       columns[column] =
           new Field.Placed(extents.get(column).field(offset, width, rows), bytes.address());
       offset += (long) width * rows;
+      tray.prefetch(column);
       for (int first = 0; first < rows; first += values.length) {
         int count = Math.min(values.length, rows - first);
         tray.readSorted(column, first, count, values);

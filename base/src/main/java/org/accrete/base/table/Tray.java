@@ -127,6 +127,11 @@ final class Tray implements AutoCloseable {
     columns[column].read(firstRow, count, out, outStart);
   }
 
+  /** Reads a column in order, which costs less than missing the cache for each row later. */
+  void prefetch(int column) {
+    columns[column].prefetch(size);
+  }
+
   /** Reads one column of consecutive places. */
   void readSorted(int column, int firstPlace, int count, long[] out) {
     Span values = columns[column];

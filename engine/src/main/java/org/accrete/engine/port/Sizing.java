@@ -30,13 +30,21 @@ public record Sizing(
   public Sizing forBestFirst(int members) {
     int narrowed = (int) ((long) creditBytes * Math.clamp(members, 4, 32) / 32);
     return new Sizing(
-        vectorRows, stepRows, narrowed, cacheAfterRows, cacheBytes, pieceBytes, generationNanos, symbolBytes);
+        vectorRows,
+        stepRows,
+        narrowed,
+        cacheAfterRows,
+        cacheBytes,
+        pieceBytes,
+        generationNanos,
+        symbolBytes);
   }
 
   public static Sizing standard() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long heapPerThread = heapBytes / Runtime.getRuntime().availableProcessors();
     int cacheBytes = (int) Math.min(32 << 20, heapPerThread / 16);
-    return new Sizing(1024, 16_384, 4 << 20, 4096, cacheBytes, 256 << 10, 100_000_000, heapBytes / 3);
+    return new Sizing(
+        1024, 16_384, 4 << 20, 4096, cacheBytes, 256 << 10, 100_000_000, heapBytes / 3);
   }
 }

@@ -40,6 +40,11 @@ public final class Stamps implements Pending, AutoCloseable {
     stamps.reserveInts(facts.size());
   }
 
+  /** Overlaps the cache misses that the chosen facts would meet if they {@link #improved}. */
+  void prefetch(int[] found, int[] chosen, int count) {
+    stamps.prefetchInts(found, chosen, count);
+  }
+
   /** The fact is new, or has a better value. */
   void improved(int fact) {
     if (stamps.getInt(fact) != PENDING) {

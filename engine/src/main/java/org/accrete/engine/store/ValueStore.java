@@ -58,6 +58,9 @@ final class ValueStore implements StoreState {
       improve(found[chosen[i]], values[chosen[i]]);
     }
     int promising = choosePromising(values, count);
+    if (fires) {
+      stamps.prefetch(found, chosen, promising);
+    }
     for (int i = 0; i < promising; i++) {
       int row = found[chosen[i]];
       if (isBetter(values[chosen[i]], rows.get(row, valueColumn))) {

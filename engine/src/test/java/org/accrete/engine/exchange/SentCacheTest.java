@@ -27,10 +27,15 @@ class SentCacheTest {
   private static int sentWith(int cacheBytes) {
     Channel channel =
         new Channel(
-            List.of(Type.NUMBER, Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.MIN, 0, false);
+            List.of(Type.NUMBER, Type.NUMBER),
+            new Route.Hashed(List.of(0)),
+            Store.Merge.MIN,
+            0,
+            false);
     Sizing standard = Sizing.standard();
     Sizing sizing =
-        new Sizing(VECTOR, VECTOR, standard.creditBytes(), 1, cacheBytes, standard.pieceBytes(), 1, 1);
+        new Sizing(
+            VECTOR, VECTOR, standard.creditBytes(), 1, cacheBytes, standard.pieceBytes(), 1, 1);
     Map<Long, Long> made = new HashMap<>();
     Map<Long, Long> sent = new HashMap<>();
     Random random = new Random(1);

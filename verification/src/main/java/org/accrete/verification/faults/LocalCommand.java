@@ -1,16 +1,16 @@
 package org.accrete.verification.faults;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import org.accrete.cli.files.Folders;
-import java.nio.file.Files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
 import java.io.PrintStream;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.ClusterFolder;
 import org.accrete.cli.local.Layout;
 import org.accrete.cli.local.LocalCluster;

@@ -1,10 +1,10 @@
 package org.accrete.verification.simulator;
 
-import java.util.TreeMap;
-import java.util.Map;
 import java.lang.foreign.Arena;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.port.Tuning;

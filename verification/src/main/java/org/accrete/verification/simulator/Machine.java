@@ -72,7 +72,8 @@ final class Machine implements SimulatedNetwork.Endpoint {
     }
     powered = true;
     SimulatedProcess process = new SimulatedProcess(cluster.timeline, cluster.pace, dice.fork());
-    SimulatedMemory memory = new SimulatedMemory(cluster.budgetBytes, what -> cluster.tally.merge(what, 1L, Long::sum));
+    SimulatedMemory memory =
+        new SimulatedMemory(cluster.budgetBytes, what -> cluster.tally.merge(what, 1L, Long::sum));
     Optional<LogReplica> replica =
         cluster.coordinators.contains(id)
             ? Optional.of(cluster.log.join(id, process))

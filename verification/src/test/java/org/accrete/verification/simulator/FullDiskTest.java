@@ -1,12 +1,12 @@
 package org.accrete.verification.simulator;
 
-import org.accrete.control.api.ClusterStatus;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
+import org.accrete.control.api.ClusterStatus;
 import org.accrete.control.api.Service;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Dice;

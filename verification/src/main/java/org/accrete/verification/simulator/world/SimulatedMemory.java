@@ -1,14 +1,14 @@
 package org.accrete.verification.simulator.world;
 
 import java.io.IOException;
-import org.accrete.base.memory.Pager;
-import java.util.function.Consumer;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.MemoryExhausted;
+import org.accrete.base.memory.Pager;
 
 /** One process's memory. Freeing twice throws, and so does using what was freed. */
 public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
