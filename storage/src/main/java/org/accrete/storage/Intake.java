@@ -8,9 +8,7 @@ import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
 import org.accrete.storage.Download.Urgency;
@@ -96,8 +94,6 @@ final class Intake {
     });
     return Collections.unmodifiableSet(unavailable);
   }
-
-  
 
   void advance() {
     wishes.values().removeIf(Wish::advance);

@@ -124,7 +124,8 @@ final class Publication {
     return refusals.entrySet().stream()
         .filter(each -> world.nanos() - each.getValue().sinceNanos() > REFUSAL_PATIENCE_NANOS)
         .findFirst()
-        .map(each -> "node " + each.getKey() + " cannot store a table: " + each.getValue().reason());
+        .map(
+            each -> "node " + each.getKey() + " cannot store a table: " + each.getValue().reason());
   }
 
   private boolean isDue(NodeId keeper) {

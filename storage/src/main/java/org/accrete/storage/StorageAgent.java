@@ -33,7 +33,8 @@ final class StorageAgent implements Agent {
   private volatile Holdings holdings =
       new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
-  StorageAgent(Surroundings world, PartFiles files, LocalParts local, Fullness fullness, Memory memory) {
+  StorageAgent(
+      Surroundings world, PartFiles files, LocalParts local, Fullness fullness, Memory memory) {
     this.local = local;
     this.fullness = fullness;
     this.world = world;

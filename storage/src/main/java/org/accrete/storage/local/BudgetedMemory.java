@@ -117,7 +117,8 @@ public final class BudgetedMemory implements Memory, Pager {
           "the node's "
               + (budgetBytes >> 20)
               + " MiB of memory for data is in use, and it cannot spill: "
-              + e.getMessage(), e);
+              + e.getMessage(),
+          e);
     }
   }
 }

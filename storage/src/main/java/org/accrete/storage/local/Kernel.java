@@ -1,8 +1,9 @@
 package org.accrete.storage.local;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import java.io.InputStream;
+
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.OptionalLong;
@@ -13,6 +14,7 @@ import java.util.regex.Pattern;
 final class Kernel {
   private static final Pattern NUMBER = Pattern.compile("^(\\d+)");
   private static final Pattern MAJOR_FAULTS = Pattern.compile("\\)(?: \\S+){9} (\\d+)");
+  private static final Pattern REFAULTS = Pattern.compile("workingset_refault(?:_file)? (\\d+)");
   private static final Pattern AVAILABLE = Pattern.compile("MemAvailable: +(\\d+)");
 
   private Kernel() {}
@@ -20,6 +22,11 @@ final class Kernel {
   /** How often this process has waited for a mapped page to be read from disk. */
   static long majorFaults() {
     return read("/proc/self/stat", MAJOR_FAULTS).orElse(0);
+  }
+
+  /** How many pages the machine has had to read again, having dropped them for want of room. */
+  static long refaults() {
+    return read("/proc/vmstat", REFAULTS).orElse(0);
   }
 
   /** Memory that is free, or holds cached files. */
@@ -34,7 +41,7 @@ final class Kernel {
   private static OptionalLong read(String file, Pattern figure) {
     // These files claim to be empty, and some give nothing to a second read.
     try (InputStream in = Files.newInputStream(Path.of(file))) {
-      byte[] start = new byte[1024];
+      byte[] start = new byte[4096];
       Matcher found = figure.matcher(new String(start, 0, Math.max(0, in.read(start)), US_ASCII));
       return found.find() ? OptionalLong.of(Long.parseLong(found.group(1))) : OptionalLong.empty();
     } catch (IOException absent) {

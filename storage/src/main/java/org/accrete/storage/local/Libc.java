@@ -1,16 +1,16 @@
 package org.accrete.storage.local;
 
-import org.jspecify.annotations.Nullable;
-import java.nio.file.Path;
-import java.lang.foreign.Arena;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Raw memory from the C library. Unlike an arena's, it is freed without stopping other threads, and

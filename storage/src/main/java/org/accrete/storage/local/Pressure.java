@@ -5,7 +5,7 @@ package org.accrete.storage.local;
  *
  * <p>There are two signs. Linux slows a writer to the disk's pace once about a sixth of the
  * available memory is dirty, which spills that are updated at random always are. And a process
- * whose mapped files do not fit keeps waiting for their pages.
+ * whose mapped files do not fit keeps waiting for pages that it had before.
  */
 final class Pressure {
   private static final long LOOK_NANOS = 250_000_000;
@@ -17,12 +17,12 @@ final class Pressure {
   /** Even a spinning disk can be kept this busy. */
   private static final int FAULTS_PER_LOOK = 12;
 
-  /** A file that is merely cold has been read ahead sooner than this. */
   private static final int FAULTING_LOOKS = 8;
 
   private volatile long nextLookNanos = System.nanoTime();
   private volatile boolean high;
   private long faults;
+  private long refaults;
   private int faultingLooks;
 
   /** Cheap, but for a few calls a second. */
@@ -37,12 +37,19 @@ final class Pressure {
   private synchronized void look(long nowNanos, long spilledBytes) {
     if (nowNanos - nextLookNanos >= 0) {
       nextLookNanos = nowNanos + LOOK_NANOS;
-      judge(Kernel.majorFaults(), spilledBytes, Math.min(Kernel.availableBytes(), MOST_CACHED_BYTES));
+      judge(
+          Kernel.majorFaults(),
+          Kernel.refaults(),
+          spilledBytes,
+          Math.min(Kernel.availableBytes(), MOST_CACHED_BYTES));
     }
   }
 
-  synchronized boolean judge(long faultsSoFar, long spilledBytes, long availableBytes) {
-    faultingLooks = faultsSoFar - faults >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
+  synchronized boolean judge(
+      long faultsSoFar, long refaultsSoFar, long spilledBytes, long availableBytes) {
+    long again = Math.min(faultsSoFar - faults, refaultsSoFar - refaults);
+    faultingLooks = again >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
+    refaults = refaultsSoFar;
     faults = faultsSoFar;
     high = faultingLooks >= FAULTING_LOOKS || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
     return high;

@@ -69,13 +69,12 @@ final class Region {
     }
     long start = first * UNIT_BYTES;
     dirtyPages.stream()
-        .forEach(
-            index -> {
-              long page = (first / UNITS_PER_PAGE + (long) index) * Libc.HUGE_PAGE_BYTES;
-              long from = Math.max(start, page);
-              long to = Math.min(start + bytes, page + Libc.HUGE_PAGE_BYTES);
-              Libc.segment(base + from, to - from).fill((byte) 0);
-            });
+        .forEach(index -> {
+          long page = (first / UNITS_PER_PAGE + (long) index) * Libc.HUGE_PAGE_BYTES;
+          long from = Math.max(start, page);
+          long to = Math.min(start + bytes, page + Libc.HUGE_PAGE_BYTES);
+          Libc.segment(base + from, to - from).fill((byte) 0);
+        });
     return base + start;
   }
 

@@ -1,6 +1,7 @@
 package org.accrete.storage.local;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -8,11 +9,10 @@ import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.Path;
 import java.util.ArrayList;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import java.util.Arrays;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.Random;
+import java.util.stream.IntStream;
 import org.accrete.base.memory.MemoryExhausted;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,15 +54,15 @@ class BudgetedMemoryTest {
   }
 
   @Test
-  void memoryIsShortAfterLastingFaultsOrWhenSpillsOutgrowTheCache() {
+  void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
     Pressure pressure = new Pressure();
-    assertFalse(pressure.judge(1000, 0, BUDGET));
-    assertFalse(pressure.judge(1000, BUDGET / 16, BUDGET));
-    assertTrue(pressure.judge(1000, BUDGET / 4, BUDGET));
+    assertFalse(pressure.judge(1000, 0, 0, BUDGET));
+    assertFalse(pressure.judge(1000, 0, BUDGET / 16, BUDGET));
+    assertTrue(pressure.judge(1000, 0, BUDGET / 4, BUDGET));
     assertEquals(
-        9,
+        28,
         IntStream.iterate(2, look -> look + 1)
-            .filter(look -> pressure.judge(look * 1000L, 0, BUDGET))
+            .filter(look -> pressure.judge(look * 1000L, Math.max(0, look - 20) * 1000L, 0, BUDGET))
             .findFirst()
             .orElseThrow());
   }
