@@ -9,6 +9,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.accrete.base.world.Agent;
 import org.accrete.base.world.NodeId;
@@ -25,6 +26,9 @@ import org.jspecify.annotations.Nullable;
  * previous stream until the next has closed a cut, so starting afresh never leaves it with less.
  */
 public final class Keeper implements Agent {
+  /** Owners repeat what a slow disk has not confirmed, so further pieces can be dropped. */
+  private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
   private record Arrival(NodeId from, Piece piece) {}
 
   private record Slot(long stage, int partition) {}
@@ -43,9 +47,9 @@ public final class Keeper implements Agent {
   private final Checkpoints checkpoints;
   private final BiConsumer<NodeId, CheckpointMessage> post;
 
-  /** Bounded by the owners' windows. */
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
+  private final AtomicLong queuedBytes = new AtomicLong();
   private final Map<Slot, Incoming> incoming = new HashMap<>();
   private final Set<Slot> whole = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Orders orders;
@@ -63,7 +67,10 @@ public final class Keeper implements Agent {
   }
 
   public void offer(NodeId from, Piece piece) {
-    arrivals.add(new Arrival(from, piece));
+    if (queuedBytes.get() < MOST_QUEUED_BYTES) {
+      queuedBytes.addAndGet(piece.bytes().length);
+      arrivals.add(new Arrival(from, piece));
+    }
   }
 
   /** Whether a whole cut of the partition has arrived since this node began to follow it. */
@@ -82,6 +89,7 @@ public final class Keeper implements Agent {
     if (arrival == null) {
       return 0;
     }
+    queuedBytes.addAndGet(-arrival.piece().bytes().length);
     Stream stream = arrival.piece().stream();
     if (stages.contains(stream.stage())
         && follows(current, stream.partition())
