@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins with a sealed table. */
 final class TableProbe extends Expansion {
-  private final TableSearch search;
+  final TableSearch search;
   private final Binding[] bindings;
   private final int[] positions;
-  private @Nullable TableFile file;
+  @Nullable TableFile file;
 
   /** How many of the current row's matches have been produced. */
-  private int produced;
+  int produced;
 
   TableProbe(
       Vector input,
