@@ -1,6 +1,7 @@
 package org.accrete.workloads;
 
 import java.util.List;
+import org.accrete.base.columns.DenseIds;
 import org.accrete.base.rows.RowSource;
 
 /**
@@ -49,7 +50,11 @@ final class PowerLawGraph {
 
   List<RowSource> sources() {
     return List.of(
-        Generated.rowByRow(Graphs.EDGE, edges, this::edge), Graphs.source(ids.bits(SOURCE_INDEX)));
+        Generated.rowByRow(Graphs.EDGE, edges, this::edge), Graphs.source(id(SOURCE_INDEX)));
+  }
+
+  private long id(long vertex) {
+    return DenseIds.PARTITIONS > 0 ? DenseIds.of(vertex, scale) : ids.bits(vertex);
   }
 
   private void edge(long edge, Generated.Rows rows) {
@@ -70,7 +75,7 @@ final class PowerLawGraph {
       tail = inward ? edge : centre;
       head = inward ? centre : edge;
     }
-    rows.add(ids.bits(tail), ids.bits(head), Graphs.weight(weights, edge));
+    rows.add(id(tail), id(head), Graphs.weight(weights, edge));
   }
 
   private static byte[] fourLevels() {
