@@ -1,7 +1,6 @@
 package org.accrete.workloads;
 
 import java.util.List;
-import org.accrete.base.columns.DenseIds;
 import org.accrete.base.rows.RowSource;
 
 /**
@@ -50,11 +49,7 @@ final class PowerLawGraph {
 
   List<RowSource> sources() {
     return List.of(
-        Generated.rowByRow(Graphs.EDGE, edges, this::edge), Graphs.source(id(SOURCE_INDEX)));
-  }
-
-  private long id(long vertex) {
-    return DenseIds.PARTITIONS > 0 ? DenseIds.of(vertex, scale) : ids.bits(vertex);
+        Generated.rowByRow(Graphs.EDGE, edges, this::edge), Graphs.source(ids.bits(SOURCE_INDEX)));
   }
 
   private void edge(long edge, Generated.Rows rows) {
@@ -75,7 +70,7 @@ final class PowerLawGraph {
       tail = inward ? edge : centre;
       head = inward ? centre : edge;
     }
-    rows.add(id(tail), id(head), Graphs.weight(weights, edge));
+    rows.add(ids.bits(tail), ids.bits(head), Graphs.weight(weights, edge));
   }
 
   private static byte[] fourLevels() {

@@ -15,8 +15,6 @@ public final class Packing {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-  private static final int RISING = 0x40;
-
   private Packing() {}
 
   /** How many bytes hold every unsigned value up to {@code range}. */
@@ -39,22 +37,6 @@ public final class Packing {
       out.putByte(Long.BYTES).putLong(0).putLongs(values, rows);
     } else {
       writeNarrowed(out, values, rows);
-    }
-  }
-
-  /** Appends values that never fall, as their differences. It overwrites them. */
-  public static void writeRising(ByteSink out, long[] values, int rows) {
-    long first = values[0];
-    long bits = 0;
-    for (int row = rows - 1; row > 0; row--) {
-      values[row] -= values[row - 1];
-      bits |= values[row];
-    }
-    values[0] = 0;
-    int width = width(bits);
-    out.putByte(RISING | width).putLong(first);
-    for (int row = 0, at = out.claim(rows * width); row < rows; row++, at += width) {
-      LONGS.set(out.array(), at, values[row]);
     }
   }
 
@@ -87,13 +69,6 @@ public final class Packing {
     }
     int width = in.get();
     long base = in.getLong();
-    if (width >= RISING && width <= RISING + Long.BYTES) {
-      readNarrowed(in.array(), skip(in, rows * (width - RISING)), width - RISING, 0, values, rows);
-      for (int row = 0; row < rows; row++) {
-        values[row] = base += values[row];
-      }
-      return;
-    }
     if (width < 0 || width > Long.BYTES) {
       throw new IllegalArgumentException("a column cannot be " + width + " bytes wide");
     }

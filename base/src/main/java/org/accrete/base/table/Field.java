@@ -40,13 +40,6 @@ record Field(long offset, int stride, int count, long base, int width) {
       return base + (Native.getLong(address + Objects.checkIndex(index, count) * stride) & mask);
     }
 
-    void describe(long[] out, int at) {
-      out[at] = address;
-      out[at + 1] = stride;
-      out[at + 2] = base;
-      out[at + 3] = mask;
-    }
-
     /** Reads consecutive values. */
     void read(int from, int length, long[] out, int outStart) {
       long at = address + Objects.checkFromIndexSize(from, length, count) * stride;

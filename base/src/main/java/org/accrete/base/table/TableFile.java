@@ -85,12 +85,6 @@ public final class TableFile {
     return oneRowEach ? group : (int) starts.get(group);
   }
 
-  /** Gives a column's address, stride, base and mask, unless it is a key's or holds symbols. */
-  public boolean describe(int column, long[] out, int at) {
-    columns[column].describe(out, at);
-    return !isKey[column] && !isSymbol[column];
-  }
-
   /** Every column of consecutive rows. */
   public RowBlock read(int fromRow, int count) {
     long[][] values = new long[columns.length][count];

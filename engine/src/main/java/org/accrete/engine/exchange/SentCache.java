@@ -1,7 +1,6 @@
 package org.accrete.engine.exchange;
 
 import java.util.Arrays;
-import org.accrete.base.columns.DenseIds;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Selection;
 import org.accrete.base.memory.Memory;
@@ -96,9 +95,6 @@ final class SentCache implements AutoCloseable {
 
   /** Puts the rows that are worth sending in {@link #survivors}, as sent, and says how many. */
   int sift(long[][] columns, int count) {
-    if (DenseIds.SENDERS && width == 2 && ranking != null) {
-      return siftDense(columns, count);
-    }
     if (passed > 1L << slotBits && slotBits < mostSlotBits && !standsAside) {
       empty(Math.min(slotBits + GROWTH_BITS, mostSlotBits));
     }
@@ -114,27 +110,6 @@ final class SentCache implements AutoCloseable {
     }
     passed += kept;
     judge(count, count - kept);
-    return kept;
-  }
-
-  /** An int for every vertex: how far below the greatest int the least value sent lies. */
-  private int siftDense(long[][] columns, int count) {
-    long[] ids = columns[0];
-    long[] values = columns[1];
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits |= ids[i];
-    }
-    slots.reserveInts(DenseIds.vertex(bits) + 1);
-    for (int i = 0; i < count; i++) {
-      differences[i] =
-          (values[i] + slots.getInt(DenseIds.vertex(ids[i])) - Integer.MAX_VALUE) >>> 63;
-    }
-    int kept = Selection.nonZero(differences, count, chosen);
-    Selection.gather(columns, chosen, kept, survivors);
-    for (int i = 0; i < kept; i++) {
-      slots.setInt(DenseIds.vertex(survivors[0][i]), Integer.MAX_VALUE - (int) survivors[1][i]);
-    }
     return kept;
   }
 

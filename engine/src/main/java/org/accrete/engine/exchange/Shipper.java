@@ -5,7 +5,6 @@ import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Packing;
 import org.accrete.base.columns.Selection;
 import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
 import org.accrete.engine.termination.Ledger;
 
 /** Packs batches into one frame for each node, and accounts for each batch as it goes. */
@@ -19,7 +18,6 @@ final class Shipper {
   private final ByteSink[] frames;
   private final BitSet started = new BitSet();
   private final long[] column;
-  private final BatchOrder order;
   private long bytesSent;
 
   Shipper(Routes routes, Credits credits, Ledger ledger, Symbols symbols, int vectorRows) {
@@ -28,7 +26,6 @@ final class Shipper {
     this.ledger = ledger;
     this.symbols = symbols;
     frames = new ByteSink[routes.members()];
-    order = new BatchOrder(vectorRows);
     column = new long[vectorRows];
   }
 
@@ -45,12 +42,6 @@ final class Shipper {
     ByteSink frame = frameFor(member);
     int start = Frames.beginBatch(frame, partition, number, generation, count);
     for (int c = 0; c < rows.length; c++) {
-      if (BatchOrder.ON && c == 0 && channel.types().getFirst() != Type.SYMBOL) {
-        order.sort(rows[c], chosen, count);
-        Selection.gather(rows[c], chosen, count, column);
-        Packing.writeRising(frame, column, count);
-        continue;
-      }
       Selection.gather(rows[c], chosen, count, column);
       Packing.write(frame, channel.types().get(c), column, count, symbols);
     }

@@ -56,34 +56,6 @@ public final class Chain {
       outputs[at] = expands ? input.sibling() : input;
       operators[at] = operator(step, input, outputs[at], segment.liveAfter().get(at));
     }
-    for (int at = 0; Fusion.ON && at < length; at++) {
-      if (operators[at] instanceof TableProbe probe
-          && segment.steps().get(at) instanceof Step.Probe step) {
-        fuse(at, probe, step);
-      }
-    }
-  }
-
-  private void fuse(int at, TableProbe probe, Step.Probe step) {
-    List<Step.Compute> computes = new ArrayList<>();
-    while (segment.steps().get(at + 1 + computes.size()) instanceof Step.Compute compute
-        && Fusion.handles(compute.value())) {
-      computes.add(compute);
-    }
-    NavigableSet<Integer> live = segment.liveAfter().get(at);
-    FusedProbe fused =
-        new FusedProbe(
-            probe,
-            new Fusion(
-                live.stream().filter(each -> !Blueprint.writes(step).contains(each)).toList(),
-                step.bindings().stream().filter(each -> live.contains(each.register())).toList(),
-                computes,
-                List.copyOf(segment.liveAfter().get(at + computes.size()))));
-    operators[at] = fused;
-    for (int next = at + 1; next <= at + computes.size(); next++) {
-      Operator plain = operators[next];
-      operators[next] = (where, generation) -> !fused.computed && plain.advance(where, generation);
-    }
   }
 
   /** Takes a batch. The last one must be done. */

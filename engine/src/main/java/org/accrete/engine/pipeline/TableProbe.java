@@ -8,13 +8,13 @@ import org.jspecify.annotations.Nullable;
 
 /** Joins with a sealed table. */
 final class TableProbe extends Expansion {
-  final TableSearch search;
+  private final TableSearch search;
   private final Binding[] bindings;
   private final int[] positions;
-  @Nullable TableFile file;
+  private @Nullable TableFile file;
 
   /** How many of the current row's matches have been produced. */
-  int produced;
+  private int produced;
 
   TableProbe(
       Vector input,

@@ -1,6 +1,5 @@
 package org.accrete.engine.store;
 
-import org.accrete.base.columns.DenseIds;
 import org.accrete.base.columns.Selection;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.memory.Span;
@@ -48,9 +47,6 @@ final class KeyIndex implements AutoCloseable {
    * where they first appeared.
    */
   int findOrAdd(long[][] keys, int count, int[] found) {
-    if (DenseIds.STORES) {
-      return findOrAddDense(keys[0], count, found);
-    }
     reserve(rows.size() + count);
     int[] chosen = scratch.chosen;
     int unsettled = findLikely(keys, count, found);
@@ -79,31 +75,6 @@ final class KeyIndex implements AutoCloseable {
     if (needed > limit) {
       grow(needed);
     }
-  }
-
-  private int findOrAddDense(long[] ids, int count, int[] found) {
-    long bits = 0;
-    for (int i = 0; i < count; i++) {
-      bits |= ids[i];
-    }
-    slots.reserveInts(DenseIds.row(bits) + 1);
-    for (int i = 0; i < count; i++) {
-      found[i] = slots.getInt(DenseIds.row(ids[i])) - 1;
-    }
-    int known = rows.size();
-    int added = 0;
-    for (int i = 0; i < count; i++) {
-      if (found[i] < 0) {
-        if (slots.getInt(DenseIds.row(ids[i])) == 0) {
-          slots.setInt(DenseIds.row(ids[i]), known + added + 1);
-          scratch.chosen[added++] = i;
-        }
-        found[i] = slots.getInt(DenseIds.row(ids[i])) - 1;
-      }
-    }
-    rows.extend(added);
-    rows.write(0, known, ids, scratch.chosen, added);
-    return added;
   }
 
   /** Gives each key's row, or {@link #ABSENT}. */
