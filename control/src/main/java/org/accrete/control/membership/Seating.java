@@ -9,6 +9,7 @@ import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.placement.Placement;
+import org.accrete.control.placement.Speeds;
 import org.accrete.control.reign.Census;
 import org.accrete.control.reign.Journal;
 import org.accrete.control.reign.LeaderContext;
@@ -29,12 +30,15 @@ import org.accrete.control.state.Work;
  * handover is made in one epoch, when that disturbs running stages least.
  */
 public final class Seating {
-  /** Work that has gone on for this long will probably go on long enough to gain from more workers. */
+  /**
+   * Work that has gone on for this long will probably go on long enough to gain from more workers.
+   */
   private static final long LONG_STAGE_MILLIS = 10_000;
 
   /** On a cluster that is never idle, handovers wait no longer than this. */
   private static final long LONGEST_DELAY_MILLIS = 60_000;
 
+  private final Speeds speeds = new Speeds();
   private final LeaderContext context;
   private final Journal journal;
   private final Catalogue state;
@@ -111,6 +115,7 @@ public final class Seating {
   }
 
   public void step() {
+    weigh();
     if (moving.isEmpty()) {
       return;
     }
@@ -169,6 +174,20 @@ public final class Seating {
     return spared;
   }
 
+  /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
+  private void weigh() {
+    if (speeds.learn(state.all(Stage.class), context.progress(), state.roster().live())
+        && moving.isEmpty()
+        && census.underReplicated() == 0) {
+      speeds
+          .worthActingOn(state.roster())
+          .ifPresent(rated -> {
+            rated.forEach(journal::put);
+            membersChanged(Set.of(), false);
+          });
+    }
+  }
+
   /** Whether the node holds any partition. */
   boolean seats(NodeId node) {
     return state.roster().placement().stream().anyMatch(seats -> seats.holders().contains(node));
@@ -195,7 +214,9 @@ public final class Seating {
     return state.count(Stage.class) == 0
         || now - aimedAtMillis >= LONGEST_DELAY_MILLIS
         || (gainful
-            && (now - aimedAtMillis >= LONG_STAGE_MILLIS || state.all(Stage.class).stream().anyMatch(stage -> now - stage.startedAtMillis() >= LONG_STAGE_MILLIS)));
+            && (now - aimedAtMillis >= LONG_STAGE_MILLIS
+                || state.all(Stage.class).stream()
+                    .anyMatch(stage -> now - stage.startedAtMillis() >= LONG_STAGE_MILLIS)));
   }
 
   private boolean holdsNothing() {

@@ -14,13 +14,19 @@ import org.accrete.control.state.Seats;
  * Places partitions.
  *
  * <p>A partition's owner and backup are on different hosts whenever there are two. Nodes own
- * partitions in proportion to their workers. One owner's backups are scattered evenly over the
- * other hosts' nodes, and so are one host's, so that when either dies its work is too.
+ * partitions in proportion to their workers and their speed. One owner's backups are scattered
+ * evenly over the other hosts' nodes, and so are one host's, so that when either dies its work is
+ * too.
  */
 public final class Placement {
   private static final int PARTITIONS_PER_WORKER = 3;
   private static final int FEWEST_PARTITIONS = 24;
   private static final int MOST_NODES_FOR_EVEN_LOSS = 8;
+
+  /** So that a slow node has some to give up, until there are so many that they cost more. */
+  private static final int PARTITIONS_PER_NODE = 6;
+
+  private static final int ENOUGH_PARTITIONS = 1200;
 
   private Placement() {}
 
@@ -31,9 +37,18 @@ public final class Placement {
   public static int partitionsFor(List<Member> live) {
     List<Member> nodes = SeatCounts.willing(live);
     int workers = nodes.stream().mapToInt(node -> node.identity().workers()).sum();
-    int step = nodes.size() <= MOST_NODES_FOR_EVEN_LOSS ? Math.max(1, nodes.size() - 1) : 1;
-    int each = Math.max(PARTITIONS_PER_WORKER, Math.ceilDiv(FEWEST_PARTITIONS, workers));
+    int step = isSmall(nodes) ? Math.max(1, nodes.size() - 1) : 1;
+    int fewest =
+        isSmall(nodes)
+            ? FEWEST_PARTITIONS
+            : Math.min(PARTITIONS_PER_NODE * nodes.size(), ENOUGH_PARTITIONS);
+    int each = Math.max(PARTITIONS_PER_WORKER, Math.ceilDiv(fewest, workers));
     return workers * Math.ceilDiv(each, step) * step;
+  }
+
+  /** Whether equal shares, also after a loss, matter more here than shares by speed. */
+  static boolean isSmall(List<Member> nodes) {
+    return nodes.size() <= MOST_NODES_FOR_EVEN_LOSS;
   }
 
   /** A placement for a cluster that holds nothing. */
@@ -105,8 +120,8 @@ public final class Placement {
     return fresh.withBackups(balanced);
   }
 
-  /** The most partitions that any worker has, which is what a stage waits for. */
-  public static int busiestWorker(List<Seats> placement, List<Member> live) {
+  /** The most partitions that any worker has for its speed, which is what a stage waits for. */
+  public static double busiestWorker(List<Seats> placement, List<Member> live) {
     SeatCounts counts = new SeatCounts(live);
     placement.forEach(seats -> counts.countOwner(seats.owner()));
     return counts.busiestWorker();

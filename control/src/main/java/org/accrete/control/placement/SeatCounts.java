@@ -102,9 +102,12 @@ final class SeatCounts {
     return placement.stream().map(this::withBackup).toList();
   }
 
-  int busiestWorker() {
+  double busiestWorker() {
     return live.values().stream()
-        .mapToInt(node -> Math.ceilDiv(node.owned, node.workers))
+        .mapToDouble(node ->
+            Math.ceilDiv(node.owned, node.workers)
+                * (double) Member.USUAL_SPEED
+                / node.member.speed())
         .max()
         .orElse(0);
   }

@@ -2,6 +2,7 @@ package org.accrete.control.placement;
 
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -25,16 +26,21 @@ final class Shares {
     this.placement = placement;
     this.owners = new ArrayList<>(placement.stream().map(Seats::owner).toList());
     owners.forEach(owner -> surplus.merge(owner, 1, Integer::sum));
-    long workers = willing.stream().mapToLong(node -> node.identity().workers()).sum();
+    long capacity = willing.stream().mapToLong(Member::capacity).sum();
+    Map<NodeId, Double> loadWithOneMore = new HashMap<>();
     int left = placement.size();
     for (Member node : willing) {
-      int share = (int) (placement.size() * (long) node.identity().workers() / workers);
+      int share = (int) (placement.size() * (long) node.capacity() / capacity);
+      // A node without any partition would never show that it had become faster.
+      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / node.capacity());
       surplus.merge(node.id(), -share, Integer::sum);
       left -= share;
     }
     willing.stream()
         .map(Member::id)
-        .sorted(Comparator.comparingInt(node -> -surplus(node)))
+        .sorted(
+            Comparator.<NodeId, Double>comparing(loadWithOneMore::get)
+                .thenComparingInt(node -> -surplus(node)))
         .limit(left)
         .toList()
         .forEach(node -> surplus.merge(node, -1, Integer::sum));

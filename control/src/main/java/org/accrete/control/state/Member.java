@@ -2,8 +2,25 @@ package org.accrete.control.state;
 
 import org.accrete.base.world.NodeId;
 
-/** A node that has joined at some time. It is live from its admission until its eviction. */
-public record Member(Identity identity, boolean live, boolean draining) implements Entry {
+/**
+ * A node that has joined at some time. It is live from its admission until its eviction.
+ *
+ * @param speed of each of its workers, where a typical one has {@link #USUAL_SPEED}
+ */
+public record Member(Identity identity, boolean live, boolean draining, int speed)
+    implements Entry {
+  public static final int USUAL_SPEED = 20;
+
+  /** A member that has not been found slower or faster than the rest. */
+  public Member(Identity identity, boolean live, boolean draining) {
+    this(identity, live, draining, USUAL_SPEED);
+  }
+
+  /** What its share of the partitions is in proportion to. */
+  public int capacity() {
+    return identity.workers() * speed;
+  }
+
   public NodeId id() {
     return identity.id();
   }
