@@ -4,7 +4,8 @@
 #   sbatch --nodes 16 --time 8:00:00 accrete.sbatch [OPTIONS FOR EVERY NODE]
 #
 # ACCRETE is the command, and CREDENTIALS a folder; every machine must see both.
-# The data lives on each machine's own disk, under LOCAL_DISK, and ends with the job.
+# The data lives on each machine's own disk, under LOCAL_DISK. No later job uses it, and this one
+# does not delete it, so choose a folder that your site clears after each job.
 #
 #SBATCH --job-name=accrete
 #SBATCH --exclusive
