@@ -15,6 +15,7 @@ import org.accrete.cluster.process.Threads;
 import org.accrete.cluster.routes.RowReader;
 import org.accrete.control.Node;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.Tuning;
 import org.accrete.storage.local.BudgetedMemory;
 import org.accrete.storage.local.FileDisk;
 
@@ -43,7 +44,8 @@ record Core(
                 ProcessHandle.current().pid(),
                 folder.root().toString(),
                 settings.partitions(),
-                settings.memoryBytes()),
+                settings.memoryBytes(),
+                Tuning.DEFAULT.withSlack(settings.slack())),
             threads,
             InstantSource.system(),
             network,

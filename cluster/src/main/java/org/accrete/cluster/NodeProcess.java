@@ -103,7 +103,11 @@ public final class NodeProcess implements AutoCloseable {
             ? Optional.of(
                 own(
                     new RaftConsensus(
-                        folder.consensus(), self, settings.coordinatorIds(), transport)))
+                        folder.consensus(),
+                        self,
+                        settings.coordinatorIds(),
+                        transport,
+                        settings.slack())))
             : Optional.empty();
     folder.claimFor(settings.coordinators());
     Network network = Switchboard.gated(transport, consensus);

@@ -31,6 +31,17 @@ public record NodeSettings(
     Encryption encryption,
     List<Path> allowedFolders) {
 
+  private static final int NODES_PER_SLACK = 200;
+  private static final int MOST_SLACK = 4;
+
+  /**
+   * How many times the usual silence is borne. The longest stall among many nodes is longer than
+   * among few, and so is the recovery that a wrong guess would start.
+   */
+  int slack() {
+    return Math.clamp(Math.ceilDiv(expectedNodes, NODES_PER_SLACK), 1, MOST_SLACK);
+  }
+
   /** The only node of a cluster that lives inside one process. */
   static NodeSettings alone(Path data, int threads, long memoryBytes) {
     String name = "local";

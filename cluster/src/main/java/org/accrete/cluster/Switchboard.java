@@ -52,6 +52,16 @@ final class Switchboard implements Network.Receiver, LinkWatcher {
   }
 
   @Override
+  public boolean isNeighbour(NodeId peer) {
+    return node.router().nextHop(peer).equals(peer);
+  }
+
+  @Override
+  public long longestRestNanos() {
+    return node.router().longestRestNanos();
+  }
+
+  @Override
   public void peerRefused(NodeId peer) {
     node.peerRefused(peer);
   }

@@ -2,6 +2,7 @@ package org.accrete.control;
 
 import java.time.Duration;
 import java.time.InstantSource;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.base.memory.Memory;
@@ -26,6 +27,7 @@ import org.accrete.control.port.Timings;
 import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Identity;
+import org.accrete.control.tree.Courier;
 import org.accrete.control.tree.Relay;
 import org.accrete.control.tree.Watch;
 import org.accrete.engine.Engine;
@@ -46,6 +48,7 @@ public final class Node implements Network.Receiver {
 
   private final Identity self;
   private final Timings timings;
+  private final Courier courier;
   private final Post post;
   private final Mailbox mailbox = new Mailbox();
   private final CommittedState committedState;
@@ -75,7 +78,8 @@ public final class Node implements Network.Receiver {
       Consumer<String> log) {
     self = settings.identity(consensus.isPresent());
     timings = settings.tuning().timings();
-    post = new Post(network);
+    courier = new Courier(self.id(), timings, scheduler, network, this::wayUp, this::handle);
+    post = new Post(network, courier, (to, _, frame) -> courier.reply(to, frame));
     committedState = new CommittedState(scheduler);
     watch = new Watch(self, timings, scheduler, post);
     Network watched =
@@ -107,7 +111,7 @@ public final class Node implements Network.Receiver {
             watch,
             report -> ifLeading(leader -> leader.report(report)));
     dispatcher = new Dispatcher(self, relay, engine, storage, router);
-    calls = new Calls(self.incarnation(), settings.coordinators(), scheduler, network, mailbox);
+    calls = new Calls(self.incarnation(), settings.coordinators(), scheduler, courier, mailbox);
     service =
         new Gateway(
             calls,
@@ -135,6 +139,10 @@ public final class Node implements Network.Receiver {
     router.receive(from, traffic, frame);
   }
 
+  public Router router() {
+    return router;
+  }
+
   /** Frames to or from the peer may have been lost. */
   public void linkBroken(NodeId peer) {
     mailbox.execute(() -> watch.trouble(peer, Message.Symptom.LINK_BROKEN));
@@ -150,19 +158,25 @@ public final class Node implements Network.Receiver {
 
   private void dispatch(NodeId from, Network.Traffic traffic, byte[] frame) {
     switch (traffic) {
-      case CONTROL -> mailbox.execute(() -> handle(from, frame));
+      case CONTROL -> mailbox.execute(() -> open(from, frame));
       case PARTS -> storage.receive(from, frame);
       default -> engine.receive(from, traffic, frame);
     }
   }
 
-  private void handle(NodeId from, byte[] frame) {
-    Message message;
+  private List<NodeId> wayUp() {
+    return relay.wayUp();
+  }
+
+  private void open(NodeId from, byte[] frame) {
     try {
-      message = Codec.decode(Message.class, frame);
+      courier.receive(from, Codec.decode(Message.class, frame));
     } catch (MalformedMessage _) {
-      return; // As good as lost, which every control message may be.
+      // As good as lost, which every control message may be.
     }
+  }
+
+  private void handle(NodeId from, Message message) {
     switch (message) {
       case Message.Ping ping -> relay.ping(from, ping);
       case Message.Pong pong -> relay.pong(from, pong);
@@ -183,6 +197,7 @@ public final class Node implements Network.Receiver {
           ifLeading(leader -> leader.membership().suspicion(from, doubt));
       case Message.Ask ask -> ifLeading(leader -> leader.ask(from, ask));
       case Message.Tell tell -> calls.tell(from, tell);
+      case Message.Passed _ -> {} // The courier has unwrapped it.
     }
   }
 
@@ -232,6 +247,11 @@ public final class Node implements Network.Receiver {
     private long epoch;
 
     @Override
+    public boolean isUrgent() {
+      return true;
+    }
+
+    @Override
     public int step() {
       int done = mailbox.run(TASKS_PER_STEP);
       dispatcher.step();
@@ -240,7 +260,7 @@ public final class Node implements Network.Receiver {
       watch.step();
       if (dispatcher.epoch().number() != epoch) {
         epoch = dispatcher.epoch().number();
-        calls.follow(dispatcher.epoch().leader());
+        calls.follow(dispatcher.epoch().leader(), relay.replica().state().roster().live().size());
       }
       calls.step();
       return done;

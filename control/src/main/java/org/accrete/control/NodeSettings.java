@@ -24,30 +24,6 @@ public record NodeSettings(
     long memoryBytes,
     Tuning tuning) {
 
-  /** With the usual tuning. */
-  public NodeSettings(
-      NodeId id,
-      String host,
-      int workers,
-      long incarnation,
-      List<NodeId> coordinators,
-      long pid,
-      String dataDirectory,
-      int partitions,
-      long memoryBytes) {
-    this(
-        id,
-        host,
-        workers,
-        incarnation,
-        coordinators,
-        pid,
-        dataDirectory,
-        partitions,
-        memoryBytes,
-        Tuning.DEFAULT);
-  }
-
   Identity identity(boolean coordinator) {
     return new Identity(
         id, host, workers, memoryBytes, incarnation, coordinator, pid, dataDirectory);

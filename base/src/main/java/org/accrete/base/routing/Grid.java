@@ -33,6 +33,11 @@ final class Grid {
     return roster.size();
   }
 
+  /** About how many nodes share a row or a column with any one. */
+  int links() {
+    return 2 * (width - 1);
+  }
+
   /** The node at a corner between the two, or the destination itself if no corner can serve. */
   NodeId nextHop(NodeId from, NodeId to) {
     Integer start = cells.get(from);

@@ -21,6 +21,8 @@ public final class Router implements Network, Network.Receiver {
   /** Room for two addresses. */
   private static final int MAX_RELAYED_BYTES = MAX_FRAME_BYTES - 4096;
 
+  private static final long NANOS_PER_SMALL_PACKET = 2_000_000;
+
   /** Begins a relayed frame, after its own length. */
   private record Envelope(NodeId from, NodeId to) {}
 
@@ -48,13 +50,20 @@ public final class Router implements Network, Network.Receiver {
   }
 
   @Override
-  public void send(NodeId to, Traffic traffic, byte[] frame) {
+  public NodeId nextHop(NodeId to) {
     Grid current = grid;
-    boolean relayed =
-        traffic == Traffic.FACTS
-            && frame.length <= MAX_RELAYED_BYTES
-            && routing.relays(current.size(), frame.length);
-    NodeId hop = relayed ? current.nextHop(self, to) : to;
+    return current.size() > routing.directNodes() ? current.nextHop(self, to) : to;
+  }
+
+  /** How long a link may hold facts back, so that all of them make few enough small packets. */
+  public long longestRestNanos() {
+    Grid current = grid;
+    return current.size() > routing.directNodes() ? current.links() * NANOS_PER_SMALL_PACKET : 0;
+  }
+
+  @Override
+  public void send(NodeId to, Traffic traffic, byte[] frame) {
+    NodeId hop = traffic == Traffic.FACTS && frame.length <= MAX_RELAYED_BYTES ? nextHop(to) : to;
     if (hop.equals(to)) {
       links.send(to, traffic, frame);
     } else {

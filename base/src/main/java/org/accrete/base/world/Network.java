@@ -40,4 +40,9 @@ public interface Network {
    * Safe for any thread. The destination may be this node. The frame must not change afterwards.
    */
   void send(NodeId to, Traffic traffic, byte[] frame);
+
+  /** The node that facts for the destination go to first: a relay, or the destination itself. */
+  default NodeId nextHop(NodeId to) {
+    return to;
+  }
 }

@@ -22,7 +22,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RouterTest {
-  private static final Routing ROUTING = new Routing(4, 16, 8);
+  private static final Routing ROUTING = new Routing(4);
 
   private final Map<NodeId, Router> routers = new LinkedHashMap<>();
   private final Map<NodeId, Set<NodeId>> links = new HashMap<>();
@@ -46,10 +46,9 @@ class RouterTest {
   }
 
   @Test
-  void aMiddlingClusterRelaysOnlySmallFramesOfFacts() {
+  void onlyFactsAreRelayed() {
     form(16);
     assertEquals(6, mostLinksAfterExchange(Traffic.FACTS, 8));
-    assertEquals(15, mostLinksAfterExchange(Traffic.FACTS, 9));
     assertEquals(15, mostLinksAfterExchange(Traffic.CONTROL, 8));
   }
 

@@ -7,8 +7,12 @@ import org.accrete.base.wire.Codec;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.calls.Calls;
 
-/** The other coordinators, and the means to ask them things. */
-record Fellows(NodeId self, List<NodeId> others, Calls calls) {
+/**
+ * The other coordinators, and the means to ask them things.
+ *
+ * @param slack how many times the usual silence is borne from them
+ */
+record Fellows(NodeId self, List<NodeId> others, Calls calls, int slack) {
 
   Quorums quorums() {
     return new Quorums(others.size() + 1);

@@ -54,7 +54,11 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     Duration patience = request.getEntriesCount() == 0 ? HEARTBEAT_PATIENCE : WRITE_PATIENCE;
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
-            Calls.await(fellows.ask(to, new Request.Append(request.toByteArray()), patience)));
+            Calls.await(
+                fellows.ask(
+                    to,
+                    new Request.Append(request.toByteArray()),
+                    patience.multipliedBy(fellows.slack()))));
     withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
     return reply;
   }

@@ -44,11 +44,14 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private volatile boolean closed;
   private volatile String complaint = "";
 
-  public RaftConsensus(Path folder, NodeId self, List<NodeId> coordinators, Network network) {
+  /** A silent leader is borne for {@code slack} times as long as is usual. */
+  public RaftConsensus(
+      Path folder, NodeId self, List<NodeId> coordinators, Network network, int slack) {
     this.folder = new LogFolder(folder);
     List<NodeId> others = coordinators.stream().filter(node -> !node.equals(self)).toList();
     fellows =
-        new Fellows(self, others, new Calls(network, Traffic.CONSENSUS, serving, this::serve));
+        new Fellows(
+            self, others, new Calls(network, Traffic.CONSENSUS, serving, this::serve), slack);
   }
 
   /** Opens the log in the background. */

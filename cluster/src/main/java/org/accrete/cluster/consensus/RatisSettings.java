@@ -23,7 +23,7 @@ final class RatisSettings {
 
   private RatisSettings() {}
 
-  static RaftProperties of(Path folder, Quorums quorums) {
+  static RaftProperties of(Path folder, Fellows fellows) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
@@ -31,21 +31,21 @@ final class RatisSettings {
     // One thread hands proposals over, so that they reach the log in the order they were made.
     ThreadPool.setClientCached(properties, false);
     ThreadPool.setClientSize(properties, 1);
-    if (quorums.coordinators() > 1) {
+    if (fellows.quorums().coordinators() > 1) {
       // A power cut can tear the last entry on every disk at once. Keeping the good prefix is
       // safe: it is a rolled-back log, which is what probation is for.
       Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     }
-    timing(properties);
+    timing(properties, fellows.slack());
     sizes(properties);
     return properties;
   }
 
   /** {@link Watch} calls elections first; these timeouts are the fallback. */
-  private static void timing(RaftProperties properties) {
-    Rpc.setTimeoutMin(properties, millis(1500));
-    Rpc.setTimeoutMax(properties, millis(2000));
-    LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000));
+  private static void timing(RaftProperties properties, long slack) {
+    Rpc.setTimeoutMin(properties, millis(1500 * slack));
+    Rpc.setTimeoutMax(properties, millis(2000 * slack));
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000 * slack));
     // By default a server shuts down for good after a pause of one minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
   }

@@ -44,7 +44,7 @@ final class Replica implements AutoCloseable {
             .setServerId(Peers.id(fellows.self()))
             .setGroup(Peers.group(fellows))
             .setStateMachine(reader)
-            .setProperties(RatisSettings.of(folder.log(), fellows.quorums()))
+            .setProperties(RatisSettings.of(folder.log(), fellows))
             .setParameters(LinkRpcType.parameters(new LinkRpc(fellows, probation)))
             .setOption(StartupOption.RECOVER)
             .build();

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.accrete.base.wire.Codec;
@@ -118,15 +119,18 @@ final class Watch {
     return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
   }
 
+  /** Ends when it is time to ask again. An answer that comes later still counts. */
   private CompletableFuture<?> ask(NodeId other) {
     return fellows
-        .ask(other, new Request.Ask(), SILENCE.dividedBy(3))
+        .ask(other, new Request.Ask(), SILENCE.multipliedBy(fellows.slack()))
         .thenAccept(answer -> {
           Standing standing = Codec.decode(Standing.class, answer);
           heard.put(other, new Heard(standing, System.nanoTime()));
           broken.remove(other);
           replica.probation().witness(other, standing.term());
-        });
+        })
+        .copy()
+        .orTimeout(SILENCE.toNanos() / 3, TimeUnit.NANOSECONDS);
   }
 
   private void stepDownIfDeposed() throws IOException {
@@ -176,7 +180,7 @@ final class Watch {
     Heard last = heard.get(node);
     long since = last == null ? awakeSinceNanos : Math.max(awakeSinceNanos, last.atNanos());
     return !node.equals(fellows.self())
-        && (broken.contains(node) || lastRoundNanos - since > SILENCE.toNanos());
+        && (broken.contains(node) || lastRoundNanos - since > SILENCE.toNanos() * fellows.slack());
   }
 
   /** Starts something for a node unless the last one is still under way. */

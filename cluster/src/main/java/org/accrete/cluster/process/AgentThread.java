@@ -51,6 +51,9 @@ final class AgentThread {
   }
 
   private void run() {
+    if (!agent.isUrgent()) {
+      Courtesy.giveWay();
+    }
     while (!stopped) {
       woken.set(false);
       if (agent.step() == 0) {

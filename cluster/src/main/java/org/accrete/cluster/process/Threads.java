@@ -88,12 +88,13 @@ public final class Threads implements Scheduler, AutoCloseable {
         0,
         TimeUnit.SECONDS,
         new LinkedBlockingQueue<>(),
-        Thread.ofPlatform()
-            .name(name, 0)
-            .daemon()
-            .uncaughtExceptionHandler(
-                (thread, failure) -> onDefect.accept(thread.getName(), failure))
-            .factory(),
+        Courtesy.givingWay(
+            Thread.ofPlatform()
+                .name(name, 0)
+                .daemon()
+                .uncaughtExceptionHandler(
+                    (thread, failure) -> onDefect.accept(thread.getName(), failure))
+                .factory()),
         new ThreadPoolExecutor.DiscardPolicy());
   }
 }

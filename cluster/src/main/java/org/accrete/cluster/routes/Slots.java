@@ -3,6 +3,7 @@ package org.accrete.cluster.routes;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import org.accrete.cluster.process.Courtesy;
 import org.accrete.control.api.Refusal;
 
 /**
@@ -26,6 +27,7 @@ final class Slots {
       throw Futures.stopping();
     }
     try {
+      Courtesy.giveWay();
       return work.get();
     } finally {
       free.release();

@@ -48,6 +48,11 @@ final class Backlog {
     return true;
   }
 
+  /** Whether more frames could share a write with those that wait. */
+  boolean isSmall() {
+    return bytes.get() < WRITE_BYTES / 2;
+  }
+
   boolean isEmpty() {
     return frames.isEmpty();
   }

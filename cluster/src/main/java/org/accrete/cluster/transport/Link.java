@@ -1,13 +1,17 @@
 package org.accrete.cluster.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -41,19 +45,22 @@ final class Link {
       Hello hello,
       LinkWatcher watcher,
       AtomicLong backlogBytes,
-      LongAdder bytesSent) {}
+      LongAdder bytesSent,
+      Duration longestIdle) {}
 
   private final Shared shared;
   private final NodeId peer;
   private final Lane lane;
   private final EventLoop loop;
   private final Backlog backlog;
+  private final Rest rest;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
   private @Nullable Channel channel;
   private boolean dialling;
   private boolean carriedFrames;
   private int probesLeft;
+  private long wroteAtNanos = System.nanoTime();
 
   Link(Shared shared, NodeId peer, Lane lane) {
     this.shared = shared;
@@ -61,6 +68,7 @@ final class Link {
     this.lane = lane;
     this.loop = shared.sockets().loopFor(lane);
     this.backlog = new Backlog(shared.backlogBytes());
+    this.rest = new Rest(loop, () -> onLoop(this::turn));
   }
 
   void send(Traffic traffic, byte[] frame) {
@@ -69,6 +77,9 @@ final class Link {
       overflowed.set(true);
     }
     queueTurn();
+    if (!backlog.isSmall()) {
+      rest.end();
+    }
   }
 
   private void queueTurn() {
@@ -78,6 +89,9 @@ final class Link {
   }
 
   private void turn() {
+    if (backlog.isSmall() && !backlog.isEmpty() && rest.holds()) {
+      return;
+    }
     turnQueued.set(false);
     if (overflowed.getAndSet(false)) {
       shared.watcher().linkBroken(peer);
@@ -95,6 +109,9 @@ final class Link {
     for (int i = 0; i < WRITES_PER_TURN && open.isWritable() && !backlog.isEmpty(); i++) {
       ByteBuf bytes = backlog.take(open.alloc());
       carriedFrames = true;
+      wroteAtNanos = System.nanoTime();
+      rest.wrote(
+          bytes.readableBytes(), lane == Lane.FACTS ? shared.watcher().longestRestNanos() : 0);
       shared.bytesSent().add(bytes.readableBytes());
       open.writeAndFlush(bytes, open.voidPromise());
     }
@@ -130,9 +147,37 @@ final class Link {
   private void connected(Channel open) {
     channel = open;
     dialling = false;
-    open.closeFuture().addListener(_ -> onLoop(this::ended));
+
+    long idleNanos = shared.longestIdle().toNanos();
+    Future<?> check =
+        loop.scheduleWithFixedDelay(
+            () -> retireIfIdle(open), idleNanos, idleNanos / 2, TimeUnit.NANOSECONDS);
+    open.closeFuture()
+        .addListener(_ ->
+            onLoop(() -> {
+              check.cancel(false);
+
+              if (open.equals(channel)) {
+                ended();
+              }
+            }));
     open.writeAndFlush(shared.hello().encode(), open.voidPromise());
     queueTurn();
+  }
+
+  /**
+   * Joining, probing and loading dial nodes that are otherwise strangers, and those links would add
+   * up to a full mesh. Nothing is lost: by now a connection with unacknowledged data has failed.
+   */
+  private void retireIfIdle(Channel open) {
+    if (open.equals(channel)
+        && backlog.isEmpty()
+        && System.nanoTime() - wroteAtNanos > shared.longestIdle().toNanos()
+        && !shared.watcher().isNeighbour(peer)) {
+      channel = null;
+      carriedFrames = false;
+      open.writeAndFlush(Unpooled.EMPTY_BUFFER).addListener(ChannelFutureListener.CLOSE);
+    }
   }
 
   /** After a connection that was in use, dials again unasked to learn whether the peer has died. */

@@ -2,7 +2,7 @@ package org.accrete.cluster.transport;
 
 import org.accrete.base.world.NodeId;
 
-/** Hears about trouble with peers, on any thread. It must not block. */
+/** Hears about trouble with peers, and says how links are used. On any thread, without blocking. */
 public interface LinkWatcher {
   /**
    * Frames sent to this peer before now may have been lost. A call follows every loss but that of
@@ -12,4 +12,10 @@ public interface LinkWatcher {
 
   /** The peer's machine answered that nothing listens on its port, so its process is gone. */
   void peerRefused(NodeId peer);
+
+  /** Whether a link to the peer should stay open while it is idle. */
+  boolean isNeighbour(NodeId peer);
+
+  /** The longest that facts may be held back, to share a packet with others. */
+  long longestRestNanos();
 }

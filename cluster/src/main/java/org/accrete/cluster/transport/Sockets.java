@@ -29,9 +29,11 @@ import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import org.accrete.base.world.NodeId;
+import org.accrete.cluster.process.Courtesy;
 import org.accrete.cluster.security.NodeTls;
 
 /**
@@ -58,20 +60,22 @@ final class Sockets implements AutoCloseable {
 
   private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
-  private final EventLoopGroup doorLoops = loops("door", LOOPS);
-  private final EventLoopGroup urgentLoop = loops("urgent", 1);
-  private final EventLoopGroup bulkLoops = loops("network", LOOPS);
+  private final EventLoopGroup doorLoops = loops(named("door"), LOOPS);
+  private final EventLoopGroup urgentLoop = loops(named("urgent"), 1);
+  private final EventLoopGroup bulkLoops = loops(Courtesy.givingWay(named("network")), LOOPS);
   private final Optional<NodeTls> tls;
 
   Sockets(Optional<NodeTls> tls) {
     this.tls = tls;
   }
 
-  private static EventLoopGroup loops(String name, int count) {
+  private static ThreadFactory named(String name) {
+    return new DefaultThreadFactory(name, true);
+  }
+
+  private static EventLoopGroup loops(ThreadFactory threads, int count) {
     return new MultiThreadIoEventLoopGroup(
-        count,
-        new DefaultThreadFactory(name, true),
-        EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+        count, threads, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
   EventLoop loopFor(Lane lane) {

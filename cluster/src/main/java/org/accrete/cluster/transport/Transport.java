@@ -3,6 +3,7 @@ package org.accrete.cluster.transport;
 import io.netty.channel.ChannelPipeline;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,10 +20,14 @@ import org.jspecify.annotations.Nullable;
  * The real {@link Network}, on the one port that a node shares between its peers and its clients.
  */
 public final class Transport implements Network, AutoCloseable {
+  /** Longer than any lane lets data go unacknowledged. */
+  private static final Duration LONGEST_IDLE = Duration.ofSeconds(15);
+
   private record Destination(NodeId peer, Lane lane) {}
 
   private record Listening(Receiver receiver, Link.Shared shared) {}
 
+  private final Duration longestIdle;
   private final Hello hello;
   private final OtherBuilds otherBuilds;
   private final Sockets sockets;
@@ -38,6 +43,12 @@ public final class Transport implements Network, AutoCloseable {
    * @param tls if present, every connection in either direction uses it
    */
   public Transport(NodeId self, String peerSecret, String build, Optional<NodeTls> tls) {
+    this(self, peerSecret, build, tls, LONGEST_IDLE);
+  }
+
+  Transport(
+      NodeId self, String peerSecret, String build, Optional<NodeTls> tls, Duration longestIdle) {
+    this.longestIdle = longestIdle;
     this.hello = new Hello(self, peerSecret, build);
     this.otherBuilds = new OtherBuilds(hello, peer -> send(peer, Traffic.CONTROL, new byte[0]));
     this.sockets = new Sockets(tls);
@@ -59,7 +70,9 @@ public final class Transport implements Network, AutoCloseable {
       throws IOException {
     listening =
         new Listening(
-            receiver, new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent));
+            receiver,
+            new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent, longestIdle));
+
     sockets.listen(
         address,
         () ->

@@ -82,7 +82,7 @@ final class Group implements AutoCloseable {
   void start(int member, Path folder) {
     Entries entries = new Entries();
     Network network = (to, _, frame) -> deliver(member, entries, ids.indexOf(to), frame);
-    RaftConsensus consensus = new RaftConsensus(folder, ids.get(member), ids, network);
+    RaftConsensus consensus = new RaftConsensus(folder, ids.get(member), ids, network, 1);
     lives.add(consensus);
     running.put(member, new Member(consensus, entries));
     consensus.start(entries);

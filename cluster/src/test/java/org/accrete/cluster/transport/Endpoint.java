@@ -5,8 +5,11 @@ import io.netty.channel.ChannelInboundHandlerAdapter;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
@@ -20,6 +23,7 @@ final class Endpoint implements LinkWatcher, AutoCloseable {
   final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> broken = new LinkedBlockingQueue<>();
   final BlockingQueue<NodeId> refused = new LinkedBlockingQueue<>();
+  final Set<NodeId> strangers = ConcurrentHashMap.newKeySet();
   final int port;
   final NodeId id;
   final Transport transport;
@@ -31,7 +35,7 @@ final class Endpoint implements LinkWatcher, AutoCloseable {
   Endpoint(int port, String secret, String build, Optional<NodeTls> tls) throws IOException {
     this.port = port;
     id = new NodeId("127.0.0.1:" + port);
-    transport = new Transport(id, secret, build, tls);
+    transport = new Transport(id, secret, build, tls, Duration.ofMillis(100));
     try {
       transport.listen(
           Sockets.resolve(id),
@@ -53,6 +57,16 @@ final class Endpoint implements LinkWatcher, AutoCloseable {
   @Override
   public void linkBroken(NodeId peer) {
     broken.add(peer);
+  }
+
+  @Override
+  public boolean isNeighbour(NodeId peer) {
+    return !strangers.contains(peer);
+  }
+
+  @Override
+  public long longestRestNanos() {
+    return 1_000_000;
   }
 
   @Override

@@ -78,6 +78,23 @@ class TransportTest {
   }
 
   @Test
+  void anIdleLinkToAStrangerIsClosedUnreportedAndDialledAgain() throws Exception {
+    Endpoint sender = open();
+    try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeId stranger = new NodeId("127.0.0.1:" + peer.getLocalPort());
+      sender.strangers.add(stranger);
+      for (byte letter = 1; letter <= 2; letter++) {
+        sender.transport.send(stranger, Traffic.FACTS, new byte[] {letter});
+        try (Socket link = peer.accept()) {
+          byte[] untilClosed = link.getInputStream().readAllBytes();
+          assertEquals(letter, untilClosed[untilClosed.length - 1]);
+        }
+      }
+    }
+    assertTrue(sender.broken.isEmpty());
+  }
+
+  @Test
   void anotherClustersNodeIsNotHeard() throws Exception {
     Endpoint stranger = open(Endpoint.freePort(), "other", Optional.empty());
     Endpoint receiver = open();

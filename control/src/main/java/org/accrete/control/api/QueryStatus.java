@@ -11,7 +11,8 @@ import org.accrete.engine.port.Strain;
  *
  * @param submittedAtMillis the leader's wall clock at submission
  * @param reason why it is queued, recovering, stalled, failed or cancelled; otherwise empty
- * @param tuplesJoined with work done twice; it and {@code bytesSent} leave out a lost node's last few tenths of a second
+ * @param tuplesJoined with work done twice; it and {@code bytesSent} leave out a lost node's last
+ *     few tenths of a second
  * @param outputs empty unless it is complete
  * @param stages those that have sealed, then the one that is running
  */

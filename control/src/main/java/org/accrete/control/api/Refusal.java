@@ -1,8 +1,8 @@
 package org.accrete.control.api;
 
-import org.accrete.base.memory.MemoryExhausted;
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
+import org.accrete.base.memory.MemoryExhausted;
 
 /** Why a request was not done. The message is for the user. */
 public final class Refusal extends RuntimeException {
@@ -51,7 +51,10 @@ public final class Refusal extends RuntimeException {
     return new Refusal(Kind.UNAVAILABLE, message);
   }
 
-  /** The refusal that a future failed with. Any other failure counts as {@code FAILED}, unless another node may have the room that this one lacks. */
+  /**
+   * The refusal that a future failed with. Any other failure counts as {@code FAILED}, unless
+   * another node may have the room that this one lacks.
+   */
   public static Refusal of(Throwable failure) {
     Throwable cause = failure.getCause();
     if (failure instanceof CompletionException && cause != null) {

@@ -26,6 +26,9 @@ public final class Calls {
   private static final long RESEND_NANOS = 250_000_000;
   private static final long RESEND_NANOS_PER_BYTE = 100;
 
+  /** A large cluster repeats itself less often, or a slow leader would be made slower. */
+  private static final int MEMBERS_PER_RESEND = 100;
+
   /** With no sign of any leader for this long, a request is refused. */
   private static final long PATIENCE_NANOS = 12_000_000_000L;
 
@@ -54,6 +57,7 @@ public final class Calls {
   private final AtomicLong nextId;
   private final Map<Long, Call> calls = new LinkedHashMap<>();
   private final List<Deadline> deadlines = new ArrayList<>();
+  private long resendNanos = RESEND_NANOS;
   private Optional<NodeId> leader = Optional.empty();
 
   /** Ids start from {@code firstId}, so that no answer to an earlier process is mistaken. */
@@ -111,7 +115,8 @@ public final class Calls {
   }
 
   /** Takes note of who leads, and sends a new leader everything at once. */
-  public void follow(NodeId next) {
+  public void follow(NodeId next, int members) {
+    resendNanos = RESEND_NANOS * Math.clamp(members / MEMBERS_PER_RESEND, 1, 8);
     if (!leader.equals(Optional.of(next))) {
       leader = Optional.of(next);
       calls.values().forEach(call -> send(call, List.of(next)));
@@ -129,7 +134,7 @@ public final class Calls {
                 "no leader answers: most of the coordinators "
                     + coordinators
                     + " must be up and connected"));
-      } else if (now - call.sentAt > RESEND_NANOS + RESEND_NANOS_PER_BYTE * call.frame.length) {
+      } else if (now - call.sentAt > resendNanos + RESEND_NANOS_PER_BYTE * call.frame.length) {
         boolean answered = call.heardAt > call.sentAt;
         send(call, leader.filter(_ -> answered).map(List::of).orElse(coordinators));
       }

@@ -1,8 +1,8 @@
 package org.accrete.control.membership;
 
-import java.util.Optional;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import org.accrete.base.world.NodeId;

@@ -67,4 +67,8 @@ public sealed interface Message {
 
   /** The leader's answer to an {@link Ask}. */
   record Tell(long id, Reply reply) implements Message {}
+
+  /** Another message on its way through the tree, from the first node of its route to the last. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Passed(List<NodeId> route, byte[] frame) implements Message {}
 }

@@ -15,4 +15,11 @@ public record Tuning(
           Chunking.DEFAULT,
           Routing.DEFAULT,
           Sizing.standard());
+
+  /** The same, but bearing silence for {@code slack} times as long. */
+  public Tuning withSlack(int slack) {
+    Timings slower =
+        new Timings(timings.heartbeatNanos(), timings.silenceNanos() * slack, timings.fanOut());
+    return new Tuning(slower, planner, storage, routing, sizing);
+  }
 }

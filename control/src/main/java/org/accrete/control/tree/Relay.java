@@ -41,6 +41,7 @@ public final class Relay {
   private final Replica replica = new Replica();
   private final Map<NodeId, Child> children = new LinkedHashMap<>();
   private Optional<NodeId> parent = Optional.empty();
+  private List<NodeId> wayUp = List.of();
   private Uplink uplink = new Uplink();
   private long audit;
   private OptionalLong pingedAt = OptionalLong.empty();
@@ -72,6 +73,11 @@ public final class Relay {
   /** When this node last heard from its parent, if ever. */
   public OptionalLong pingedAt() {
     return pingedAt;
+  }
+
+  /** The nodes between this one and the leader, or none if its parent cannot be relied on. */
+  public List<NodeId> wayUp() {
+    return outOfTouch(clock.nanos()) ? List.of() : wayUp;
   }
 
   /** Whether reports are being held back for a moment, to go up together. */
@@ -158,6 +164,7 @@ public final class Relay {
     if (roster.isLive(self.id(), self.incarnation())) {
       Tree tree = new Tree(roster, timings.fanOut());
       parent = tree.parent(self.id());
+      wayUp = tree.wayUp(self.id());
       tree.children(self.id()).forEach(child -> children.put(child, new Child()));
     }
     watch.follow(roster);

@@ -3,6 +3,7 @@ package org.accrete.control.tree;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
@@ -30,6 +31,14 @@ public final class Tree {
   public Optional<NodeId> parent(NodeId node) {
     int position = order.indexOf(node);
     return position <= 0 ? Optional.empty() : Optional.of(order.get((position - 1) / fanOut));
+  }
+
+  /** The nodes between this one and the root, nearest first. */
+  public List<NodeId> wayUp(NodeId node) {
+    return Stream.iterate(parent(node), Optional::isPresent, above -> above.flatMap(this::parent))
+        .flatMap(Optional::stream)
+        .filter(above -> !above.equals(order.getFirst()))
+        .toList();
   }
 
   public List<NodeId> children(NodeId node) {

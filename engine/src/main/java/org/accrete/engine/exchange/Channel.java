@@ -23,4 +23,8 @@ public record Channel(
         ? Optional.of(Ranking.of(types.getLast(), merge))
         : Optional.empty();
   }
+
+  Channel onLevel(int other) {
+    return new Channel(types, route, merge, other, hubsOnly);
+  }
 }

@@ -1,5 +1,6 @@
 package org.accrete.engine.exchange;
 
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -19,19 +20,30 @@ final class Credits {
 
   private record Debt(int member, int worker, int level) {}
 
-  private final int windowBytes;
+  private final int creditBytes;
+  private final int[] windows;
   private final int returnBytes;
   private final long[][] spent;
   private final int[] exhausted;
   private final Map<Debt, int[]> owed = new HashMap<>();
 
   Credits(int creditBytes, int members, int levels, int workers) {
-    windowBytes =
+    this.creditBytes = creditBytes;
+    int windowBytes =
         creditBytes / Math.max(Math.clamp(members, 4, FRAME_WINDOW_SHARE), members / MOST_CREDITS);
     // What a node's workers hold back together is under half a window, so a sender never starves.
     returnBytes = windowBytes / (2 * workers);
+    windows = new int[members];
+    Arrays.fill(windows, windowBytes);
     spent = new long[levels][members];
     exhausted = new int[levels];
+  }
+
+  /** Merged rows all go to the few members that are one hop away, which get wider windows. */
+  void widen(int[] neighbours) {
+    for (int member : neighbours) {
+      windows[member] = Math.max(windows[member], MOST_CREDITS * creditBytes / neighbours.length);
+    }
   }
 
   boolean available(int level) {
@@ -42,7 +54,8 @@ final class Credits {
   void spend(int member, int level, int bytes) {
     long before = spent[level][member];
     spent[level][member] += bytes;
-    exhausted[level] += (before + bytes > windowBytes ? 1 : 0) - (before > windowBytes ? 1 : 0);
+    exhausted[level] +=
+        (before + bytes > windows[member] ? 1 : 0) - (before > windows[member] ? 1 : 0);
   }
 
   /** Notes that a batch was dealt with, and says how much credit to return now, if any. */

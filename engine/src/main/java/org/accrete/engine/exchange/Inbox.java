@@ -15,6 +15,7 @@ public final class Inbox {
   public static final int STORES = -1;
 
   private final Queue<Batch> forStores = new ConcurrentLinkedQueue<>();
+  private final Queue<Batch> forRelay = new ConcurrentLinkedQueue<>();
   private final List<Queue<Batch>> byChannel = new ArrayList<>();
   private final Queue<Frames.Credit> credits = new ConcurrentLinkedQueue<>();
   private final Runnable wake;
@@ -31,12 +32,17 @@ public final class Inbox {
     return (lane == STORES ? forStores : byChannel.get(lane)).poll();
   }
 
+  /** The next batch that is only passing, to be merged with others and sent on. */
+  public @Nullable Batch pollForRelay() {
+    return forRelay.poll();
+  }
+
   Frames.@Nullable Credit pollCredit() {
     return credits.poll();
   }
 
   void offer(Batch batch) {
-    byChannel.get(batch.channel()).add(batch);
+    (batch.channel() < byChannel.size() ? byChannel.get(batch.channel()) : forRelay).add(batch);
     wake.run();
   }
 

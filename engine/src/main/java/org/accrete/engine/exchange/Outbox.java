@@ -2,6 +2,7 @@ package org.accrete.engine.exchange;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.memory.Memory;
 import org.accrete.engine.port.Rewind;
@@ -13,7 +14,12 @@ import org.accrete.engine.termination.Ledger;
  * received. A new epoch gets a new one: nothing buffered, counted or remembered here outlives it.
  */
 public final class Outbox implements AutoCloseable {
+  /** The channels of the stage, and then a twin of each that leads to the {@link Relays}. */
   private final List<Channel> channels;
+
+  private final Relays relays;
+  private final int relayLevel;
+  private final int[] firstLeg;
   private final int partitions;
   private final Sizing sizing;
   private final Memory memory;
@@ -33,14 +39,24 @@ public final class Outbox implements AutoCloseable {
       Sizing sizing,
       Memory memory,
       Symbols symbols) {
-    this.channels = channels;
+
     this.partitions = routes.owners().length;
     this.sizing = sizing;
     this.memory = memory;
-    int levels = channels.stream().mapToInt(Channel::level).max().orElse(0) + 1;
-    credits = new Credits(sizing.creditBytes(), routes.members(), levels, routes.workers());
+    relayLevel = channels.stream().mapToInt(Channel::level).max().orElse(0) + 1;
+    this.channels =
+        Stream.concat(channels.stream(), channels.stream().map(each -> each.onLevel(relayLevel)))
+            .toList();
+    relays = new Relays(routes);
+    firstLeg = new int[channels.size()];
+    Arrays.setAll(
+        firstLeg, number -> relays.merge(channels.get(number)) ? number + firstLeg.length : number);
+    credits = new Credits(sizing.creditBytes(), routes.members(), relayLevel + 1, routes.workers());
+    if (Arrays.stream(firstLeg).anyMatch(number -> number >= firstLeg.length)) {
+      credits.widen(routes.neighbours());
+    }
     shipper = new Shipper(routes, credits, ledger, symbols, sizing.vectorRows());
-    senders = new Sender[channels.size()];
+    senders = new Sender[this.channels.size()];
     everyPartition = new boolean[partitions];
     Arrays.fill(everyPartition, true);
     behind = new boolean[partitions];
@@ -66,14 +82,43 @@ public final class Outbox implements AutoCloseable {
 
   /** Whether a segment that sends to stores, and on this level, may produce another vector. */
   public boolean hasCredit(int level) {
-    return credits.available(0) && credits.available(level);
+    return mayRelay() && credits.available(relayLevel) && credits.available(level);
+  }
+
+  public boolean mayRelay() {
+    return credits.available(0);
+  }
+
+  /** Sends on the rows of a batch that came here to be merged. */
+  public void relay(Batch batch, long[][] columns) {
+    sendOn(
+        batch.channel() - firstLeg.length,
+        columns,
+        batch.rows(),
+        batch.generation(),
+        batch.partition());
+    consumed(batch);
+  }
+
+  public Channel channelOf(Batch batch) {
+    return channels.get(batch.channel());
   }
 
   /** Sends rows that follow from a firing of the given generation, from partition {@code from}. */
   public void send(int channel, long[][] columns, int count, int cause, int from) {
+    sendOn(onlyForThoseBehind ? channel : firstLeg[channel], columns, count, cause, from);
+  }
+
+  private void sendOn(int channel, long[][] columns, int count, int cause, int from) {
     if (senders[channel] == null) {
       senders[channel] =
           new Sender(channel, channels.get(channel), shipper, partitions, sizing, memory);
+      if (firstLeg[channel % firstLeg.length] >= firstLeg.length) {
+        senders[channel].siftAlways();
+      }
+      if (channel >= firstLeg.length) {
+        senders[channel].divert(relays.byPartition());
+      }
     }
     boolean narrowed = onlyForThoseBehind && channels.get(channel).level() == 0;
     // A narrowed row must not be remembered as sent: a join with a newer fact may have made it.

@@ -25,6 +25,8 @@ final class Partitioner {
   /** Rules most keys out as hubs with one test. */
   private final boolean[] mayBeHub = new boolean[1 << 12];
 
+  private int[] diversions = {};
+
   Partitioner(Channel channel, int partitions, int vectorRows) {
     this.route = channel.route();
     this.hubsOnly = channel.hubsOnly();
@@ -45,6 +47,10 @@ final class Partitioner {
     spreadHashes = new long[hubs.length == 0 ? 0 : vectorRows];
   }
 
+  void divert(int[] byPartition) {
+    diversions = byPartition;
+  }
+
   /** Sets {@code targets[0..count)} for rows that are now in partition {@code from}. */
   void route(long[][] columns, int count, int from, int[] targets) {
     if (route instanceof Route.Everywhere || route instanceof Route.Anywhere) {
@@ -54,6 +60,9 @@ final class Partitioner {
     key.hashAll(columns, count, hashes);
     for (int i = 0; i < count; i++) {
       targets[i] = Hashing.partition(hashes[i], partitions);
+    }
+    for (int i = 0; diversions.length > 0 && i < count; i++) {
+      targets[i] = diversions[targets[i]];
     }
     if (hubsOnly) {
       Arrays.fill(targets, 0, count, NOWHERE);

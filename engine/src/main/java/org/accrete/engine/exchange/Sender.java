@@ -88,6 +88,18 @@ final class Sender implements AutoCloseable {
     }
   }
 
+  /** Works harder at dropping rows, as is worth while when they take two hops. */
+  void siftAlways() {
+    if (cache != null) {
+      cache.persist();
+    }
+  }
+
+  /** Sends the rows for each partition to another instead. */
+  void divert(int[] byPartition) {
+    partitioner.divert(byPartition);
+  }
+
   private void sift(long[][] columns, int count, boolean siftable, int from, boolean[] wanted) {
     if (siftable && cache != null && cache.wants(count)) {
       add(cache.survivors(), cache.sift(columns, count), from, wanted);

@@ -48,6 +48,7 @@ final class SentCache implements AutoCloseable {
   private int slotBits;
   private long passed;
   private long restingRows;
+  private boolean persists;
   private boolean standsAside;
   private long vectorsAside;
   private int tried;
@@ -85,6 +86,11 @@ final class SentCache implements AutoCloseable {
       hashOfZeros = Hashing.extend(hashOfZeros, 0);
     }
     placeOfZeros = place(hashOfZeros);
+  }
+
+  /** Never stands aside, for rows that cost far more to send than to sift. */
+  void persist() {
+    persists = true;
   }
 
   /** Whether the next {@code count} rows should be sifted. */
@@ -167,7 +173,7 @@ final class SentCache implements AutoCloseable {
     tried += rows;
     dropped += hits;
     if (tried >= TRIAL_ROWS) {
-      standsAside = dropped < tried / WORTHWHILE_ONE_IN;
+      standsAside = !persists && dropped < tried / WORTHWHILE_ONE_IN;
       restingRows = standsAside ? 8L * TRIAL_ROWS : 0;
       tried = 0;
       dropped = 0;

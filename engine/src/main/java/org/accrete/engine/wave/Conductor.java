@@ -28,10 +28,14 @@ final class Conductor {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long STUCK_NANOS = 5 * SECOND_NANOS;
 
+  /** Usage comes back node by node, so a larger cluster is asked for it less often. */
+  private static final int NODES_PER_USAGE_GAP = 100;
+
   private final Orders orders;
   private final long epoch;
   private final int partitions;
   private final long generationNanos;
+  private final long usageGapNanos;
   private final Decisions decisions;
   private final Chronicle chronicle;
   private final Consumer<Progress> publish;
@@ -61,6 +65,8 @@ final class Conductor {
     this.partitions = orders.placement().size();
     this.order = order;
     this.generationNanos = generationNanos;
+    this.usageGapNanos =
+        2 * generationNanos * Math.ceilDiv(orders.members().size(), NODES_PER_USAGE_GAP);
     this.decisions = decisions;
     this.chronicle = chronicle;
     this.publish = publish;
@@ -91,7 +97,7 @@ final class Conductor {
   /** Starts a wave, and gives up on the last one if it is still out. */
   Wave nextWave(long nowNanos) {
     pacer.sent(nowNanos);
-    if (gather == Gather.NOTHING && nowNanos - usageNanos > 2 * generationNanos) {
+    if (gather == Gather.NOTHING && nowNanos - usageNanos > usageGapNanos) {
       gather = Gather.USAGE;
     }
     boolean justSettled = nowNanos - snapshotSettledNanos < SECOND_NANOS;

@@ -117,6 +117,11 @@ public final class Waves implements Agent {
         .reduce(1_000_000_000L, Math::min);
   }
 
+  @Override
+  public boolean isUrgent() {
+    return true;
+  }
+
   private void adopt(Orders current) {
     orders = current;
     boolean member = current.members().contains(self);

@@ -32,6 +32,7 @@ public final class Assignment {
   private final int[] workerOf;
   private final int[] owners;
   private final boolean mayFire;
+  private final Map<NodeId, Integer> places = new HashMap<>();
 
   /**
    * {@code wakers} has one entry for each worker; {@code before} is this stage's last assignment.
@@ -44,6 +45,7 @@ public final class Assignment {
       @Nullable Assignment before) {
     this.orders = orders;
     this.order = order;
+    orders.members().forEach(member -> places.put(member, places.size()));
     blueprint = before == null ? new Blueprint(order.plan()) : before.blueprint;
     symbols = before == null ? new Symbols() : before.symbols;
 
@@ -54,7 +56,7 @@ public final class Assignment {
     } else {
       inboxes = wakers.stream().map(wake -> new Inbox(blueprint.channels(), wake)).toList();
       workerOf = deal(self, before);
-      owners = ownersAmongMembers(orders);
+      owners = ownersAmongMembers();
     }
     mayFire =
         order.rewinds().getLast().epoch() == orders.epoch()
@@ -88,9 +90,13 @@ public final class Assignment {
     return owners;
   }
 
-  private static int[] ownersAmongMembers(Orders orders) {
-    Map<NodeId, Integer> places = new HashMap<>();
-    orders.members().forEach(member -> places.put(member, places.size()));
+  /** Where each member comes in the epoch's list. */
+  Map<NodeId, Integer> places() {
+    return places;
+  }
+
+  private int[] ownersAmongMembers() {
+
     return orders.placement().stream()
         .mapToInt(replicas -> places.getOrDefault(replicas.owner(), ELSEWHERE))
         .toArray();

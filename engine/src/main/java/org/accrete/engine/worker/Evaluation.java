@@ -7,6 +7,7 @@ import java.util.function.Function;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.world.Network;
+import org.accrete.base.world.NodeId;
 import org.accrete.engine.exchange.Batch;
 import org.accrete.engine.exchange.Channel;
 import org.accrete.engine.exchange.Frames;
@@ -134,6 +135,10 @@ final class Evaluation implements AutoCloseable {
         orders.members().size(),
         assignment.owners(),
         around.workers(),
+        member -> {
+          NodeId hop = around.network().nextHop(orders.members().get(member));
+          return assignment.places().getOrDefault(hop, member);
+        },
         (frame, member) -> {
           if (member == self) {
             assignment.deliver(frame);
@@ -148,6 +153,7 @@ final class Evaluation implements AutoCloseable {
     outbox.collectCredit(inbox);
     int paging = rotation.step(mayFire);
     int work = merge(budgetRows);
+    work += relay(budgetRows - work);
     work += joinOnward(budgetRows - work);
     work += mayFire ? agenda.fireBest(budgetRows - work, rotation.active()) : 0;
     budgetSinceFlush += budgetRows;
@@ -170,6 +176,16 @@ final class Evaluation implements AutoCloseable {
       }
       outbox.consumed(batch);
       meter.merged += batch.rows();
+      work += batch.rows();
+    }
+    return work;
+  }
+
+  private int relay(int budgetRows) {
+    int work = 0;
+    for (Batch batch;
+        work < budgetRows && outbox.mayRelay() && (batch = inbox.pollForRelay()) != null; ) {
+      outbox.relay(batch, unpack(batch));
       work += batch.rows();
     }
     return work;
@@ -227,7 +243,7 @@ final class Evaluation implements AutoCloseable {
       // Only a crash at the wrong moment would show this otherwise, as a wrong answer.
       throw new IllegalStateException("a batch arrived after its generation had drained");
     }
-    List<Type> types = channels.get(batch.channel()).types();
+    List<Type> types = outbox.channelOf(batch).types();
     return scratch.unpack(batch.columns(), types, batch.rows());
   }
 

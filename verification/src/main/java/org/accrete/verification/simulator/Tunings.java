@@ -31,7 +31,7 @@ final class Tunings {
             small ? dice.oneOf(1, 2, 32) : usual.fanOut()),
         thresholds,
         new Chunking((int) dice.magnitude(200L * scale, 100_000)),
-        small && dice.chance(0.4) ? new Routing(0, 0, 0) : Routing.DEFAULT,
+        small && dice.chance(0.4) ? new Routing(0) : Routing.DEFAULT,
         new Sizing(
             (int) dice.magnitude(2L * scale, 1024),
             (int) dice.magnitude(4L * scale, hurried ? 8 : 16_384),

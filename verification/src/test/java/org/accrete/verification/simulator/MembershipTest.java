@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.EnumSet;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
@@ -18,6 +20,7 @@ import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Service;
 import org.accrete.control.port.Tuning;
@@ -72,6 +75,23 @@ class MembershipTest {
     System.out.printf("%d nodes, idle: at most %d frames a second to one node%n", NODES, most);
     assertTrue(most <= 10 * (32 + 2));
     assertEquals(formed.epoch(), ask(Service::cluster).epoch());
+  }
+
+  @Test
+  void requestsFromEveryNodeReachTheLeaderThroughItsChildren() {
+    Set<NodeId> callers = new HashSet<>();
+    cluster.network.watch(frame -> {
+      if (frame.to().equals(leader.id) && !frame.from().equals(leader.id)) {
+        callers.add(frame.from());
+      }
+    });
+    List<CompletableFuture<List<DatasetStatus>>> replies =
+        cluster.machines.stream()
+            .map(machine -> machine.life().orElseThrow().node().service().datasets())
+            .toList();
+    timeline.runUntil(() -> replies.stream().allMatch(CompletableFuture::isDone), SECOND);
+    replies.forEach(reply -> assertEquals(1, reply.resultNow().size()));
+    assertEquals(32, callers.size());
   }
 
   @Test
