@@ -42,11 +42,11 @@ public final class Loader {
 
   /** Reads the sources here, and sends their rows. Returning is the acknowledgement. */
   public Dataset upload(List<RowSource> sources) {
-    int partitions = connection.survey().partitions();
+    connection.survey();
     List<Split> splits = Split.allOf(sources);
     String load =
         begin(sources.stream().map(source -> Schema.of(source.heading())).distinct().toList());
-    Lanes lanes = new Lanes(splits.size(), partitions);
+    Lanes lanes = lanes(splits.size());
     return finish(
         load, lanes, Parallel.threads(), job -> send(load, splits.get(job), lanes.of(job)));
   }
@@ -70,12 +70,17 @@ public final class Loader {
             .sum();
     Load.Source source = connection.call(describe.asCostly(), Load.Source.class);
     String load = begin(source.relations());
-    Lanes lanes = new Lanes(source.tasks().size(), cluster.partitions());
+    Lanes lanes = lanes(source.tasks().size());
     return finish(
         load,
         lanes,
         Math.clamp(TASKS_PER_WORKER * workers, 1, MOST_TASKS_AT_ONCE),
         job -> store(Request.post(load + "/tasks", source.tasks().get(job)), lanes.of(job)));
+  }
+
+  /** Only for a load that has begun: until its first one, a cluster has no partitions. */
+  private Lanes lanes(int jobs) {
+    return new Lanes(jobs, connection.survey().partitions());
   }
 
   /** Returns the load's path. */
