@@ -32,12 +32,17 @@ public final class Speeds {
   /** Partitions move only if stages would otherwise take this many times as long. */
   private static final double WORTHWHILE_GAIN = 1.3;
 
+  /** Among hundreds some node is always having a bad minute, so each move waits longer. */
+  private static final int MOST_STAGES_BETWEEN_MOVES = 64;
+
   private static final double SLOWEST = 0.2;
 
   /** A node's memory and disk do not grow with its speed. */
   private static final double FASTEST = 1.3;
 
   private final Map<NodeId, Double> estimates = new HashMap<>();
+  private int stagesSinceMove;
+  private int stagesBetweenMoves = 1;
   private Map<Long, List<NodeLoad>> loadsByStage = new TreeMap<>();
 
   /** Watches the running stages, and says whether one has ended that there was news in. */
@@ -70,6 +75,7 @@ public final class Speeds {
     if (rates.isEmpty() || median(stage, NodeLoad::busyNanos) < LEAST_BUSY_NANOS) {
       return false;
     }
+    stagesSinceMove++;
     double usual = median(rates.values(), rate -> rate);
     for (Member node : live) {
       Double rate = rates.get(node.id());
@@ -83,11 +89,18 @@ public final class Speeds {
 
   /** The live members with their new speeds, if a placement by those would be much quicker. */
   public Optional<List<Member>> worthActingOn(Roster roster) {
+    if (stagesSinceMove < stagesBetweenMoves) {
+      return Optional.empty();
+    }
     List<Member> rated = roster.live().stream().map(this::rated).toList();
     List<Seats> now = roster.placement();
     double best = Placement.busiestWorker(Placement.balanced(now, rated), rated);
-    return Optional.of(rated)
-        .filter(_ -> Placement.busiestWorker(now, rated) > WORTHWHILE_GAIN * best);
+    if (Placement.busiestWorker(now, rated) <= WORTHWHILE_GAIN * best) {
+      return Optional.empty();
+    }
+    stagesSinceMove = 0;
+    stagesBetweenMoves = Math.min(2 * stagesBetweenMoves, MOST_STAGES_BETWEEN_MOVES);
+    return Optional.of(rated);
   }
 
   private Member rated(Member node) {

@@ -29,7 +29,18 @@ class SpeedsTest {
     List<Seats> weighed = Placement.balanced(even, rated);
     assertEquals(6, ownedByFirst(even));
     assertEquals(2, ownedByFirst(weighed));
+    learn(10, 1000, 3 * SECOND);
     assertEquals(Optional.empty(), verdict(rated, weighed));
+  }
+
+  @Test
+  void eachMoveWaitsForMoreEvidenceThanTheLast() {
+    learn(10, 1000, 3 * SECOND);
+    assertTrue(verdict(members, even).isPresent());
+    learn(1, 1000, 3 * SECOND);
+    assertFalse(verdict(members, even).isPresent());
+    learn(1, 1000, 3 * SECOND);
+    assertTrue(verdict(members, even).isPresent());
   }
 
   @Test
