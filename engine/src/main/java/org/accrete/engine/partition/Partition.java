@@ -105,7 +105,7 @@ public final class Partition implements Site, AutoCloseable {
     return number;
   }
 
-  /** By channel: the plan's stores, and then each exchange's parked rows. */
+  /** By channel: the plan's stores, and then the parked rows of exchanges and sidings. */
   public List<StoreState> stores() {
     return stores;
   }
@@ -114,6 +114,11 @@ public final class Partition implements Site, AutoCloseable {
   public void merge(int store, long[][] columns, int count) {
     watches.get(store).ifPresent(watch -> watch.merging(columns, count));
     stores.get(store).merge(columns, count);
+  }
+
+  @Override
+  public void park(int channel, long[][] columns, int count) {
+    stores.get(channel).merge(columns, count);
   }
 
   /** What is pending at each of the blueprint's origins. */

@@ -29,6 +29,7 @@ public final class Blueprint {
   private final StagePlan plan;
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, Segment> onward = new LinkedHashMap<>();
+  private final Map<Integer, Segment> afterSidings = new LinkedHashMap<>();
   private final List<Origin> origins = new ArrayList<>();
 
   public Blueprint(StagePlan plan) {
@@ -45,25 +46,30 @@ public final class Blueprint {
         segments.add(cut(number, shortcut.get(), false));
       }
     }
-    onward.forEach((channel, segment) ->
-        origins.add(new Origin(new Source.Fired(channel, segment.entry()), List.of(segment))));
+    onward.forEach(this::addParkedRows);
+    afterSidings.forEach(this::addParkedRows);
+  }
+
+  private void addParkedRows(int channel, Segment segment) {
+    origins.add(new Origin(new Source.Fired(channel, segment.entry()), List.of(segment)));
   }
 
   public StagePlan plan() {
     return plan;
   }
 
-  /** The stores' channels, under the stores' numbers, and then the exchanges'. */
+  /** The stores' channels, under the stores' numbers, and then those of exchanges and sidings. */
   public List<Channel> channels() {
     return channels;
   }
 
   /**
-   * Whether this channel is an exchange's. Its rows normally pass straight through, but it too has
-   * a store under its number, in which rows that would hold a generation open are parked as facts.
+   * Whether this channel is an exchange's or a siding's. Its rows normally pass straight through,
+   * but it too has a store under its number, in which rows that would take too long are parked as
+   * facts.
    */
-  public boolean isExchange(int channel) {
-    return onward.containsKey(channel);
+  public boolean parksRows(int channel) {
+    return channel >= plan.stores().size();
   }
 
   /** The segment that each exchange's channel leads to, those nearest to a store first. */
@@ -144,14 +150,16 @@ public final class Blueprint {
       List<Integer> carried = at < 0 ? List.of() : List.copyOf(live.get(at));
       List<Binding> entry = at < 0 ? pipeline.source().bindings() : inOrder(carried);
       Segment segment =
-          new Segment(
-              number,
-              pipeline,
-              entry,
-              steps.subList(at + 1, end),
-              live.subList(at + 1, end),
-              exit,
-              level);
+          withSiding(
+              new Segment(
+                  number,
+                  pipeline,
+                  entry,
+                  steps.subList(at + 1, end),
+                  live.subList(at + 1, end),
+                  exit,
+                  level,
+                  Optional.empty()));
       if (at < 0) {
         return segment;
       }
@@ -167,6 +175,40 @@ public final class Blueprint {
               hubsOnly
                   && steps.subList(0, at).stream().noneMatch(Step.Exchange.class::isInstance)));
     }
+  }
+
+  /**
+   * Gives a segment a siding before the second step that multiplies rows. A range comes before
+   * none, since only a join's rows are sure to be few enough to keep.
+   */
+  private Segment withSiding(Segment whole) {
+    List<Step> steps = whole.steps();
+    int[] multiplying =
+        IntStream.range(0, steps.size()).filter(at -> multiplies(steps.get(at))).toArray();
+    if (multiplying.length < 2 || steps.get(multiplying[0]) instanceof Step.Range) {
+      return whole;
+    }
+    int step = multiplying[1];
+    List<Integer> carried = List.copyOf(whole.liveAfter().get(step - 1));
+    int channel = channels.size();
+    channels.add(
+        new Channel(
+            carried.stream().map(whole.pipeline().registers()::get).toList(),
+            new Route.Anywhere(),
+            Store.Merge.COLLECT,
+            0,
+            false));
+    Segment rest = whole.from(step, inOrder(carried));
+    // Entered before the sidings further on, whose rows must fire first.
+    afterSidings.put(channel, rest);
+    afterSidings.put(channel, withSiding(rest));
+    return whole.with(new Segment.Siding(step, channel));
+  }
+
+  private static boolean multiplies(Step step) {
+    return step instanceof Step.Probe
+        || step instanceof Step.ProbeStore
+        || step instanceof Step.Range;
   }
 
   /** For each step, the registers needed after it. An exchange also carries its key. */

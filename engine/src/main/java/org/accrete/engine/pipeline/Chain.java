@@ -1,5 +1,7 @@
 package org.accrete.engine.pipeline;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -31,6 +33,9 @@ public final class Chain {
   private final boolean[] unfinished;
   private @Nullable Site site;
   private int depth = -1;
+
+  /** The step before which rows are parked, if they are; otherwise past the last. */
+  private int parkBefore;
 
   /** The chain adds what its probes produce to its pipeline's entry in {@code joinedByPipeline}. */
   public Chain(
@@ -65,6 +70,7 @@ public final class Chain {
     }
     entry.rows = count;
     site = where;
+    parkBefore = operators.length;
     if (operators.length > 0) {
       depth = 0;
       operators[0].open(where);
@@ -79,6 +85,23 @@ public final class Chain {
   /** Gives up the rest of the batch. */
   public void abandon() {
     depth = -1;
+  }
+
+  /**
+   * Has the rest of the batch go no further than the siding, if there is one. What the vector that
+   * was past it had already led to is done twice.
+   */
+  public void divert() {
+    segment
+        .siding()
+        .ifPresent(siding -> {
+          parkBefore = siding.step();
+          if (depth >= parkBefore) {
+            depth = parkBefore - 1;
+            park();
+            retreat();
+          }
+        });
   }
 
   public boolean isDone() {
@@ -102,15 +125,31 @@ public final class Chain {
         joinedByPipeline[segment.number()] += rows;
       }
       work += 1 + rows / 2 + operators[depth].effort();
-      if (rows > 0 && depth + 1 < operators.length) {
+      if (rows > 0 && depth + 1 < parkBefore) {
         operators[++depth].open(here);
       } else {
-        while (depth >= 0 && !unfinished[depth]) {
-          depth--;
+        if (rows > 0 && depth + 1 < operators.length) {
+          park();
         }
+        retreat();
       }
     }
     return work;
+  }
+
+  private void park() {
+    Vector rows = outputs[depth];
+    requireNonNull(site)
+        .park(
+            segment.siding().orElseThrow().channel(),
+            rows.select(segment.liveAfter().get(depth)),
+            rows.rows);
+  }
+
+  private void retreat() {
+    while (depth >= 0 && !unfinished[depth]) {
+      depth--;
+    }
   }
 
   private Operator operator(

@@ -2,6 +2,7 @@ package org.accrete.engine.pipeline;
 
 import java.util.List;
 import java.util.NavigableSet;
+import java.util.Optional;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Pipeline;
 import org.accrete.language.plan.Step;
@@ -15,6 +16,7 @@ import org.accrete.language.plan.Step;
  * @param liveAfter for each step, the registers that later steps read
  * @param exit the channel that a final exchange sends on
  * @param exitLevel that channel's credit level, or 0 if there is no exchange
+ * @param siding where a firing that takes too long may leave rows for later
  */
 public record Segment(
     int number,
@@ -23,4 +25,28 @@ public record Segment(
     List<Step> steps,
     List<NavigableSet<Integer>> liveAfter,
     int exit,
-    int exitLevel) {}
+    int exitLevel,
+    Optional<Siding> siding) {
+
+  /** The rows about to enter {@code step} may be parked in the store numbered {@code channel}. */
+  public record Siding(int step, int channel) {}
+
+  Segment with(Siding added) {
+    return new Segment(
+        number, pipeline, entry, steps, liveAfter, exit, exitLevel, Optional.of(added));
+  }
+
+  /** The steps from this one on, for rows that arrive as {@code arrival} says. */
+  Segment from(int step, List<Binding> arrival) {
+    int end = steps.size();
+    return new Segment(
+        number,
+        pipeline,
+        arrival,
+        steps.subList(step, end),
+        liveAfter.subList(step, end),
+        exit,
+        exitLevel,
+        Optional.empty());
+  }
+}

@@ -23,4 +23,7 @@ public interface Site {
   Span newSpan();
 
   void record(Fault fault);
+
+  /** Keeps rows that are half way through a pipeline as facts, to be fired later. */
+  void park(int channel, long[][] columns, int count);
 }

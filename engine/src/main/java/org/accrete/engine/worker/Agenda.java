@@ -2,6 +2,7 @@ package org.accrete.engine.worker;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.accrete.base.columns.Type;
@@ -51,6 +52,7 @@ final class Agenda {
     final int facts;
     int started;
     long work;
+    OptionalLong heavySinceNanos = OptionalLong.empty();
 
     Firing(Origin origin, Partition partition, int facts) {
       this.origin = origin;
@@ -68,6 +70,8 @@ final class Agenda {
   private final Function<Segment, Chain> chainOf;
   private final int vectorRows;
   private final int firingRows;
+  private final long overdueNanos;
+  private final LongSupplier clock;
   private final List<Origin> inputs = new ArrayList<>();
   private final List<Origin> stores = new ArrayList<>();
   private int turn;
@@ -81,17 +85,20 @@ final class Agenda {
       Function<Segment, Chain> chains,
       int vectorRows,
       int firingRows,
+      long overdueNanos,
       LongSupplier clock) {
     this.partitions = partitions;
     this.outbox = outbox;
     chainOf = chains;
     this.vectorRows = vectorRows;
     this.firingRows = firingRows;
+    this.overdueNanos = overdueNanos;
+    this.clock = clock;
     for (Blueprint.Origin origin : blueprint.origins()) {
       Source source = origin.source();
       int number = inputs.size() + stores.size();
       List<Segment> started = origin.segments();
-      if (source instanceof Source.Fired parked && blueprint.isExchange(parked.store())) {
+      if (source instanceof Source.Fired parked && blueprint.parksRows(parked.store())) {
         inputs.addFirst(
             new Origin(number, started, new long[parked.bindings().size()][vectorRows]));
       } else if (source instanceof Source.Fired fromStore) {
@@ -186,6 +193,19 @@ final class Agenda {
     return best != null;
   }
 
+  /**
+   * A firing is stamped only at its end, so a new epoch repeats all of it. One that goes on and on
+   * is therefore cut short, by parking its half-joined rows.
+   */
+  private boolean isOverdue(Firing current) {
+    if (current.work < 2L * firingRows || current.partition.isFinished()) {
+      return false;
+    }
+    long nowNanos = clock.getAsLong();
+    current.heavySinceNanos = OptionalLong.of(current.heavySinceNanos.orElse(nowNanos));
+    return nowNanos - current.heavySinceNanos.getAsLong() > overdueNanos;
+  }
+
   /** Takes the firing through its origin's chains, one after another. */
   private int advance(int budgetRows) {
     Firing current = firing;
@@ -198,6 +218,9 @@ final class Agenda {
       int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
       outbox.narrow(false);
       current.work += work;
+      if (work > 0 && isOverdue(current)) {
+        chains.get(current.started - 1).divert();
+      }
       return work;
     } else if (current.started < chains.size() && current.facts > 0) {
       chains.get(current.started++).start(current.origin.facts, current.facts, current.partition);

@@ -38,7 +38,7 @@ final class Evaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
   private static final int STEPS_PER_FLUSH = 16;
 
-  /** A generation that takes this many of the shortest to drain is overdue. */
+  /** A drain or a firing that takes this many of the shortest generations is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
 
   /** When partitions take turns, no generation drains before all have had one. */
@@ -115,6 +115,7 @@ final class Evaluation implements AutoCloseable {
             chains,
             sizing.vectorRows(),
             stepRows,
+            overdueNanos,
             around.scheduler()::nanos);
     assignment
         .blueprint
@@ -223,7 +224,7 @@ final class Evaluation implements AutoCloseable {
   private int park(Batch batch, Chain chain) {
     chain.abandon();
     batch.columns().reset();
-    byNumber[batch.partition()].stores().get(batch.channel()).merge(unpack(batch), batch.rows());
+    byNumber[batch.partition()].park(batch.channel(), unpack(batch), batch.rows());
     return batch.rows();
   }
 
