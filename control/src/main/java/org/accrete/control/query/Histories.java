@@ -51,7 +51,13 @@ final class Histories {
 
   /** Notes when the running stage has redone, in the current epoch, all that was lost. */
   void observe(Run run, Stage stage) {
-    if (!run.rebuilding
+    boolean caughtUp =
+        run.givenUp
+            .map(lost ->
+                lost.title().equals(stage.plan().title())
+                    && journal.millis() - stage.startedAtMillis() >= lost.millis())
+            .orElse(!run.rebuilding);
+    if (caughtUp
         && state.get(History.class, run.id()).openSetback().isPresent()
         && progress(stage).filter(this::hasRecovered).isPresent()) {
       recovered(run);
@@ -60,6 +66,7 @@ final class Histories {
 
   void recovered(Run run) {
     run.rebuilding = false;
+    run.givenUp = Optional.empty();
     History history = state.get(History.class, run.id());
     if (history.openSetback().isPresent()) {
       journal.put(
@@ -75,7 +82,8 @@ final class Histories {
   }
 
   void stageEnded(Run run, Stage stage, boolean sealed) {
-    if (sealed) {
+    if (sealed
+        && run.givenUp.stream().allMatch(lost -> lost.title().equals(stage.plan().title()))) {
       recovered(run);
     }
     journal.put(including(run, stage, sealed, false));

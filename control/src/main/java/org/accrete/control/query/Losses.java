@@ -78,7 +78,11 @@ final class Losses {
     Optional<Stage> stage = state.find(Stage.class, run.id());
     boolean stageLost = stage.filter(s -> !Collections.disjoint(s.inputs(), lost)).isPresent();
     if (stageLost) {
-      stages.end(run, stage.orElseThrow(), false);
+      Stage ended = stage.orElseThrow();
+      Run.GivenUp givenUp =
+          new Run.GivenUp(ended.plan().title(), journal.millis() - ended.startedAtMillis());
+      run.givenUp = run.givenUp.or(() -> Optional.of(givenUp));
+      stages.end(run, ended, false);
     } else if (stage
         .flatMap(Stage::snapshot)
         .filter(snapshot -> !Collections.disjoint(snapshot.previous().values(), lost))

@@ -15,6 +15,9 @@ final class Run {
   /** What the planner was told, and its answer. */
   record Planning(Situation situation, CompletableFuture<Next> next) {}
 
+  /** A stage that had run for so long. */
+  record GivenUp(String title, long millis) {}
+
   final Submission submission;
   final CompletableFuture<Compiled> compiled;
   @Nullable Planning planning;
@@ -33,6 +36,9 @@ final class Run {
 
   /** Whether a sealed table was lost, so that it is behind until it next seals one. */
   boolean rebuilding;
+
+  /** The stage that was given up with that table. The query is behind until it has caught up. */
+  Optional<GivenUp> givenUp = Optional.empty();
 
   Run(Submission submission, CompletableFuture<Compiled> compiled) {
     this.submission = submission;

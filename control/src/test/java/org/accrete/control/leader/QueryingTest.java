@@ -8,6 +8,7 @@ import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -127,6 +128,21 @@ class QueryingTest {
     assertTrue(cluster.status(query).reason().contains("edge in data set sky"));
     cluster.unavailable.clear();
     assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void aStageThatIsGivenUpCountsAsLostUntilItIsRedone() {
+    long query = submit(ADA, request(REACH));
+    List<Long> indexes = new ArrayList<>(outputStage(query).inputs());
+    indexes.remove(Long.valueOf(edges));
+    cluster.pass(30_000);
+    cluster.unavailable.addAll(indexes);
+    cluster.pass(100);
+    cluster.unavailable.clear();
+    outputStage(query);
+    cluster.pass(20_000);
+
+    assertTrue(finish(query).recoveries().getFirst().lostSeconds() > 20);
   }
 
   @Test
