@@ -117,7 +117,8 @@ public final class NodeProcess implements AutoCloseable {
     publish(core, port.tokens(), port.url(self), allowed, obstacle);
     HttpServer http = own(new HttpServer(api.join(), Runtime.getRuntime().maxMemory() / 8));
     Switchboard switchboard = new Switchboard(core.node(), core.reader().calls(), consensus);
-    own(transport).listen(port.address(), switchboard, switchboard, http::accept);
+    core.node().onDeparture(transport::hangUp);
+ own(transport).listen(port.address(), switchboard, switchboard, http::accept);
     consensus.ifPresent(coordinator -> coordinator.start(core.node().stateMachine()));
     core.threads().release();
     LOG.info(

@@ -3,7 +3,9 @@ package org.accrete.control;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import org.accrete.base.routing.Router;
+import org.accrete.base.world.NodeId;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Epoch;
@@ -37,6 +39,7 @@ final class Dispatcher {
   private volatile Manifest manifest = Manifest.UNKNOWN;
   private volatile List<Long> running = List.of();
   private List<Seats> seats = List.of();
+  private volatile Consumer<NodeId> departed = _ -> {};
   private boolean admitted;
   private long briefedVersion;
   private long auditedFromVersion;
@@ -48,6 +51,11 @@ final class Dispatcher {
     this.engine = engine;
     this.storage = storage;
     this.router = router;
+  }
+
+  /** Safe for any thread. */
+  void onDeparture(Consumer<NodeId> listener) {
+    departed = listener;
   }
 
   Epoch epoch() {
@@ -94,6 +102,10 @@ final class Dispatcher {
       if (next.epoch().audit() != roster.epoch().audit()) {
         auditedFromVersion = briefedVersion;
       }
+      roster.live().stream()
+          .filter(member -> !next.isLive(member.id(), member.identity().incarnation()))
+          .map(Member::id)
+          .forEach(departed);
       roster = next;
       instructions = new Instructions(next);
       router.update(state.all(Member.class).stream().map(Member::id).toList(), next.liveIds());

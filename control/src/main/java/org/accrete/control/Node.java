@@ -143,6 +143,11 @@ public final class Node implements Network.Receiver {
     return router;
   }
 
+  /** Tells the listener of each peer whose process ceases to be a member. */
+  public void onDeparture(Consumer<NodeId> listener) {
+    dispatcher.onDeparture(listener);
+  }
+
   /** Frames to or from the peer may have been lost. */
   public void linkBroken(NodeId peer) {
     mailbox.execute(() -> watch.trouble(peer, Message.Symptom.LINK_BROKEN));

@@ -1,5 +1,6 @@
 package org.accrete.cluster.transport;
 
+import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -80,6 +81,11 @@ final class Link {
     if (!backlog.isSmall()) {
       rest.end();
     }
+  }
+
+  /** Ends the connection, if there is one. The next frame dials afresh. */
+  void hangUp() {
+    onLoop(() -> Optional.ofNullable(channel).ifPresent(Channel::close));
   }
 
   private void queueTurn() {

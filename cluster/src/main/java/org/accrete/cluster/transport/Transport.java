@@ -100,6 +100,16 @@ public final class Transport implements Network, AutoCloseable {
         .send(traffic, frame);
   }
 
+  /**
+   * Closes the connections to a process that is gone. A machine that loses power resets none, and
+   * each would swallow frames meant for its next process, at the price of an epoch.
+   */
+  public void hangUp(NodeId peer) {
+    for (Lane lane : Lane.values()) {
+      Optional.ofNullable(links.get(new Destination(peer, lane))).ifPresent(Link::hangUp);
+    }
+  }
+
   /** Names a peer that is refused for running another build, if there is one. */
   public Optional<String> obstacle() {
     return otherBuilds.complaint();

@@ -95,6 +95,16 @@ class TransportTest {
   }
 
   @Test
+  void hangingUpIsReportedAndTheNextFrameDialsAfresh() throws Exception {
+    Endpoint sender = open();
+    Endpoint receiver = open();
+    assertReaches(sender, receiver);
+    sender.transport.hangUp(receiver.id);
+    assertEquals(receiver.id, sender.broken.take());
+    assertReaches(sender, receiver);
+  }
+
+  @Test
   void anotherClustersNodeIsNotHeard() throws Exception {
     Endpoint stranger = open(Endpoint.freePort(), "other", Optional.empty());
     Endpoint receiver = open();
