@@ -11,6 +11,7 @@ package org.accrete.engine.port;
  * @param cacheBytes what that memory may grow to, for a store whose values improve
  * @param pieceBytes the size of a checkpoint piece
  * @param generationNanos the shortest generation; they lengthen as a stage ages
+ * @param firingNanos a heavy firing that has gone on for this long parks its half-joined rows
  * @param symbolBytes the most heap that one stage's symbols may take on one node
  */
 public record Sizing(
@@ -21,7 +22,8 @@ public record Sizing(
     int cacheBytes,
     int pieceBytes,
     long generationNanos,
-    long symbolBytes) {
+    long firingNanos,
+ long symbolBytes) {
 
   /**
    * For a stage that fires its best facts first. A worker that gets far ahead of a slower one fires
@@ -36,8 +38,7 @@ public record Sizing(
         cacheAfterRows,
         cacheBytes,
         pieceBytes,
-        generationNanos,
-        symbolBytes);
+        generationNanos, firingNanos, symbolBytes);
   }
 
   public static Sizing standard() {
@@ -45,6 +46,6 @@ public record Sizing(
     long heapPerThread = heapBytes / Runtime.getRuntime().availableProcessors();
     int cacheBytes = (int) Math.min(32 << 20, heapPerThread / 16);
     return new Sizing(
-        1024, 16_384, 4 << 20, 4096, cacheBytes, 256 << 10, 100_000_000, heapBytes / 3);
+        1024, 16_384, 4 << 20, 4096, cacheBytes, 256 << 10, 100_000_000, 1_000_000_000, heapBytes / 3);
   }
 }

@@ -203,7 +203,7 @@ final class Agenda {
     }
     long nowNanos = clock.getAsLong();
     current.heavySinceNanos = OptionalLong.of(current.heavySinceNanos.orElse(nowNanos));
-    return nowNanos - current.heavySinceNanos.getAsLong() > overdueNanos;
+    return nowNanos - current.heavySinceNanos.getAsLong() >= overdueNanos;
   }
 
   /** Takes the firing through its origin's chains, one after another. */

@@ -38,7 +38,7 @@ final class Evaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
   private static final int STEPS_PER_FLUSH = 16;
 
-  /** A drain or a firing that takes this many of the shortest generations is overdue. */
+  /** A generation that takes this many of the shortest to drain is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
 
   /** When partitions take turns, no generation drains before all have had one. */
@@ -115,7 +115,7 @@ final class Evaluation implements AutoCloseable {
             chains,
             sizing.vectorRows(),
             stepRows,
-            overdueNanos,
+            sizing.firingNanos(),
             around.scheduler()::nanos);
     assignment
         .blueprint

@@ -42,6 +42,7 @@ final class Tunings {
             small && !setup.isBulky()
                 ? dice.magnitude(2_000_000, hurried ? 4_000_000 : 100_000_000)
                 : 100_000_000,
-            1 << 30));
+            dice.oneOf(0, 0, 1_000_000_000),
+1 << 30));
   }
 }
