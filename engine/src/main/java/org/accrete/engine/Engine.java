@@ -164,8 +164,8 @@ public final class Engine implements Network.Receiver {
   }
 
   private void receive(NodeId from, CheckpointMessage message) {
-    if (message instanceof CheckpointMessage.Piece piece) {
-      keeper.offer(from, piece);
+    if (message instanceof CheckpointMessage.FromOwner fromOwner) {
+      keeper.offer(from, fromOwner);
       keeperWaker.run();
       return;
     }

@@ -11,7 +11,7 @@ import org.accrete.base.world.Network.Traffic;
  * The frames that one link has yet to write. Any thread adds; the link's event loop takes.
  *
  * <p>Senders bound what they have in flight, so the limits here are reached only when a peer has
- * gone silent. Then new frames are refused, those of parts first.
+ * gone silent. Then new frames are refused, those that can be shed first.
  */
 final class Backlog {
   private static final int WRITE_BYTES = 128 << 10;
@@ -37,9 +37,14 @@ final class Backlog {
     this.nodeBytes = nodeBytes;
   }
 
-  boolean offer(Traffic traffic, byte[] frame) {
+  /** Downloads and checkpoint streams mend their own gaps, so losing their frames costs no epoch. */
+ static boolean isSheddable(Traffic traffic) {
+ return traffic == Traffic.PARTS || traffic == Traffic.CHECKPOINTS;
+}
+
+ boolean offer(Traffic traffic, byte[] frame) {
     long held = bytes.get();
-    long nodeLimit = traffic == Traffic.PARTS ? NODE_LIMIT_BYTES / 2 : NODE_LIMIT_BYTES;
+    long nodeLimit = isSheddable(traffic) ? NODE_LIMIT_BYTES / 2 : NODE_LIMIT_BYTES;
     if (held > LINK_LIMIT_BYTES || (held > LINK_RESERVE_BYTES && nodeBytes.get() > nodeLimit)) {
       return false;
     }

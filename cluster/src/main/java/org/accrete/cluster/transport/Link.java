@@ -1,5 +1,6 @@
 package org.accrete.cluster.transport;
 
+import java.util.logging.Logger;
 import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
@@ -25,14 +26,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One direction of one lane to one peer, through any number of connections.
  *
- * <p>Invariant: every frame but a shed chunk of a part is either delivered once or followed by
+ * <p>Invariant: every frame but a shed one of a part or a checkpoint is either delivered once or followed by
  * {@link LinkWatcher#linkBroken}. Frames are lost only when the backlog refuses them or a
  * connection ends, and both report afterwards. Apart from {@link #send}, everything runs on the
  * link's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class Link {
-  private static final long REDIAL_MILLIS = 25;
+  private static final Logger LOG = Logger.getLogger(Link.class.getName());
+ private static final long NANOS_BETWEEN_COMPLAINTS = 10_000_000_000L;
+ private static final long REDIAL_MILLIS = 25;
 
   /** A dying process may close its connections before its port, so one try is not enough. */
   private static final int PROBES = 2;
@@ -62,6 +65,7 @@ final class Link {
   private boolean carriedFrames;
   private int probesLeft;
   private long wroteAtNanos = System.nanoTime();
+ private long complainAtNanos = System.nanoTime();
 
   Link(Shared shared, NodeId peer, Lane lane) {
     this.shared = shared;
@@ -73,8 +77,8 @@ final class Link {
   }
 
   void send(Traffic traffic, byte[] frame) {
-    // Downloads ask again for what they miss, so shedding their chunks is not worth an epoch.
-    if (!backlog.offer(traffic, frame) && traffic != Traffic.PARTS) {
+    
+    if (!backlog.offer(traffic, frame) && !Backlog.isSheddable(traffic)) {
       overflowed.set(true);
     }
     queueTurn();
@@ -100,6 +104,7 @@ final class Link {
     }
     turnQueued.set(false);
     if (overflowed.getAndSet(false)) {
+ complainOfOverflow();
       shared.watcher().linkBroken(peer);
     }
     if (channel != null) {
@@ -108,6 +113,13 @@ final class Link {
       dialling = true;
       probesLeft = Math.max(0, probesLeft - 1);
       Thread.startVirtualThread(this::resolveAndDial);
+    }
+  }
+
+  private void complainOfOverflow() {
+    if (System.nanoTime() - complainAtNanos >= 0) {
+      complainAtNanos = System.nanoTime() + NANOS_BETWEEN_COMPLAINTS;
+      LOG.warning("frames for " + peer + " were dropped: it, or the network, is not keeping up");
     }
   }
 

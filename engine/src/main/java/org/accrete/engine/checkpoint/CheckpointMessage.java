@@ -6,6 +6,9 @@ import org.accrete.engine.port.Checkpoints.Stream;
 public sealed interface CheckpointMessage {
   Stream stream();
 
+  /** What the owner says. */
+  sealed interface FromOwner extends CheckpointMessage {}
+
   /**
    * One numbered piece, from the owner.
    *
@@ -14,7 +17,15 @@ public sealed interface CheckpointMessage {
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Piece(Stream stream, int number, int stored, boolean closesCut, byte[] bytes)
-      implements CheckpointMessage {}
+      implements FromOwner {}
+
+  /**
+   * The owner has heard nothing for a while. This follows the {@code sent} pieces down their link.
+   */
+  record Reminder(Stream stream, int sent, long atNanos) implements FromOwner {}
+
+  /** The answer to a reminder: the follower had only {@code stored} pieces when it came. */
+  record Missing(Stream stream, int stored, Reminder reminder) implements CheckpointMessage {}
 
   /** The follower has the stream's first {@code pieces} pieces. */
   record Stored(Stream stream, int pieces) implements CheckpointMessage {}

@@ -13,7 +13,9 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.accrete.base.world.Agent;
 import org.accrete.base.world.NodeId;
+import org.accrete.engine.checkpoint.CheckpointMessage.FromOwner;
 import org.accrete.engine.checkpoint.CheckpointMessage.Piece;
+import org.accrete.engine.checkpoint.CheckpointMessage.Reminder;
 import org.accrete.engine.port.Checkpoints;
 import org.accrete.engine.port.Checkpoints.Stream;
 import org.accrete.engine.port.Orders;
@@ -26,10 +28,14 @@ import org.jspecify.annotations.Nullable;
  * previous stream until the next has closed a cut, so starting afresh never leaves it with less.
  */
 public final class Keeper implements Agent {
-  /** Owners repeat what a slow disk has not confirmed, so further pieces can be dropped. */
+  /** Owners repeat what is missing, so further pieces can be dropped. */
   private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
-  private record Arrival(NodeId from, Piece piece) {}
+  private record Arrival(NodeId from, FromOwner message) {
+ int bytes() {
+ return message instanceof Piece piece ? piece.bytes().length : 0;
+}
+}
 
   private record Slot(long stage, int partition) {}
 
@@ -66,11 +72,12 @@ public final class Keeper implements Agent {
     orders = latest;
   }
 
-  public void offer(NodeId from, Piece piece) {
-    if (queuedBytes.get() < MOST_QUEUED_BYTES) {
-      queuedBytes.addAndGet(piece.bytes().length);
-      arrivals.add(new Arrival(from, piece));
-    }
+  public void offer(NodeId from, FromOwner message) {
+ if (queuedBytes.get() < MOST_QUEUED_BYTES) {
+ Arrival arrival = new Arrival(from, message);
+ queuedBytes.addAndGet(arrival.bytes());
+ arrivals.add(arrival);
+}
   }
 
   /** Whether a whole cut of the partition has arrived since this node began to follow it. */
@@ -89,12 +96,17 @@ public final class Keeper implements Agent {
     if (arrival == null) {
       return 0;
     }
-    queuedBytes.addAndGet(-arrival.piece().bytes().length);
-    Stream stream = arrival.piece().stream();
+    queuedBytes.addAndGet(-arrival.bytes());
+    Stream stream = arrival.message().stream();
     if (stages.contains(stream.stage())
         && follows(current, stream.partition())
         && current.placement().get(stream.partition()).owner().equals(arrival.from())) {
-      post.accept(arrival.from(), take(arrival.piece()));
+      post.accept(
+          arrival.from(),
+          switch (arrival.message()) {
+            case Piece piece -> take(piece);
+            case Reminder reminder -> answer(reminder);
+          });
     }
     return 1;
   }
@@ -118,6 +130,13 @@ public final class Keeper implements Agent {
 
   private boolean follows(Orders current, int partition) {
     return current.placement().get(partition).followers().contains(self);
+  }
+
+  private CheckpointMessage answer(Reminder reminder) {
+    Stream stream = reminder.stream();
+    Incoming current = incoming.get(new Slot(stream.stage(), stream.partition()));
+    int stored = current != null && current.stream.equals(stream) ? current.stored : 0;
+    return new CheckpointMessage.Missing(stream, stored, reminder);
   }
 
   private CheckpointMessage take(Piece piece) {

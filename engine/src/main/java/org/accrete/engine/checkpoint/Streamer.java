@@ -2,6 +2,7 @@ package org.accrete.engine.checkpoint;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,10 +23,13 @@ import org.jspecify.annotations.Nullable;
  * when it falls behind it asks for firing to pause; but when a follower refuses, work goes on
  * without it. A stream survives a change of epoch. It starts afresh, with the whole state, for a
  * new follower, or when replaying it would take much longer than reading the state once.
+ *
+ * <p>A piece is sent again only when its follower says that it is missing. Silence more often means
+ * a slow link or disk, which more copies would choke.
  */
 public final class Streamer {
   private static final int WINDOW_PIECES = 4;
-  private static final long RESEND_NANOS = 1_000_000_000L;
+  private static final long REMINDER_NANOS = 1_000_000_000L;
   private static final long RETRY_NANOS = 2_000_000_000L;
   private static final long MAX_LAG_NANOS = 10_000_000_000L;
   private static final int MAX_STREAM_TO_STATE = 6;
@@ -36,6 +40,7 @@ public final class Streamer {
   private final int pieceBytes;
   private final BiConsumer<NodeId, CheckpointMessage> post;
   private final Map<NodeId, Integer> storedByFollower = new LinkedHashMap<>();
+  private final Map<NodeId, Long> repeatedNanos = new HashMap<>();
   private final Deque<Piece> unconfirmed = new ArrayDeque<>();
   private long epoch;
   private @Nullable Stream stream;
@@ -45,7 +50,7 @@ public final class Streamer {
   private @Nullable Cut cut;
   private int cutCovers;
   private long cutStartNanos;
-  private long resendNanos;
+  private long remindNanos;
   private long retryNanos;
 
   public Streamer(
@@ -64,6 +69,7 @@ public final class Streamer {
   public void follow(long currentEpoch, List<NodeId> followers) {
     epoch = currentEpoch;
     storedByFollower.keySet().retainAll(followers);
+    repeatedNanos.keySet().retainAll(followers);
     if (storedByFollower.size() < followers.size() || followers.isEmpty()) {
       abandon();
       followers.forEach(follower -> storedByFollower.put(follower, 0));
@@ -77,8 +83,12 @@ public final class Streamer {
     }
     if (message instanceof CheckpointMessage.Stored stored) {
       storedByFollower.merge(from, stored.pieces(), Math::max);
-      resendNanos = nowNanos + RESEND_NANOS;
+      remindNanos = nowNanos + REMINDER_NANOS;
       forgetConfirmed();
+    } else if (message instanceof CheckpointMessage.Missing missing) {
+      storedByFollower.merge(from, missing.stored(), Math::max);
+      forgetConfirmed();
+      repeat(from, missing.reminder(), nowNanos);
     } else {
       abandon();
       holdOff(nowNanos, RETRY_NANOS);
@@ -99,9 +109,9 @@ public final class Streamer {
 
   /** Sends at most one new piece, using {@code out} to build it, and says whether it did. */
   public boolean step(ByteSink out, long nowNanos) {
-    if (!unconfirmed.isEmpty() && nowNanos - resendNanos > 0) {
-      resendNanos = nowNanos + RESEND_NANOS;
-      unconfirmed.forEach(this::send);
+    if (!unconfirmed.isEmpty() && nowNanos - remindNanos > 0) {
+      remindNanos = nowNanos + REMINDER_NANOS;
+      remind(unconfirmed.getLast().stream(), nowNanos);
     }
     if (cut == null && unconfirmed.isEmpty() && cutIsDue(nowNanos)) {
       beginCut(nowNanos);
@@ -112,9 +122,9 @@ public final class Streamer {
     boolean closed = cut.writePiece(out, pieceBytes);
     cut = closed ? null : cut;
     streamBytes += out.size();
-    resendNanos = nowNanos + RESEND_NANOS;
+    remindNanos = nowNanos + REMINDER_NANOS;
     unconfirmed.add(new Piece(stream, pieces++, 0, closed, out.take()));
-    send(unconfirmed.getLast());
+    storedByFollower.keySet().forEach(follower -> send(follower, unconfirmed.getLast()));
     return true;
   }
 
@@ -138,14 +148,32 @@ public final class Streamer {
     cutStartNanos = nowNanos;
   }
 
-  private void send(Piece piece) {
+  private void remind(Stream current, long nowNanos) {
     storedByFollower.forEach((follower, stored) -> {
-      if (piece.number() >= stored) {
-        post.accept(
-            follower,
-            new Piece(piece.stream(), piece.number(), stored, piece.closesCut(), piece.bytes()));
+      if (stored < pieces) {
+        post.accept(follower, new CheckpointMessage.Reminder(current, pieces, nowNanos));
       }
     });
+  }
+
+  /** A reminder from before the last repeat knows nothing of that repeat. */
+  private void repeat(NodeId follower, CheckpointMessage.Reminder reminder, long nowNanos) {
+    Long last = repeatedNanos.get(follower);
+    if (last == null || reminder.atNanos() - last > 0) {
+      repeatedNanos.put(follower, nowNanos);
+      unconfirmed.stream()
+          .filter(piece -> piece.number() < reminder.sent())
+          .forEach(piece -> send(follower, piece));
+    }
+  }
+
+  private void send(NodeId follower, Piece piece) {
+    int stored = storedByFollower.getOrDefault(follower, 0);
+    if (piece.number() >= stored) {
+      post.accept(
+          follower,
+          new Piece(piece.stream(), piece.number(), stored, piece.closesCut(), piece.bytes()));
+    }
   }
 
   private void forgetConfirmed() {

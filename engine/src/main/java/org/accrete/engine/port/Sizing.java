@@ -23,7 +23,7 @@ public record Sizing(
     int pieceBytes,
     long generationNanos,
     long firingNanos,
- long symbolBytes) {
+    long symbolBytes) {
 
   /**
    * For a stage that fires its best facts first. A worker that gets far ahead of a slower one fires
@@ -38,14 +38,26 @@ public record Sizing(
         cacheAfterRows,
         cacheBytes,
         pieceBytes,
-        generationNanos, firingNanos, symbolBytes);
+        generationNanos,
+        firingNanos,
+        symbolBytes);
   }
 
   public static Sizing standard() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long heapPerThread = heapBytes / Runtime.getRuntime().availableProcessors();
     int cacheBytes = (int) Math.min(32 << 20, heapPerThread / 16);
+    // Each partition of each stage may have a window of pieces on the heap, twice over.
+    int pieceBytes = Math.clamp(heapPerThread / 2048, 32 << 10, 256 << 10);
     return new Sizing(
-        1024, 16_384, 4 << 20, 4096, cacheBytes, 256 << 10, 100_000_000, 1_000_000_000, heapBytes / 3);
+        1024,
+        16_384,
+        4 << 20,
+        4096,
+        cacheBytes,
+        pieceBytes,
+        100_000_000,
+        1_000_000_000,
+        heapBytes / 3);
   }
 }

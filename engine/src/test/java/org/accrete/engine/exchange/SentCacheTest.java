@@ -35,7 +35,7 @@ class SentCacheTest {
     Sizing standard = Sizing.standard();
     Sizing sizing =
         new Sizing(
-            VECTOR, VECTOR, standard.creditBytes(), 1, cacheBytes, standard.pieceBytes(), 1, 1);
+            VECTOR, VECTOR, standard.creditBytes(), 1, cacheBytes, standard.pieceBytes(), 1, 1, 1);
     Map<Long, Long> made = new HashMap<>();
     Map<Long, Long> sent = new HashMap<>();
     Random random = new Random(1);
