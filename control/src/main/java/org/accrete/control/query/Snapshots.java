@@ -58,6 +58,7 @@ final class Snapshots {
     long query = submission.query();
     Optional<Long> ordered = state.find(Stage.class, query).flatMap(this::order);
     long orderedAtMillis = journal.millis();
+ long served = state.find(Showing.class, query).map(Showing::sequence).orElse(0L);
     return () -> {
       if (state.find(Work.class, query).isEmpty()) {
         return Optional.of(result(submission));
@@ -77,7 +78,7 @@ final class Snapshots {
       if (refusal != null) {
         throw Refusal.unavailable("no snapshot can be taken now: " + refusal);
       }
-      return Optional.of(serve(submission));
+      return Optional.of(serve(submission, served));
     };
   }
 
@@ -153,7 +154,13 @@ final class Snapshots {
     return Optional.of(firstTable);
   }
 
-  private Reply serve(Submission submission) {
+  /**
+   * Requests that waited together get one snapshot, or a client's repeats would push out the very one
+   * that it is given.
+   *
+   * @param served the last sequence when the request came
+   */
+  private Reply serve(Submission submission, long served) {
     long query = submission.query();
     Showing showing = state.get(Showing.class, query);
     Map<String, Long> tables = showing.tables();
@@ -161,6 +168,9 @@ final class Snapshots {
       throw Refusal.unavailable(
           "rows that snapshots may have shown are on no live node (%s); ask again later"
               .formatted(census.absentees()));
+    }
+    if (state.all(Shown.class, query).stream().anyMatch(shown -> shown.sequence() == showing.sequence() && shown.sequence() > served && shown.tables().equals(tables))) {
+      return answer(submission, false, showing.sequence(), tables);
     }
     long sequence = showing.sequence() + 1;
     journal.put(new Showing(query, sequence, showing.latest()));

@@ -313,6 +313,16 @@ class QueryingTest {
     assertFalse(cluster.state().hasTable(table));
   }
 
+  @Test
+  void requestsThatWaitTogetherShareOneSnapshot() {
+    long query = submit(ADA, request(REACH));
+    outputStage(query);
+    var repeats = IntStream.range(0, 20).mapToObj(_ -> cluster.send(new Request.TakeSnapshot(query))).toList();
+    Reply last = new Reply.Outputs(snapshot(query, List.of()));
+
+    repeats.forEach(reply -> assertEquals(Optional.of(last), reply.get()));
+  }
+
   private Answer snapshot(long query, List<Long> previous) {
     var reply = cluster.send(new Request.TakeSnapshot(query));
     Stage stage = stage(query);
