@@ -24,6 +24,12 @@ public final class Simulation {
   /** How long anything may take once the last fault is over. */
   private static final long DEADLINE = 180 * SECOND;
 
+  /**
+   * Some seeds' workers handle a thousand rows a second, for ever. The time that rows take them
+   * does not count against the deadline, up to this much, which only endless work exceeds.
+   */
+  private static final long MOST_TOIL = 100 * DEADLINE;
+
   /** A little less, so that the operator can say what is wrong. */
   private static final long OPERATORS_PATIENCE = DEADLINE - 10 * SECOND;
 
@@ -125,9 +131,14 @@ public final class Simulation {
 
   private void await(CompletableFuture<?> work) {
     long began = timeline.now();
+    long toilBefore = timeline.toil();
     BooleanSupplier done = witness.follow("a request", work)::isDone;
     while (!timeline.runUntil(done, SECOND)) {
-      if (timeline.now() > Math.max(began, saboteur.quietFrom()) + DEADLINE) {
+      if (timeline.now() < saboteur.quietFrom()) {
+        toilBefore = timeline.toil();
+      }
+      long toil = Math.min(MOST_TOIL, timeline.toil() - toilBefore);
+      if (timeline.now() > Math.max(began, saboteur.quietFrom()) + DEADLINE + toil) {
         witness.see(new Observation.Overdue(client.waiting()));
         break;
       }

@@ -43,6 +43,6 @@ final class Tunings {
                 ? dice.magnitude(2_000_000, hurried ? 4_000_000 : 100_000_000)
                 : 100_000_000,
             dice.oneOf(0, 0, 1_000_000_000),
-1 << 30));
+            1 << 30));
   }
 }

@@ -28,7 +28,7 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public Runnable start(String name, Agent agent) {
-    Runner runner = new Runner(agent);
+    Runner runner = new Runner(agent, name.startsWith("worker"));
     runner.wake();
     return runner::wake;
   }
@@ -89,13 +89,15 @@ public final class SimulatedProcess implements Scheduler {
   /** Plays the thread of one agent. */
   private final class Runner {
     private final Agent agent;
+    private final boolean worker;
     private boolean due;
     private boolean stepping;
     private boolean wokenMeanwhile;
     private long naps;
 
-    Runner(Agent agent) {
+    Runner(Agent agent, boolean worker) {
       this.agent = agent;
+      this.worker = worker;
     }
 
     void wake() {
@@ -109,7 +111,10 @@ public final class SimulatedProcess implements Scheduler {
     private void stepAfter(int work) {
       due = true;
       naps++;
-      after(pace.step(work, dice), this::step);
+      long nanos = pace.step(work, dice);
+      // One unit of work is only the answer to a wave.
+      timeline.toil(worker && work > 1 ? nanos : 0);
+      after(nanos, this::step);
     }
 
     private void step() {

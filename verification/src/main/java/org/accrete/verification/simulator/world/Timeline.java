@@ -23,6 +23,8 @@ public final class Timeline {
   private final List<String> story = new ArrayList<>();
   private long now;
   private long scheduled;
+  private long toil;
+  private long toilEnds;
 
   public long now() {
     return now;
@@ -54,6 +56,17 @@ public final class Timeline {
 
   public List<String> story() {
     return List.copyOf(story);
+  }
+
+  /** A worker has handled rows, and that takes it this long from now. */
+  void toil(long nanos) {
+    toil += Math.max(0, now + nanos - Math.max(now, toilEnds));
+    toilEnds = Math.max(toilEnds, now + nanos);
+  }
+
+  /** For how long at least one worker has been handling rows. */
+  public long toil() {
+    return toil;
   }
 
   /** How many events there have been. */

@@ -88,9 +88,10 @@ enum Flaw {
   NARROWED_ROWS_REMEMBERED_AS_SENT(
       engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
 
-  ROWS_PAST_A_SIDING_ARE_DROPPED(engine("pipeline/Chain", "depth = parkBefore - 1; park();", "depth = parkBefore - 1;")),
+  ROWS_PAST_A_SIDING_ARE_DROPPED(
+      engine("pipeline/Chain", "depth = parkBefore - 1; park();", "depth = parkBefore - 1;")),
 
- PARTS_ARE_NOT_SYNCED(
+  PARTS_ARE_NOT_SYNCED(
       new Edit(
           "storage/src/main/java/org/accrete/storage/PartFiles.java",
           "disk.sync(name(part));",
