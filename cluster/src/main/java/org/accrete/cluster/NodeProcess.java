@@ -118,7 +118,7 @@ public final class NodeProcess implements AutoCloseable {
     HttpServer http = own(new HttpServer(api.join(), Runtime.getRuntime().maxMemory() / 8));
     Switchboard switchboard = new Switchboard(core.node(), core.reader().calls(), consensus);
     core.node().onDeparture(transport::hangUp);
- own(transport).listen(port.address(), switchboard, switchboard, http::accept);
+    own(transport).listen(port.address(), switchboard, switchboard, http::accept);
     consensus.ifPresent(coordinator -> coordinator.start(core.node().stateMachine()));
     core.threads().release();
     LOG.info(

@@ -47,7 +47,7 @@ record Lookups(Laboratory laboratory) {
             millis.get(millis.size() * 99 / 100),
             millis.getLast(),
             millis.size());
-          });
+      });
       heavySeconds.stream()
           .mapToDouble(each -> each)
           .average()
@@ -65,7 +65,8 @@ record Lookups(Laboratory laboratory) {
     peak(large, heavy, 0, Loss.NONE).report(laboratory, "six analysts alone");
     peak(large, heavy, HEAVY_QUERIES, Loss.NONE).report(laboratory, "at the peak");
     if (laboratory.losing()) {
-      peak(large, heavy, HEAVY_QUERIES, Loss.SILENT).report(laboratory, "at the peak, a machine lost");
+      peak(large, heavy, HEAVY_QUERIES, Loss.SILENT)
+          .report(laboratory, "at the peak, a machine lost");
     }
     List.of(small.dataset(), large.dataset(), heavy.dataset()).forEach(laboratory.client()::drop);
   }
@@ -94,7 +95,9 @@ record Lookups(Laboratory laboratory) {
       people.add(
           until(
               end,
-              number < ANALYSTS ? () -> times.lookUp(forest, analyst) : () -> times.heavySeconds.add(heavy.run(analyst).seconds())));
+              number < ANALYSTS
+                  ? () -> times.lookUp(forest, analyst)
+                  : () -> times.heavySeconds.add(heavy.run(analyst).seconds())));
     }
     if (loss != Loss.NONE) {
       people.add(() -> {

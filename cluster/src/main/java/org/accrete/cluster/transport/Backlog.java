@@ -37,12 +37,14 @@ final class Backlog {
     this.nodeBytes = nodeBytes;
   }
 
-  /** Downloads and checkpoint streams mend their own gaps, so losing their frames costs no epoch. */
- static boolean isSheddable(Traffic traffic) {
- return traffic == Traffic.PARTS || traffic == Traffic.CHECKPOINTS;
-}
+  /**
+   * Downloads and checkpoint streams mend their own gaps, so losing their frames costs no epoch.
+   */
+  static boolean isSheddable(Traffic traffic) {
+    return traffic == Traffic.PARTS || traffic == Traffic.CHECKPOINTS;
+  }
 
- boolean offer(Traffic traffic, byte[] frame) {
+  boolean offer(Traffic traffic, byte[] frame) {
     long held = bytes.get();
     long nodeLimit = isSheddable(traffic) ? NODE_LIMIT_BYTES / 2 : NODE_LIMIT_BYTES;
     if (held > LINK_LIMIT_BYTES || (held > LINK_RESERVE_BYTES && nodeBytes.get() > nodeLimit)) {

@@ -1,7 +1,5 @@
 package org.accrete.cluster.transport;
 
-import java.util.logging.Logger;
-import java.util.Optional;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
@@ -13,12 +11,14 @@ import io.netty.channel.EventLoop;
 import io.netty.util.ReferenceCountUtil;
 import java.net.InetSocketAddress;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.logging.Logger;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -26,16 +26,16 @@ import org.jspecify.annotations.Nullable;
 /**
  * One direction of one lane to one peer, through any number of connections.
  *
- * <p>Invariant: every frame but a shed one of a part or a checkpoint is either delivered once or followed by
- * {@link LinkWatcher#linkBroken}. Frames are lost only when the backlog refuses them or a
- * connection ends, and both report afterwards. Apart from {@link #send}, everything runs on the
+ * <p>Invariant: every frame but a shed one of a part or a checkpoint is either delivered once or
+ * followed by {@link LinkWatcher#linkBroken}. Frames are lost only when the backlog refuses them or
+ * a connection ends, and both report afterwards. Apart from {@link #send}, everything runs on the
  * link's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class Link {
   private static final Logger LOG = Logger.getLogger(Link.class.getName());
- private static final long NANOS_BETWEEN_COMPLAINTS = 10_000_000_000L;
- private static final long REDIAL_MILLIS = 25;
+  private static final long NANOS_BETWEEN_COMPLAINTS = 10_000_000_000L;
+  private static final long REDIAL_MILLIS = 25;
 
   /** A dying process may close its connections before its port, so one try is not enough. */
   private static final int PROBES = 2;
@@ -65,7 +65,7 @@ final class Link {
   private boolean carriedFrames;
   private int probesLeft;
   private long wroteAtNanos = System.nanoTime();
- private long complainAtNanos = System.nanoTime();
+  private long complainAtNanos = System.nanoTime();
 
   Link(Shared shared, NodeId peer, Lane lane) {
     this.shared = shared;
@@ -77,7 +77,7 @@ final class Link {
   }
 
   void send(Traffic traffic, byte[] frame) {
-    
+
     if (!backlog.offer(traffic, frame) && !Backlog.isSheddable(traffic)) {
       overflowed.set(true);
     }
@@ -104,7 +104,7 @@ final class Link {
     }
     turnQueued.set(false);
     if (overflowed.getAndSet(false)) {
- complainOfOverflow();
+      complainOfOverflow();
       shared.watcher().linkBroken(peer);
     }
     if (channel != null) {

@@ -18,7 +18,10 @@ final class Damper {
   /** Whether an epoch may start now for a link that broke then. If so, it is taken to start. */
   boolean allows(long brokeMillis, long nowMillis) {
     int before = brokeMillis - lastMillis > UNRELATED_MILLIS ? 0 : inARow;
-    long waitMillis = before < FREE_IN_A_ROW ? 0 : FIRST_WAIT_MILLIS << Math.min(before - FREE_IN_A_ROW, MOST_DOUBLINGS);
+    long waitMillis =
+        before < FREE_IN_A_ROW
+            ? 0
+            : FIRST_WAIT_MILLIS << Math.min(before - FREE_IN_A_ROW, MOST_DOUBLINGS);
     if (nowMillis - brokeMillis < waitMillis) {
       return false;
     }

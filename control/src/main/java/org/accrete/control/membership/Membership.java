@@ -51,7 +51,7 @@ public final class Membership {
   private final Detector detector;
   private final RollCall rollCall;
   private final Applicants applicants;
- private final Damper damper = new Damper();
+  private final Damper damper = new Damper();
   private final NodeId predecessor;
   private final long takeoverFaultMillis;
   private final long musterUntilMillis;
@@ -169,7 +169,9 @@ public final class Membership {
     }
     if (!losses.isEmpty() || !joiners.isEmpty()) {
       change(losses, joiners);
-    } else if (brokenLink != null && isAllThatIsWrong(brokenLink) && damper.allows(brokenLink.atMillis, journal.millis())) {
+    } else if (brokenLink != null
+        && isAllThatIsWrong(brokenLink)
+        && damper.allows(brokenLink.atMillis, journal.millis())) {
       String cause = "the link from " + brokenLink.from + " to " + brokenLink.to + " broke";
       startEpoch(cause, brokenLink.atMillis);
     }

@@ -58,7 +58,7 @@ final class Snapshots {
     long query = submission.query();
     Optional<Long> ordered = state.find(Stage.class, query).flatMap(this::order);
     long orderedAtMillis = journal.millis();
- long served = state.find(Showing.class, query).map(Showing::sequence).orElse(0L);
+    long served = state.find(Showing.class, query).map(Showing::sequence).orElse(0L);
     return () -> {
       if (state.find(Work.class, query).isEmpty()) {
         return Optional.of(result(submission));
@@ -155,8 +155,8 @@ final class Snapshots {
   }
 
   /**
-   * Requests that waited together get one snapshot, or a client's repeats would push out the very one
-   * that it is given.
+   * Requests that waited together get one snapshot, or a client's repeats would push out the very
+   * one that it is given.
    *
    * @param served the last sequence when the request came
    */
@@ -169,7 +169,11 @@ final class Snapshots {
           "rows that snapshots may have shown are on no live node (%s); ask again later"
               .formatted(census.absentees()));
     }
-    if (state.all(Shown.class, query).stream().anyMatch(shown -> shown.sequence() == showing.sequence() && shown.sequence() > served && shown.tables().equals(tables))) {
+    if (state.all(Shown.class, query).stream()
+        .anyMatch(shown ->
+            shown.sequence() == showing.sequence()
+                && shown.sequence() > served
+                && shown.tables().equals(tables))) {
       return answer(submission, false, showing.sequence(), tables);
     }
     long sequence = showing.sequence() + 1;

@@ -317,7 +317,10 @@ class QueryingTest {
   void requestsThatWaitTogetherShareOneSnapshot() {
     long query = submit(ADA, request(REACH));
     outputStage(query);
-    var repeats = IntStream.range(0, 20).mapToObj(_ -> cluster.send(new Request.TakeSnapshot(query))).toList();
+    var repeats =
+        IntStream.range(0, 20)
+            .mapToObj(_ -> cluster.send(new Request.TakeSnapshot(query)))
+            .toList();
     Reply last = new Reply.Outputs(snapshot(query, List.of()));
 
     repeats.forEach(reply -> assertEquals(Optional.of(last), reply.get()));

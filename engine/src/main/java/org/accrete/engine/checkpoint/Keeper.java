@@ -32,10 +32,10 @@ public final class Keeper implements Agent {
   private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private record Arrival(NodeId from, FromOwner message) {
- int bytes() {
- return message instanceof Piece piece ? piece.bytes().length : 0;
-}
-}
+    int bytes() {
+      return message instanceof Piece piece ? piece.bytes().length : 0;
+    }
+  }
 
   private record Slot(long stage, int partition) {}
 
@@ -73,11 +73,11 @@ public final class Keeper implements Agent {
   }
 
   public void offer(NodeId from, FromOwner message) {
- if (queuedBytes.get() < MOST_QUEUED_BYTES) {
- Arrival arrival = new Arrival(from, message);
- queuedBytes.addAndGet(arrival.bytes());
- arrivals.add(arrival);
-}
+    if (queuedBytes.get() < MOST_QUEUED_BYTES) {
+      Arrival arrival = new Arrival(from, message);
+      queuedBytes.addAndGet(arrival.bytes());
+      arrivals.add(arrival);
+    }
   }
 
   /** Whether a whole cut of the partition has arrived since this node began to follow it. */

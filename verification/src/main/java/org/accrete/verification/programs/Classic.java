@@ -51,6 +51,13 @@ record Classic(int vertices, List<Shape> derived, String rules) {
   private static final List<Classic> OTHERS =
       List.of(
           new Classic(
+              60,
+              List.of(shape("tried", 2, NONE)),
+              """
+              tried(s, 0) :- source(s).
+              tried(y, k) :- tried(x, 0), edge(x, y, w), k = range(0, w % 5 + 2).\
+              """),
+          new Classic(
               120,
               List.of(shape("label", 2, MIN)),
               """
