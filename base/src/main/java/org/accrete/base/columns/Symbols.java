@@ -105,6 +105,19 @@ public final class Symbols {
     return new String(bytes(id), UTF_8);
   }
 
+  /** The first eight bytes, as an unsigned number that never falls where the symbols rise. */
+  public long prefix(long id) {
+    int address = (int) id;
+    byte[] page = pages.page(address);
+    int start = SymbolPages.start(address);
+    int length = Math.min(Long.BYTES, pages.end(address) - start);
+    long prefix = 0;
+    for (int at = 0; at < length; at++) {
+      prefix |= (page[start + at] & 0xFFL) << (Byte.SIZE * (Long.BYTES - 1 - at));
+    }
+    return prefix;
+  }
+
   /** Orders two symbols by their bytes. */
   public int compare(long left, long right) {
     int first = (int) left;

@@ -86,14 +86,20 @@ final class BestFirstQueue implements AutoCloseable {
     return buckets[best].least;
   }
 
-  /** Removes up to {@code limit} of the best entries, all from one bucket, and says how many. */
-  int take(int limit, int[] facts, long[] ranks) {
+  /**
+   * Removes up to {@code limit} of the best entries, all from one bucket and none with a rank above
+   * the horizon, and says how many.
+   */
+  int take(int limit, long horizon, int[] facts, long[] ranks) {
     dropEmptyBuckets();
     while (needsSplitting(buckets[best], limit)) {
-      if (best + 1 == MAX_BUCKETS) {
-        joinSmallestNeighbours();
-      }
-      split();
+      split(sampledPivot(buckets[best].entries));
+    }
+    while (buckets[best].least <= horizon && buckets[best].greatest > horizon) {
+      split(horizon);
+    }
+    if (buckets[best].least > horizon) {
+      return 0;
     }
     Rows entries = buckets[best].entries;
     int count = Math.min(limit, entries.size());
@@ -136,9 +142,12 @@ final class BestFirstQueue implements AutoCloseable {
   }
 
   /** Moves the better part of the best bucket into a new one. */
-  private void split() {
+  private void split(long wanted) {
+    if (best + 1 == MAX_BUCKETS) {
+      joinSmallestNeighbours();
+    }
     Bucket worse = buckets[best];
-    long pivot = Math.clamp(sampledPivot(worse.entries), worse.least, worse.greatest - 1);
+    long pivot = Math.clamp(wanted, worse.least, worse.greatest - 1);
     if (buckets[++best] == null) {
       buckets[best] = new Bucket(memory);
     }

@@ -10,6 +10,11 @@ package org.accrete.engine.store;
 public interface Pending {
   long count();
 
+  /** Whether some of them may fire now. */
+  default boolean isDue() {
+    return count() > 0;
+  }
+
   /** Among partitions, the one with the lowest urgency fires first. Only asked if facts pend. */
   long urgency();
 

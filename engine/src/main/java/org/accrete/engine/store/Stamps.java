@@ -1,5 +1,6 @@
 package org.accrete.engine.store;
 
+import java.util.function.LongUnaryOperator;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.memory.Span;
 import org.jspecify.annotations.Nullable;
@@ -9,14 +10,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A fact that improves while it is pending stays one pending fact, and only its latest value
  * fires. The two marks for unfired facts are later than any generation, so a rewind treats a firing
- * that was cut short like any other that must be done again.
+ * that was cut short like any other that must be done again. Facts whose rank is beyond the horizon
+ * stay pending until it reaches them.
  */
 public final class Stamps implements Pending, AutoCloseable {
   private static final int PENDING = Integer.MAX_VALUE;
   private static final int FIRING = PENDING - 1;
 
   private final Rows facts;
-  private final @Nullable Ranking ranking;
+  private final @Nullable LongUnaryOperator ranking;
   private final Unsaved unsaved;
   private final Scratch scratch;
   private final Span stamps;
@@ -24,9 +26,14 @@ public final class Stamps implements Pending, AutoCloseable {
   private int[] taken = new int[0];
   private int takenCount;
   private long pending;
+  private long horizon = Long.MAX_VALUE;
+  private long nearest = Long.MAX_VALUE;
+  private long furthest = Long.MIN_VALUE;
+  private long firedLately;
+  private long overtakenLately;
 
   /** With no ranking, facts fire in no particular order. */
-  Stamps(Rows facts, @Nullable Ranking ranking, Unsaved unsaved, Scratch scratch) {
+  Stamps(Rows facts, @Nullable LongUnaryOperator ranking, Unsaved unsaved, Scratch scratch) {
     this.facts = facts;
     this.ranking = ranking;
     this.unsaved = unsaved;
@@ -45,7 +52,34 @@ public final class Stamps implements Pending, AutoCloseable {
     stamps.prefetchInts(found, chosen, count);
   }
 
-  /** The fact is new, or has a better value. */
+  /** The fact has a better value than this one, though perhaps of the same rank. */
+  void overtaken(int fact, long oldValue) {
+    boolean wasPending = stamps.getInt(fact) == PENDING;
+    long oldRank = rankOf(oldValue);
+    overtakenLately += !wasPending && oldRank <= horizon ? 1 : 0;
+    if (!wasPending || oldRank != rank(fact)) {
+      improved(fact);
+    }
+  }
+
+  /** From now on, only facts up to this rank are due. Says what happened since the last call. */
+  public Front reach(long newHorizon) {
+    horizon = newHorizon;
+    long least = Math.min(nearest, pending == 0 ? Long.MAX_VALUE : queue.leastRank());
+    Front front = new Front(least, furthest, firedLately, overtakenLately, pending > 0 && !isDue());
+    nearest = Long.MAX_VALUE;
+    furthest = Long.MIN_VALUE;
+    firedLately = 0;
+    overtakenLately = 0;
+    return front;
+  }
+
+  @Override
+  public boolean isDue() {
+    return pending > 0 && queue.leastRank() <= horizon;
+  }
+
+  /** The fact is new, or has a better rank. */
   void improved(int fact) {
     if (stamps.getInt(fact) != PENDING) {
       stamps.setInt(fact, PENDING);
@@ -84,17 +118,20 @@ public final class Stamps implements Pending, AutoCloseable {
       taken = new int[scratch.vectorRows];
     }
     takenCount = 0;
-    while (takenCount == 0) {
-      int entries = queue.take(limit, taken, scratch.values);
+    while (takenCount == 0 && isDue()) {
+      int entries = queue.take(limit, horizon, taken, scratch.values);
       facts.gather(facts.width() - 1, taken, entries, scratch.hashes);
       for (int i = 0; i < entries; i++) {
         if (!isStale(taken[i], scratch.values[i])) {
           stamps.setInt(taken[i], FIRING);
           taken[takenCount++] = taken[i];
+          nearest = Math.min(nearest, scratch.values[i]);
+          furthest = Math.max(furthest, scratch.values[i]);
         }
       }
     }
     pending -= takenCount;
+    firedLately += takenCount;
     for (int column = 0; column < facts.width(); column++) {
       facts.gather(column, taken, takenCount, columns[column]);
     }
@@ -155,7 +192,11 @@ public final class Stamps implements Pending, AutoCloseable {
   }
 
   private long rank(int fact) {
-    return ranking == null ? 0 : ranking.rank(facts.get(fact, facts.width() - 1));
+    return rankOf(facts.get(fact, facts.width() - 1));
+  }
+
+  private long rankOf(long value) {
+    return ranking == null ? 0 : ranking.applyAsLong(value);
   }
 
   /** Values only improve, so of a pending fact's entries exactly one has its present rank. */

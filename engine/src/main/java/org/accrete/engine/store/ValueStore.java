@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Selection;
 import org.accrete.base.columns.Type;
@@ -39,13 +40,14 @@ final class ValueStore implements StoreState {
     savedTypes = new ArrayList<>(types);
     savedTypes.add(Type.NUMBER);
     valueColumn = types.size() - 1;
-    ranking = Ranking.of(types.getLast(), merge);
     symbolic = types.getLast() == Type.SYMBOL;
+    ranking = Ranking.of(symbolic ? Type.UNSIGNED : types.getLast(), merge);
     rows = new Rows(scratch.memory, types.size());
     index = new KeyIndex(rows, Key.leading(types, valueColumn), scratch);
     unsaved = new Unsaved(scratch.memory);
-    boolean ordered = !symbolic && merge != Store.Merge.COUNT;
-    stamps = new Stamps(rows, ordered ? ranking : null, unsaved, scratch);
+    LongUnaryOperator ranks =
+        symbolic ? id -> ranking.rank(scratch.symbols.prefix(id)) : ranking::rank;
+    stamps = new Stamps(rows, merge == Store.Merge.COUNT ? null : ranks, unsaved, scratch);
   }
 
   @Override
@@ -63,8 +65,12 @@ final class ValueStore implements StoreState {
     }
     for (int i = 0; i < promising; i++) {
       int row = found[chosen[i]];
-      if (isBetter(values[chosen[i]], rows.get(row, valueColumn))) {
-        improve(row, values[chosen[i]]);
+      long old = rows.get(row, valueColumn);
+      if (isBetter(values[chosen[i]], old)) {
+        set(row, values[chosen[i]]);
+        if (fires) {
+          stamps.overtaken(row, old);
+        }
       }
     }
   }
@@ -131,9 +137,13 @@ final class ValueStore implements StoreState {
     return ranking.rank(value) < ranking.rank(present);
   }
 
-  private void improve(int row, long value) {
+  private void set(int row, long value) {
     rows.set(row, valueColumn, value);
     unsaved.mark(row);
+  }
+
+  private void improve(int row, long value) {
+    set(row, value);
     if (fires) {
       stamps.improved(row);
     }

@@ -41,6 +41,7 @@ final class Conductor {
   private final Consumer<Progress> publish;
   private final Quiescence termination = new Quiescence();
   private final Pacer pacer;
+  private final Horizon horizon;
   private StageOrder order;
   private Phase phase = Phase.RECOVERING;
   private Generations generations;
@@ -72,6 +73,7 @@ final class Conductor {
     this.publish = publish;
     pacer = new Pacer(generationNanos, orders.members().size(), nowNanos);
     generations = new Generations(0, generationNanos, nowNanos);
+    horizon = new Horizon(orders.members().size(), partitions, generationNanos, nowNanos);
     usageNanos = nowNanos;
     update(order, nowNanos);
     publish.accept(chronicle.record(epoch, phase, Report.NONE));
@@ -113,6 +115,7 @@ final class Conductor {
         phase,
         generations.current(),
         generations.drained(),
+        horizon.rank(),
         snapshot,
         gather,
         chronicle.legacy(orders));
@@ -155,7 +158,8 @@ final class Conductor {
       return;
     }
     generations.observe(report.activity().older(), nowNanos - chronicle.startNanos, nowNanos);
-    if (termination.promising() || generations.promising()) {
+    horizon.observe(report.load().front(), nowNanos);
+    if (horizon.binds() || termination.promising() || generations.promising()) {
       pacer.hurry(nowNanos);
     }
     if (report.load().effort() != effort || report.load().paused()) {

@@ -9,6 +9,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.sealing.Harvest;
+import org.accrete.engine.store.Front;
 import org.accrete.engine.termination.Activity;
 import org.accrete.language.plan.Hub;
 
@@ -66,7 +67,8 @@ public record Report(
       boolean redoing,
       long pending,
       long memoryBytes,
-      List<Long> rowsByStore) {
+      List<Long> rowsByStore,
+      Front front) {
     Load plus(Load other) {
       return new Load(
           effort + other.effort,
@@ -74,7 +76,8 @@ public record Report(
           redoing || other.redoing,
           pending + other.pending,
           memoryBytes + other.memoryBytes,
-          add(rowsByStore, other.rowsByStore));
+          add(rowsByStore, other.rowsByStore),
+          front.plus(other.front));
     }
   }
 
@@ -128,7 +131,7 @@ public record Report(
 
   private static Report only(
       Roll roll, Harvest harvest, Optional<String> failure, Optional<String> refusal) {
-    Load nothing = new Load(0, false, false, 0, 0, List.of());
+    Load nothing = new Load(0, false, false, 0, 0, List.of(), Front.NONE);
     return new Report(roll, Activity.NONE, nothing, Map.of(), harvest, failure, refusal);
   }
 

@@ -25,6 +25,7 @@ public sealed interface WaveMessage {
    * @param phase {@code SEALING} says that the fixpoint has been reached
    * @param generation to fire in from now on
    * @param drained the latest generation of which, with all before it, every batch is merged
+   * @param horizon the highest rank that may fire, in the stores that have a {@link Horizon}
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
    * @param legacy now and then, what nobody would report to the next leader if this one were lost
    */
@@ -33,6 +34,7 @@ public sealed interface WaveMessage {
       Progress.Phase phase,
       int generation,
       int drained,
+      long horizon,
       long snapshot,
       Gather gather,
       Map<NodeId, Report.Usage> legacy)

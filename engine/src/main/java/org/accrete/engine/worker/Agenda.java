@@ -11,8 +11,10 @@ import org.accrete.engine.partition.Partition;
 import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Chain;
 import org.accrete.engine.pipeline.HubGauge;
+import org.accrete.engine.pipeline.Lengths;
 import org.accrete.engine.pipeline.Segment;
 import org.accrete.engine.store.Feed;
+import org.accrete.engine.store.Front;
 import org.accrete.engine.store.Pending;
 import org.accrete.engine.store.Stamps;
 import org.accrete.language.plan.Binding;
@@ -74,6 +76,7 @@ final class Agenda {
   private final LongSupplier clock;
   private final List<Origin> inputs = new ArrayList<>();
   private final List<Origin> stores = new ArrayList<>();
+  private final List<Stamps> lengths = new ArrayList<>();
   private int turn;
   private @Nullable Firing firing;
   private long fired;
@@ -108,6 +111,9 @@ final class Agenda {
             HubGauge.of(origin, types, vectorRows)
                 .map(gauge -> new Settling(gauge, partitions.size(), clock))
                 .orElse(null);
+        if (Lengths.areIn(blueprint.plan(), fromStore.store())) {
+          partitions.forEach(partition -> lengths.add((Stamps) partition.origins().get(number)));
+        }
       } else {
         int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
         inputs.add(new Origin(number, started, new long[width][vectorRows]));
@@ -127,6 +133,11 @@ final class Agenda {
       pending += store.settling == null ? 0 : store.settling.waiting();
     }
     return pending;
+  }
+
+  /** Moves the horizon of the stores that have one. */
+  Front reach(long horizon) {
+    return lengths.stream().map(each -> each.reach(horizon)).reduce(Front.NONE, Front::plus);
   }
 
   /** Facts fired in this epoch. */
@@ -174,7 +185,7 @@ final class Agenda {
     long bestUrgency = 0;
     for (Partition partition : among) {
       Pending pending = partition.origins().get(origin.number);
-      if (pending.count() > 0 && (best == null || pending.urgency() < bestUrgency)) {
+      if (pending.isDue() && (best == null || pending.urgency() < bestUrgency)) {
         best = partition;
         bestUrgency = pending.urgency();
       }

@@ -21,6 +21,7 @@ import org.accrete.engine.pipeline.Segment;
 import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Rewind;
 import org.accrete.engine.port.Sizing;
+import org.accrete.engine.store.Front;
 import org.accrete.engine.store.Scratch;
 import org.accrete.engine.termination.Activity;
 import org.accrete.engine.termination.Ledger;
@@ -126,6 +127,7 @@ final class Evaluation implements AutoCloseable {
 
     madePendingAgain = partitions.stream().mapToLong(partition -> partition.rewind(rewinds)).sum();
     outbox.enter(Generation.first(rewinds.size() - 1));
+    agenda.reach(Long.MIN_VALUE);
   }
 
   private static Routes routes(Surroundings around, Assignment assignment, int worker) {
@@ -264,6 +266,12 @@ final class Evaluation implements AutoCloseable {
   /** Whether memory is so short that the partitions must be sealed one after another. */
   boolean sealsInTurn() {
     return rotation.beginIfShort();
+  }
+
+  /** Partitions that take turns in memory must make the most of each, so they have no horizon. */
+  Front reach(long horizon) {
+    Front front = agenda.reach(rotation.hasBegun() ? Long.MAX_VALUE : horizon);
+    return rotation.hasBegun() ? Front.NONE : front;
   }
 
   long pending() {

@@ -14,6 +14,7 @@ import org.accrete.engine.port.Progress.Phase;
 import org.accrete.engine.port.StageOrder;
 import org.accrete.engine.sealing.Harvest;
 import org.accrete.engine.sealing.Sealing;
+import org.accrete.engine.store.Front;
 import org.accrete.engine.termination.Activity;
 import org.accrete.engine.wave.Report;
 import org.accrete.engine.wave.Report.Roll;
@@ -63,7 +64,8 @@ final class Reporter {
             evaluation != null && evaluation.isRedoing(),
             pending,
             memory.bytes(),
-            rowsByStore(assignment));
+            rowsByStore(assignment),
+            evaluation == null ? Front.NONE : evaluation.reach(wave.horizon()));
     Report report =
         new Report(
             Roll.NONE,

@@ -64,6 +64,37 @@ class StoreStateTest {
   }
 
   @Test
+  void symbolsFireBestFirstAndOnceThoughTheyImproveWithinOneRank() {
+    StoreState store = StoreState.of(Merge.MIN, List.of(Type.NUMBER, Type.SYMBOL), true, scratch);
+    for (int key = 0; key < 1000; key++) {
+      merge(store, key, scratch.symbols.intern("zebra" + key));
+    }
+    merge(store, 500, scratch.symbols.intern("aardvark 2"));
+    merge(store, 500, scratch.symbols.intern("aardvark 1"));
+    assertEquals(scratch.symbols.intern("aardvark 1"), fire(store, 32, 1).get(500L));
+    while (store.pending().count() > 0) {
+      assertFalse(fire(store, 32, 1).containsKey(500L));
+    }
+  }
+
+  @Test
+  void factsBeyondTheHorizonWaitAndThoseOvertakenWithinItAreCounted() {
+    StoreState store = store(Merge.MIN);
+    Stamps stamps = (Stamps) store.pending();
+    for (long key = 0; key < 10; key++) {
+      merge(store, key, 10 * key);
+    }
+    stamps.reach(25);
+    assertEquals(Set.of(0L, 1L, 2L), fire(store, VECTOR, 1).keySet());
+    assertFalse(stamps.isDue());
+    assertEquals(7, stamps.count());
+    merge(store, 2, 19);
+    merge(store, 9, 80);
+    assertEquals(new Front(0, 20, 3, 1, true), stamps.reach(15));
+    assertEquals(new Front(19, Long.MIN_VALUE, 0, 0, false), stamps.reach(19));
+  }
+
+  @Test
   void aFactThatImprovesWhileItFiresIsStillPending() {
     StoreState store = store(Merge.MIN);
     merge(store, 7, 10);
