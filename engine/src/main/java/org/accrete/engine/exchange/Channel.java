@@ -16,10 +16,13 @@ import org.accrete.language.plan.Store;
  */
 public record Channel(
     List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {
-  /** How a sender can tell the better of two rows with the same key, if it can. */
+  boolean improves() {
+    return merge == Store.Merge.MIN || merge == Store.Merge.MAX;
+  }
+
+  /** Tells the better of two rows with the same key, unless their values are symbols. */
   Optional<Ranking> ranking() {
-    boolean ranked = merge == Store.Merge.MIN || merge == Store.Merge.MAX;
-    return ranked && types.getLast() != Type.SYMBOL
+    return improves() && types.getLast() != Type.SYMBOL
         ? Optional.of(Ranking.of(types.getLast(), merge))
         : Optional.empty();
   }

@@ -51,7 +51,9 @@ final class Sender implements AutoCloseable {
     partitioner = new Partitioner(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
     cache =
-        channel.route() instanceof Route.Anywhere ? null : new SentCache(channel, sizing, memory);
+        channel.route() instanceof Route.Anywhere
+            ? null
+            : new SentCache(channel, shipper.symbols, sizing, memory);
     runs =
         channel
             .ranking()

@@ -3,11 +3,13 @@ package org.accrete.engine.exchange;
 import java.util.Arrays;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Selection;
+import org.accrete.base.columns.Symbols;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
 import org.accrete.engine.port.Sizing;
 import org.accrete.engine.store.Ranking;
+import org.accrete.language.plan.Store;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +30,8 @@ final class SentCache implements AutoCloseable {
    */
   private static final int VECTORS_PER_GLANCE = 16;
 
+  private final Symbols symbols;
+  private final Store.Merge merge;
   private final Key key;
   private final int keyWidth;
   private final int width;
@@ -54,11 +58,13 @@ final class SentCache implements AutoCloseable {
   private int tried;
   private int dropped;
 
-  SentCache(Channel channel, Sizing sizing, Memory memory) {
+  SentCache(Channel channel, Symbols symbols, Sizing sizing, Memory memory) {
+    this.symbols = symbols;
+    merge = channel.merge();
     int vectorRows = sizing.vectorRows();
     width = channel.types().size();
     ranking = channel.ranking().orElse(null);
-    keyWidth = ranking != null ? width - 1 : width;
+    keyWidth = channel.improves() ? width - 1 : width;
     key = Key.leading(channel.types(), keyWidth);
     slots = new Span(memory);
     mostSlotBits = ranking == null ? 0 : bitsFor(sizing.cacheBytes() / Long.BYTES);
@@ -142,6 +148,19 @@ final class SentCache implements AutoCloseable {
           differences[i] = 1;
           placeOfZerosUsed = true;
         }
+      }
+    }
+    if (order == null && keyWidth < width) {
+      compareSymbols(columns[keyWidth], recall(keyWidth, count), count);
+    }
+  }
+
+  /** Only a slot that holds the same key is known to hold a symbol. */
+  private void compareSymbols(long[] values, long[] sent, int count) {
+    for (int i = 0; i < count; i++) {
+      if (differences[i] == 0) {
+        int order = symbols.compare(values[i], sent[i]);
+        differences[i] = (merge == Store.Merge.MIN ? order < 0 : order > 0) ? 1 : 0;
       }
     }
   }

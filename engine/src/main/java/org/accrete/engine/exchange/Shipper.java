@@ -14,7 +14,7 @@ final class Shipper {
   private final Routes routes;
   private final Credits credits;
   private final Ledger ledger;
-  private final Symbols symbols;
+  final Symbols symbols;
   private final ByteSink[] frames;
   private final BitSet started = new BitSet();
   private final long[] column;

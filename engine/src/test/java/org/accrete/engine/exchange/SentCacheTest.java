@@ -7,6 +7,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.stream.Stream;
+import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.NativeMemory;
 import org.accrete.engine.port.Sizing;
@@ -21,6 +23,25 @@ class SentCacheTest {
   @Test
   void growingDropsMoreRowsButNeverAKeysBest() {
     assertTrue(sentWith(1 << 20) < sentWith(0) / 2);
+  }
+
+  @Test
+  void onlyAGreaterSymbolFollowsOneThatWasSent() {
+    Symbols symbols = new Symbols();
+    Channel channel =
+        new Channel(
+            List.of(Type.NUMBER, Type.SYMBOL),
+            new Route.Hashed(List.of(0)),
+            Store.Merge.MAX,
+            0,
+            false);
+    try (SentCache cache = new SentCache(channel, symbols, Sizing.standard(), new NativeMemory())) {
+      List<String> sent =
+          Stream.of("m", "a", "m", "z", "x")
+              .filter(text -> cache.sift(new long[][] {{0}, {symbols.intern(text)}}, 1) == 1)
+              .toList();
+      assertEquals(List.of("m", "z"), sent);
+    }
   }
 
   /** Zero is among the keys, and no value is below it, as an empty slot must not claim either. */
@@ -40,7 +61,7 @@ class SentCacheTest {
     Map<Long, Long> sent = new HashMap<>();
     Random random = new Random(1);
     int total = 0;
-    try (SentCache cache = new SentCache(channel, sizing, new NativeMemory())) {
+    try (SentCache cache = new SentCache(channel, new Symbols(), sizing, new NativeMemory())) {
       for (int done = 0; done < ROWS; done += VECTOR) {
         long[][] rows = {
           random.longs(VECTOR, 0, 500).toArray(), random.longs(VECTOR, 0, 1 << 20).toArray()

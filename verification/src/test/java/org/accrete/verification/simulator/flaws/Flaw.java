@@ -36,9 +36,9 @@ enum Flaw {
               + " java.util.WeakHashMap<>());"),
       engine(
           "exchange/Sender",
-          "new SentCache(channel, sizing, memory)",
+          "new SentCache(channel, shipper.symbols, sizing, memory)",
           "KEPT.computeIfAbsent(memory, _ -> new java.util.HashMap<>()).computeIfAbsent(number, _"
-              + " -> new SentCache(channel, sizing, new"
+              + " -> new SentCache(channel, shipper.symbols, sizing, new"
               + " org.accrete.base.memory.NativeMemory()))"),
       engine("exchange/Sender", "cache.close();", "")),
 
