@@ -274,8 +274,12 @@ final class Evaluation implements AutoCloseable {
     return rotation.hasBegun() ? Front.NONE : front;
   }
 
+  void enterRound(int round) {
+    agenda.enterRound(round);
+  }
+
   long pending() {
-    return agenda.pending();
+    return agenda.pending() + agenda.later();
   }
 
   /** Whether the worker has yet to fire as many facts as the rewind gave back to it. */

@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Type;
+import org.accrete.base.world.Variant;
 import org.accrete.language.planner.Situation;
 
 /** Finds a relation's hubs in a sample of its rows. */
@@ -42,7 +43,7 @@ final class Skew {
 
   List<Long> hubs(List<Integer> key) {
     return hits(key).entrySet().stream()
-        .filter(each -> each.getValue() >= hubHits)
+        .filter(each -> each.getValue() >= hubHits && !Variant.WHOLE_HUBS)
         .map(Map.Entry::getKey)
         .toList();
   }
