@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.summingLong;
 
 import java.util.List;
 import java.util.Map;
-import org.accrete.base.world.Variant;
 import org.accrete.engine.port.Progress;
 import org.accrete.language.plan.Hub;
 import org.accrete.language.planner.Thresholds;
@@ -38,7 +37,6 @@ record Imbalance(Progress progress, int workers, long ageMillis) {
     long enough = Math.max(mean, thresholds.hubWork() * Math.max(1, ageMillis / YOUNG_MILLIS));
     List<Hub> spreadable = fresh.stream().filter(hub -> hub.rows() > 0).toList();
     if (workers == 1
-        || Variant.WHOLE_HUBS
         || spreadable.stream()
             .noneMatch(hub -> workByHash.getOrDefault(hub.hash(), 0L) >= enough)) {
       return List.of();

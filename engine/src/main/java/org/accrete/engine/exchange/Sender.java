@@ -3,7 +3,6 @@ package org.accrete.engine.exchange;
 import java.util.Arrays;
 import org.accrete.base.columns.Selection;
 import org.accrete.base.memory.Memory;
-import org.accrete.base.world.Variant;
 import org.accrete.engine.port.Sizing;
 import org.accrete.language.plan.Route;
 import org.jspecify.annotations.Nullable;
@@ -52,13 +51,12 @@ final class Sender implements AutoCloseable {
     partitioner = new Partitioner(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
     cache =
-        Variant.UNMERGED || channel.route() instanceof Route.Anywhere
+        channel.route() instanceof Route.Anywhere
             ? null
             : new SentCache(channel, shipper.symbols, sizing, memory);
     runs =
         channel
             .ranking()
-            .filter(_ -> !Variant.UNMERGED)
             .map(each -> new RunMerger(each, channel.types().size(), vectorRows))
             .orElse(null);
     capacity =

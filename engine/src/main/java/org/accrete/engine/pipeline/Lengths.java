@@ -1,7 +1,6 @@
 package org.accrete.engine.pipeline;
 
 import java.util.List;
-import org.accrete.base.world.Variant;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Pipeline;
 import org.accrete.language.plan.Source;
@@ -29,8 +28,7 @@ public final class Lengths {
             .filter(
                 each -> each.steps().getLast() instanceof Step.Emit(int head, _) && head == store)
             .toList();
-    return !Variant.NO_HORIZON
-        && (merge == Store.Merge.MIN || merge == Store.Merge.MAX)
+    return (merge == Store.Merge.MIN || merge == Store.Merge.MAX)
         && feeding.stream().anyMatch(each -> computesItsValueBy(worsening, each.steps()));
   }
 

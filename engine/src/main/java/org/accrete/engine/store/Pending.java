@@ -10,13 +10,6 @@ package org.accrete.engine.store;
 public interface Pending {
   long count();
 
-  /** Those that wait for the next round. */
-  default long later() {
-    return 0;
-  }
-
-  default void nextRound() {}
-
   /** Whether some of them may fire now. */
   default boolean isDue() {
     return count() > 0;

@@ -3,7 +3,6 @@ package org.accrete.engine.store;
 import java.util.function.LongUnaryOperator;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.memory.Span;
-import org.accrete.base.world.Variant;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,6 @@ import org.jspecify.annotations.Nullable;
 public final class Stamps implements Pending, AutoCloseable {
   private static final int PENDING = Integer.MAX_VALUE;
   private static final int FIRING = PENDING - 1;
-  private static final int NEXT_ROUND = PENDING - 2;
 
   private final Rows facts;
   private final @Nullable LongUnaryOperator ranking;
@@ -28,8 +26,6 @@ public final class Stamps implements Pending, AutoCloseable {
   private int[] taken = new int[0];
   private int takenCount;
   private long pending;
-  private final Rows arrivals;
-  private int head;
   private long horizon = Long.MAX_VALUE;
   private long nearest = Long.MAX_VALUE;
   private long furthest = Long.MIN_VALUE;
@@ -44,7 +40,6 @@ public final class Stamps implements Pending, AutoCloseable {
     this.scratch = scratch;
     stamps = new Span(scratch.memory);
     queue = new BestFirstQueue(scratch.memory);
-    arrivals = new Rows(scratch.memory, 2);
   }
 
   /** Makes room for the facts that have just been added. */
@@ -81,66 +76,11 @@ public final class Stamps implements Pending, AutoCloseable {
 
   @Override
   public boolean isDue() {
-    return pending > 0 && (Variant.FIRST_COME || queue.leastRank() <= horizon);
+    return pending > 0 && queue.leastRank() <= horizon;
   }
 
   /** The fact is new, or has a better rank. */
   void improved(int fact) {
-    if (Variant.FIRST_COME || Variant.BARRIER) {
-      int stamp = stamps.getInt(fact);
-      if (Variant.UNMERGED || (stamp != PENDING && stamp != NEXT_ROUND)) {
-        stamps.setInt(fact, Variant.BARRIER ? NEXT_ROUND : PENDING);
-        int row = arrivals.extend(1);
-        arrivals.set(row, 0, fact);
-        arrivals.set(row, 1, facts.get(fact, facts.width() - 1));
-        pending += Variant.BARRIER ? 0 : 1;
-        return;
-      } else if (Variant.FIRST_COME || stamp == NEXT_ROUND) {
-        return;
-      }
-    }
-    enqueue(fact);
-  }
-
-  @Override
-  public long later() {
-    return Variant.BARRIER ? arrivals.size() : 0;
-  }
-
-  @Override
-  public void nextRound() {
-    for (int row = 0; row < arrivals.size(); row++) {
-      enqueue((int) arrivals.get(row, 0));
-    }
-    arrivals.truncate(0);
-  }
-
-  private int takeFirstCome(int limit, long[][] columns) {
-    takenCount = Math.min(limit, arrivals.size() - head);
-    for (int i = 0; i < takenCount; i++) {
-      taken[i] = (int) arrivals.get(head + i, 0);
-      stamps.setInt(taken[i], FIRING);
-    }
-    for (int column = 0; column < facts.width(); column++) {
-      facts.gather(column, taken, takenCount, columns[column]);
-    }
-    if (Variant.UNMERGED) {
-      arrivals.read(1, head, takenCount, columns[facts.width() - 1]);
-    }
-    head += takenCount;
-    pending -= takenCount;
-    if (head > pending) {
-      for (int row = 0; row < pending; row++) {
-        arrivals.set(row, 0, arrivals.get(head + row, 0));
-        arrivals.set(row, 1, arrivals.get(head + row, 1));
-      }
-      arrivals.truncate((int) pending);
-      head = 0;
-    }
-    return takenCount;
-  }
-
-  private void enqueue(int fact) {
     if (stamps.getInt(fact) != PENDING) {
       stamps.setInt(fact, PENDING);
       pending++;
@@ -169,16 +109,13 @@ public final class Stamps implements Pending, AutoCloseable {
 
   @Override
   public long urgency() {
-    return ranking == null || Variant.FIRST_COME ? -pending : queue.leastRank();
+    return ranking == null ? -pending : queue.leastRank();
   }
 
   @Override
   public int take(int limit, long[][] columns) {
     if (taken.length < limit) {
       taken = new int[scratch.vectorRows];
-    }
-    if (Variant.FIRST_COME) {
-      return takeFirstCome(limit, columns);
     }
     takenCount = 0;
     while (takenCount == 0 && isDue()) {
@@ -220,7 +157,7 @@ public final class Stamps implements Pending, AutoCloseable {
   /** Only between firings, when a fact that is marked as firing can only have been set aside. */
   public void putBack(int fact) {
     if (stamps.getInt(fact) == FIRING) {
-      enqueue(fact);
+      improved(fact);
     }
   }
 
@@ -270,7 +207,6 @@ public final class Stamps implements Pending, AutoCloseable {
   @Override
   public void close() {
     stamps.close();
-    arrivals.close();
     queue.close();
   }
 }

@@ -5,7 +5,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.accrete.base.world.Variant;
 import org.accrete.engine.partition.Generation;
 import org.accrete.engine.port.Decisions;
 import org.accrete.engine.port.Orders;
@@ -48,7 +47,6 @@ final class Conductor {
   private Generations generations;
   private Gather gather = Gather.NOTHING;
   private long waves;
-  private int round = Variant.BARRIER ? 1 : 0;
   private long effort = -1;
   private long effortNanos;
   private long usageNanos;
@@ -118,7 +116,6 @@ final class Conductor {
         generations.current(),
         generations.drained(),
         horizon.rank(),
-        round,
         snapshot,
         gather,
         chronicle.legacy(orders));
@@ -156,12 +153,6 @@ final class Conductor {
 
   private void watch(Report report, long nowNanos) {
     if (termination.observe(report.activity().idle(), report.activity().all())) {
-      if (Variant.BARRIER && report.load().pending() > 0) {
-        round++;
-        termination.observe(false, report.activity().all());
-        pacer.hurry(nowNanos);
-        return;
-      }
       phase = Phase.SEALING;
       pacer.hurry(nowNanos);
       return;
@@ -170,10 +161,6 @@ final class Conductor {
     horizon.observe(report.load().front(), nowNanos);
     if (horizon.binds() || termination.promising() || generations.promising()) {
       pacer.hurry(nowNanos);
-    }
-    if (Variant.BARRIER && !termination.promising() && !generations.promising()) {
-      // The end of a round should be noticed promptly, however old the stage is.
-      pacer.rest(nowNanos, report.activity().idle() ? 0 : generationNanos / 200);
     }
     if (report.load().effort() != effort || report.load().paused()) {
       effort = report.load().effort();

@@ -35,7 +35,6 @@ public sealed interface WaveMessage {
       int generation,
       int drained,
       long horizon,
-      int round,
       long snapshot,
       Gather gather,
       Map<NodeId, Report.Usage> legacy)

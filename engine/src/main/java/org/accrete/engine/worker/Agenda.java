@@ -6,7 +6,6 @@ import java.util.OptionalLong;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
 import org.accrete.base.columns.Type;
-import org.accrete.base.world.Variant;
 import org.accrete.engine.exchange.Outbox;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.pipeline.Blueprint;
@@ -79,7 +78,6 @@ final class Agenda {
   private final List<Origin> stores = new ArrayList<>();
   private final List<Stamps> lengths = new ArrayList<>();
   private int turn;
-  private int round;
   private @Nullable Firing firing;
   private long fired;
 
@@ -111,7 +109,6 @@ final class Agenda {
         stores.add(new Origin(number, started, new long[types.size()][vectorRows]));
         stores.getLast().settling =
             HubGauge.of(origin, types, vectorRows)
-                .filter(_ -> !Variant.EAGER_HUBS)
                 .map(gauge -> new Settling(gauge, partitions.size(), clock))
                 .orElse(null);
         if (Lengths.areIn(blueprint.plan(), fromStore.store())) {
@@ -141,20 +138,6 @@ final class Agenda {
   /** Moves the horizon of the stores that have one. */
   Front reach(long horizon) {
     return lengths.stream().map(each -> each.reach(horizon)).reduce(Front.NONE, Front::plus);
-  }
-
-  long later() {
-    return partitions.stream()
-        .flatMap(each -> each.origins().stream())
-        .mapToLong(Pending::later)
-        .sum();
-  }
-
-  void enterRound(int announced) {
-    if (announced > round) {
-      round = announced;
-      partitions.forEach(each -> each.origins().forEach(Pending::nextRound));
-    }
   }
 
   /** Facts fired in this epoch. */

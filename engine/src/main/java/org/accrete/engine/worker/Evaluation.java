@@ -274,12 +274,8 @@ final class Evaluation implements AutoCloseable {
     return rotation.hasBegun() ? Front.NONE : front;
   }
 
-  void enterRound(int round) {
-    agenda.enterRound(round);
-  }
-
   long pending() {
-    return agenda.pending() + agenda.later();
+    return agenda.pending();
   }
 
   /** Whether the worker has yet to fire as many facts as the rewind gave back to it. */

@@ -52,9 +52,6 @@ final class Reporter {
       return Report.NONE;
     }
     long nowNanos = around.scheduler().nanos();
-    if (!recovering && evaluation != null) {
-      evaluation.enterRound(wave.round());
-    }
     Activity activity =
         recovering || evaluation == null
             ? Activity.NONE

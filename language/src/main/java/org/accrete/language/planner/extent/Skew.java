@@ -11,7 +11,6 @@ import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.columns.Type;
-import org.accrete.base.world.Variant;
 import org.accrete.language.planner.Situation;
 
 /** Finds a relation's hubs in a sample of its rows. */
@@ -43,7 +42,7 @@ final class Skew {
 
   List<Long> hubs(List<Integer> key) {
     return hits(key).entrySet().stream()
-        .filter(each -> each.getValue() >= hubHits && !Variant.WHOLE_HUBS)
+        .filter(each -> each.getValue() >= hubHits)
         .map(Map.Entry::getKey)
         .toList();
   }
