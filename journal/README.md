@@ -13,7 +13,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [termination](termination.md) | Counting waves, and their model in Spin |
 | [recovery](recovery.md) | Rewinding, measured against re-deriving and restarting |
 | [hot loops](hot-loops.md) | Cache misses, the sent-cache, and what compilation costs a first query |
-| [spilling](spilling.md) | The memory budget, and mapped files beyond it |
+| [spilling](spilling.md) | The memory budget, and partitions that take turns beyond it |
 
 | the language | |
 | --- | --- |
