@@ -19,6 +19,10 @@ final class Fullness {
   /** Long enough for the leader to hear of it, and for whatever filled the disk to end. */
   private static final long LEAST_NANOS = 10 * SECOND;
 
+  /** The time doubles up to this while the disk keeps filling again, as spills can make it. */
+  private static final long MOST_NANOS = 8 * LEAST_NANOS;
+
+  private static final long RELAPSE_NANOS = 30 * SECOND;
   private static final double MARGIN = 1.25;
 
   private record Refusal(String reason, long bytes, long atNanos) {}
@@ -27,6 +31,8 @@ final class Fullness {
   private final Disk disk;
   private final AtomicReference<Optional<Refusal>> latest = new AtomicReference<>(Optional.empty());
   private long lookedNanos;
+  private long lastStayNanos;
+  private long relievedNanos;
 
   Fullness(Surroundings world, Disk disk) {
     this.world = world;
@@ -51,16 +57,23 @@ final class Fullness {
     Optional<Refusal> refusal = current();
     long now = world.nanos();
     if (refusal.isPresent()
-        && now - refusal.get().atNanos() >= LEAST_NANOS
+        && now - refusal.get().atNanos() >= stayNanos(refusal.get())
         && now - lookedNanos >= SECOND) {
       lookedNanos = now;
       long all = manifest.committed().values().stream().mapToLong(Fullness::bytes).sum();
       double share = (double) all * manifest.copies() / Math.max(1, manifest.hosts().size());
       double lacking = Math.max(0, MARGIN * share - bytes(local.olderThan(0)));
-      if (roomBytes() > lacking + refusal.get().bytes()) {
-        latest.compareAndSet(refusal, Optional.empty());
+      if (roomBytes() > lacking + refusal.get().bytes()
+          && latest.compareAndSet(refusal, Optional.empty())) {
+        lastStayNanos = stayNanos(refusal.get());
+        relievedNanos = now;
       }
     }
+  }
+
+  private long stayNanos(Refusal refusal) {
+    boolean relapse = refusal.atNanos() - relievedNanos < RELAPSE_NANOS;
+    return Math.clamp(relapse ? 2 * lastStayNanos : 0, LEAST_NANOS, MOST_NANOS);
   }
 
   private Optional<Refusal> current() {
