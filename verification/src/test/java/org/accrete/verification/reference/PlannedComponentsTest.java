@@ -49,6 +49,7 @@ class PlannedComponentsTest {
       List.of(
           OWN_IDS + BOTH_WAYS,
           SEEDS + BOTH_WAYS,
+          OWN_IDS + SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
           OWN_IDS + "cc(y, MARK(c, y)) :- cc(x, c), edge(x, y). cc(x, c) :- cc(y, c), edge(x, y).",
           SEEDS + "cc(y, MARK(y, c)) :- cc(x, c), " + EITHER_WAY + ".",
           SEEDS + "cc(y, MARK(c, x)) :- cc(x, c), " + EITHER_WAY + ", x != y.",
@@ -117,6 +118,7 @@ class PlannedComponentsTest {
         SEEDS + OVER_LINKS + "link(x, y) :- edge(x, y), x != y. link(y, x) :- link(x, y).",
         SEEDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", y != -1.",
         SEEDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", seed(y, _).",
+        SEEDS + "cc(y, min(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
         SEEDS + OVER_LINKS + ".input link"
       })
   void pathsTakeFewJoinsWhateverTheirIds(String rules) {

@@ -1,7 +1,9 @@
 package org.accrete.language.planner.components;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Binding;
@@ -13,24 +15,36 @@ import org.accrete.language.plan.Source;
 import org.accrete.language.plan.Step;
 import org.accrete.language.plan.Store;
 import org.accrete.language.plan.Table;
-import org.accrete.language.planner.Situation;
 import org.accrete.language.planner.clause.Clause;
+import org.accrete.language.planner.clause.Expressions;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.stage.StageBuilder;
+import org.accrete.language.planner.worklist.Worklist;
+import org.accrete.language.program.Operator;
 
 /** Lays out stores and pipelines for tables of two columns, over one fixed set of registers. */
-record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type labelType) {
+record Drawing(StageBuilder stage, Worklist worklist, Type vertexType, Type labelType) {
   static final int VERTEX = 0;
   static final int PARENT = 1;
   static final int LABEL = 2;
-  static final int TEST = 3;
-  private static final List<String> NAMES = List.of("vertex", "parent", "label", "test");
+  static final List<Integer> FIRST = List.of(0);
+  static final Route BY_VERTEX = new Route.Hashed(FIRST);
+  private static final int FOUND = 3;
+  private static final List<String> NAMES = List.of("vertex", "parent", "label", "found", "found");
+
+  /** Has the stage derive a table of the problem as the layout says. */
+  static void draw(Worklist worklist, Labelling problem, String name, Consumer<Drawing> layout) {
+    List<Type> types = problem.labels().types();
+    worklist.draw(
+        name,
+        stage -> layout.accept(new Drawing(stage, worklist, types.getFirst(), types.getLast())));
+  }
 
   /** Adds a store that is sealed, unless its table is there already. */
   int store(Shape shape, Store.Merge merge, Route route, List<Integer> key, long rows) {
     Optional<Seal> seal =
         Optional.of(new Seal(shape.name(), key, shape.role(), Optional.empty()))
-            .filter(_ -> !situation.sealed().containsKey(shape.name()));
+            .filter(_ -> !worklist.situation().sealed().containsKey(shape.name()));
     return stage.add(
         new Store(StageBuilder.shown(shape.name()), shape.types(), merge, route, List.of(), seal),
         (double) rows);
@@ -52,7 +66,7 @@ record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type la
   }
 
   void pipe(Source source, Step... steps) {
-    List<Type> registers = List.of(vertexType, vertexType, labelType, Type.NUMBER);
+    List<Type> registers = List.of(vertexType, vertexType, labelType, Type.NUMBER, Type.NUMBER);
     stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.of(steps)), NAMES);
   }
 
@@ -61,9 +75,30 @@ record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type la
     stage.scan(extent, bindings).forEach(source -> pipe(source, steps));
   }
 
+  /** Takes the labels of the vertices that are in neither of up to two tables placed alike. */
+  void pipeUnless(String labels, List<String> others, Step last) {
+    List<Step> steps = new ArrayList<>();
+    for (String other : others) {
+      Register found = new Register(FOUND + others.indexOf(other), Type.NUMBER);
+      steps.add(new Step.Exists(read(other), List.of(VERTEX), found.index()));
+      steps.add(new Step.Filter(Expressions.numeric(Operator.EQUAL, found, 0)));
+    }
+    steps.add(last);
+    pipe(extent(labels), into(VERTEX, LABEL), steps.toArray(Step[]::new));
+  }
+
+  /** The rows of a table that has been needed. */
+  Extent extent(String name) {
+    return worklist.known(name).orElseThrow();
+  }
+
+  List<Long> hubsOf(String sliced) {
+    return ((Route.Sliced) worklist.situation().table(sliced).route()).hubs();
+  }
+
   /** Makes a table one of the stage's inputs, and gives its id. */
-  long read(String name) {
-    Table table = situation.table(name);
+  private long read(String name) {
+    Table table = worklist.situation().table(name);
     stage.read(table, name);
     return table.id();
   }
@@ -83,7 +118,10 @@ record Drawing(StageBuilder stage, Situation situation, Type vertexType, Type la
         .toList();
   }
 
-  Register vertex(int register) {
-    return new Register(register, vertexType);
+  /** Compares two registers that hold vertices. */
+  Step keep(int left, Operator comparison, int right) {
+    return new Step.Filter(
+        Expressions.numeric(
+            comparison, new Register(left, vertexType), new Register(right, vertexType)));
   }
 }

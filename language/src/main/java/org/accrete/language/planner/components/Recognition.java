@@ -1,5 +1,6 @@
 package org.accrete.language.planner.components;
 
+import org.accrete.language.plan.Expression.Register;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -99,20 +100,48 @@ public record Recognition(Worklist worklist, Function<String, Optional<List<Clau
     } else if (propagation.passesLabelsUnchanged()) {
       components.define(labels, links.name(), Optional.of(merged(seeds, labels)));
     } else if (propagation.absorbed().size() == 1) {
-      // A component that has a seed at all absorbs the id of each of its vertices.
-      Definition seeded = part(labels, "seeded");
-      Definition own = part(labels, "own");
-      components.define(seeded, links.name(), Optional.of(merged(seeds, labels)));
-      components.define(own, links.name(), Optional.empty());
-      Clause ids = copy(own, labels);
-      Goal hasSeed = Goal.match(seeded.name(), ids.head().at(0));
-      worklist.define(
-          labels.with(
-              List.of(
-                  copy(seeded, labels), ids.with(ids.head(), Lists.plus(ids.body(), hasSeed)))));
+      hasUnbetteredIds(labels, links, seeds)
+          .ifPresent(has -> {
+            if (has) {
+              labelAbsorbing(labels, links, merged(seeds, labels));
+            } else {
+              components.define(labels, links.name(), Optional.of(merged(seeds, labels)));
+            }
+          });
     } else {
       worklist.define(labels);
     }
+  }
+
+  /** Whether a link's end lacks a seed as good as its id. If not, absorbing ids changes nothing. */
+  private Optional<Boolean> hasUnbetteredIds(Definition labels, Extent links, Extent seeds) {
+    Clause seed = Clause.copying(labels.name(), seeds.name(), labels.types());
+    Register vertex = seed.head().at(0);
+    Operator asGood =
+        labels.merge() == Merge.MIN ? Operator.LESS_OR_EQUAL : Operator.GREATER_OR_EQUAL;
+    Goal isAsGood = new Goal.Test(Expressions.numeric(asGood, seed.head().at(1), vertex));
+    Clause bettered =
+        seed.with(Atom.of(labels.name() + ".bettered", vertex), Lists.plus(seed.body(), isAsGood));
+    Goal isNot = Goal.absent(worklist.define(Definition.of(Merge.SET, List.of(bettered))), vertex);
+    Clause other =
+        seed.with(
+            Atom.of(labels.name() + ".unbettered", vertex),
+            List.of(Goal.match(links.name(), vertex), isNot));
+    return worklist
+        .need(worklist.define(Definition.of(Merge.SET, List.of(other))))
+        .map(ids -> ids.rows() > 0);
+  }
+
+  /** A component that has a seed at all absorbs the id of each of its vertices. */
+  private void labelAbsorbing(Definition labels, Extent links, String seeds) {
+    Definition seeded = part(labels, "seeded");
+    Definition own = part(labels, "own");
+    new Components(worklist).define(seeded, links.name(), Optional.of(seeds));
+    new Components(worklist).define(own, links.name(), Optional.empty());
+    Clause ids = copy(own, labels);
+    Goal hasSeed = Goal.match(seeded.name(), ids.head().at(0));
+    Clause absorbing = ids.with(ids.head(), Lists.plus(ids.body(), hasSeed));
+    worklist.define(labels.with(List.of(copy(seeded, labels), absorbing)));
   }
 
   private void labelThrough(Gates gates, Definition labels, Extent seeds) {
