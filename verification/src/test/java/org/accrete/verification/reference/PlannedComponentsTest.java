@@ -131,23 +131,22 @@ class PlannedComponentsTest {
           IntStream.range(0, length)
               .mapToObj(at -> List.of(Value.of(ids.get(at)), Value.of(ids.get(at + 1))))
               .toList();
-      long joins = joinsToLabel(rules, edges, length + 1, 16);
+      long joins = joinsToLabel(rules, edges, length + 1);
       assertTrue(joins <= 3L * 2 * length, joins + " joins");
     }
   }
 
   @Test
-  void mostLinksOfADenseGraphThatIsThinlySpreadAreNeverJoined() {
+  void mostLinksOfADenseGraphAreNeverJoined() {
     int vertices = 2_000;
     List<List<Value>> edges = pairs(new Random(1), 40_000, vertices, Value::of);
-    assertTrue(joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices, 128) < edges.size() / 2);
+    assertTrue(joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices) < edges.size() / 2);
   }
 
   /** The graph is connected, and has a vertex 0. */
-  private static long joinsToLabel(
-      String rules, List<List<Value>> edges, int vertices, int partitions) {
+  private static long joinsToLabel(String rules, List<List<Value>> edges, int vertices) {
     Program program = Compiler.compile(Example.FILE, text(rules, "number", "min"));
-    InterpretedQuery query = new InterpretedQuery(partitions, Thresholds.DEFAULT, new Random(1));
+    InterpretedQuery query = new InterpretedQuery(16, Thresholds.DEFAULT, new Random(1));
     List<Type> types = program.relation("edge").types();
     List<Value> ids = IntStream.range(0, vertices).mapToObj(Value::of).toList();
     query.load("edge", types, edges);

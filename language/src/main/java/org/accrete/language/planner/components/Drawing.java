@@ -27,10 +27,12 @@ record Drawing(StageBuilder stage, Worklist worklist, Type vertexType, Type labe
   static final int VERTEX = 0;
   static final int PARENT = 1;
   static final int LABEL = 2;
+  static final int GIANT = 3;
   static final List<Integer> FIRST = List.of(0);
   static final Route BY_VERTEX = new Route.Hashed(FIRST);
-  private static final int FOUND = 3;
-  private static final List<String> NAMES = List.of("vertex", "parent", "label", "found", "found");
+  private static final int FOUND = 4;
+  private static final List<String> NAMES =
+      List.of("vertex", "parent", "label", "giant", "found", "found");
 
   /** Has the stage derive a table of the problem as the layout says. */
   static void draw(Worklist worklist, Labelling problem, String name, Consumer<Drawing> layout) {
@@ -50,6 +52,20 @@ record Drawing(StageBuilder stage, Worklist worklist, Type vertexType, Type labe
         (double) rows);
   }
 
+  /** Adds a store in which rows wait, where they were made, to go more than one way. */
+  int passage(Shape shape) {
+    String name = StageBuilder.shown(shape.name());
+    return stage.add(
+        new Store(
+            name,
+            shape.types(),
+            Store.Merge.SET,
+            new Route.Anywhere(),
+            List.of(),
+            Optional.empty()),
+        0);
+  }
+
   /** What a store is to become. */
   record Shape(String name, List<Type> types, Seal.Role role) {
     Shape as(Seal.Role newRole) {
@@ -66,8 +82,13 @@ record Drawing(StageBuilder stage, Worklist worklist, Type vertexType, Type labe
   }
 
   void pipe(Source source, Step... steps) {
-    List<Type> registers = List.of(vertexType, vertexType, labelType, Type.NUMBER, Type.NUMBER);
-    stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.of(steps)), NAMES);
+    pipe(source, List.of(steps));
+  }
+
+  void pipe(Source source, List<Step> steps) {
+    List<Type> registers =
+        List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER);
+    stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.copyOf(steps)), NAMES);
   }
 
   /** Adds a pipeline for each of the relation's feeds. */
@@ -78,13 +99,19 @@ record Drawing(StageBuilder stage, Worklist worklist, Type vertexType, Type labe
   /** Takes the labels of the vertices that are in neither of up to two tables placed alike. */
   void pipeUnless(String labels, List<String> others, Step last) {
     List<Step> steps = new ArrayList<>();
-    for (String other : others) {
-      Register found = new Register(FOUND + others.indexOf(other), Type.NUMBER);
-      steps.add(new Step.Exists(read(other), List.of(VERTEX), found.index()));
-      steps.add(new Step.Filter(Expressions.numeric(Operator.EQUAL, found, 0)));
-    }
+    others.forEach(other -> steps.addAll(check(other, VERTEX, false, others.indexOf(other))));
     steps.add(last);
     pipe(extent(labels), into(VERTEX, LABEL), steps.toArray(Step[]::new));
+  }
+
+  /**
+   * Keeps the rows whose vertex a table has, or lacks. A pipeline's checks are numbered 0 and 1.
+   */
+  List<Step> check(String table, int vertex, boolean has, int number) {
+    Register found = new Register(FOUND + number, Type.NUMBER);
+    return List.of(
+        new Step.Exists(read(table), List.of(vertex), found.index()),
+        new Step.Filter(has ? found : Expressions.numeric(Operator.EQUAL, found, 0)));
   }
 
   /** The rows of a table that has been needed. */

@@ -22,7 +22,6 @@ import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.plan.Table;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
-import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
@@ -53,7 +52,7 @@ final class Forests {
 
   Forests(Worklist worklist, Labelling problem, Extent links) {
     this.worklist = worklist;
-    this.links = oneWay(links);
+    this.links = links.oneWay();
     String tables = links.tables().stream().map(Table::id).toList().toString();
     this.problem = problem.named(UUID.nameUUIDFromBytes(tables.getBytes(UTF_8)).toString());
     members = this.problem.name("members");
@@ -98,7 +97,7 @@ final class Forests {
             problem.labels().merge(),
             plotLinks(worklist),
             both),
-        steps.toArray(Step[]::new));
+        steps);
     drawing.pipe(new Source.Fired(memberStore, both), emit(parentStore, VERTEX, PARENT));
     drawing.pipe(new Source.Fired(parentStore, both), emit(parentStore, VERTEX, PARENT));
   }
@@ -133,16 +132,5 @@ final class Forests {
         emit(store, VERTEX, LABEL));
     loners.forEach(name ->
         drawing.pipe(drawing.extent(name), into(VERTEX, LABEL), emit(store, VERTEX, LABEL)));
-  }
-
-  /** Uniting has no direction, so of two feeds that mirror each other one is enough. */
-  private Extent oneWay(Extent symmetric) {
-    List<Feed> feeds = new ArrayList<>();
-    for (Feed feed : symmetric.feeds()) {
-      if (!feeds.contains(feed) && !feeds.contains(feed.select(List.of(1, 0)))) {
-        feeds.add(feed);
-      }
-    }
-    return new Extent(symmetric.name(), symmetric.types(), feeds, worklist.situation());
   }
 }

@@ -17,9 +17,10 @@ import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /**
- * Finds most of a small world's largest component by following only two links from each vertex, to
- * its least and its greatest neighbour, out from a vertex of high degree. The other links among the
- * vertices so reached cannot change a label, and are never read.
+ * Finds most of a small world's largest component by following only two links from each vertex, out
+ * from a vertex of high degree: to its least successor and its greatest predecessor. Those are the
+ * only index. The other links among the vertices so reached cannot change a label, so all that is
+ * left is to find the {@link Strays}.
  */
 final class Giant {
   /** A graph is likely a small world if it has this many links to a vertex... */
@@ -41,7 +42,7 @@ final class Giant {
   private final Labelling problem;
   private final Extent links;
   private final Expression pivot;
-  private final String least;
+  private final List<String> neighbours;
   private final String reached;
 
   private Giant(Worklist worklist, Labelling problem, Extent links, Expression.Constant pivot) {
@@ -50,8 +51,10 @@ final class Giant {
     this.pivot = pivot;
     // Links that were lost and derived again may show another pivot, and so another giant.
     this.problem = problem.named(Long.toHexString(pivot.bits()));
-    least = defineNeighbour(Merge.MIN);
-    reached = defineReached(List.of(least, defineNeighbour(Merge.MAX)));
+    Extent forth = links.oneWay();
+    neighbours =
+        List.of(defineNeighbour(forth, Merge.MIN), defineNeighbour(forth.mirrored(), Merge.MAX));
+    reached = defineReached();
   }
 
   static Optional<Giant> suspected(Worklist worklist, Labelling problem, Extent links) {
@@ -63,11 +66,8 @@ final class Giant {
         : Optional.empty();
   }
 
-  /** Empty until the search has run. The index is built first, to pick the neighbours from. */
+  /** Empty until the search has run. */
   Optional<Boolean> isLarge() {
-    if (!worklist.needIndex(links, List.of(0))) {
-      return Optional.empty();
-    }
     return worklist
         .need(reached)
         .map(giant -> giant.rows() * WORTHWHILE > links.distinct(List.of(0)));
@@ -80,14 +80,15 @@ final class Giant {
     Register label = problem.label();
     Goal isPivot = new Goal.Define(giant, pivot);
     String seeds = problem.name("seeds_left");
+    String missed = defineMissed();
     Labelling rest =
         problem.smaller(
             worklist,
-            linksLeft(),
+            new Strays(worklist, problem, links, reached, missed, pivot).define(),
             List.of(
                 problem.seedsIn(Atom.of(reached, vertex), Atom.of(seeds, giant, label), isPivot),
                 problem.seedsWhere(
-                    least, Atom.of(seeds, vertex, label), Goal.absent(reached, vertex))));
+                    missed, Atom.of(seeds, vertex, label), Goal.absent(reached, vertex))));
     Clause labelling =
         problem.clause(
             Atom.of(problem.name("giant_label"), label),
@@ -105,15 +106,16 @@ final class Giant {
   }
 
   /** An index of one link from each vertex, which is kept if the links' other indexes are. */
-  private String defineNeighbour(Merge merge) {
+  private String defineNeighbour(Extent directed, Merge merge) {
+    worklist.give(directed);
     String purpose = merge.name().toLowerCase(Locale.ROOT) + "_neighbour";
-    String name = links.isShared() ? links.identity() + "." + purpose : problem.name(purpose);
+    String name = links.isShared() ? directed.identity() + "." + purpose : problem.name(purpose);
     Definition neighbour =
-        Definition.of(merge, List.of(Clause.copying(name, links.name(), links.types())));
+        Definition.of(merge, List.of(Clause.copying(name, directed.name(), links.types())));
     return worklist.define(links.isShared() ? neighbour.kept(links.sources()) : neighbour);
   }
 
-  private String defineReached(List<String> neighbours) {
+  private String defineReached() {
     Register from = problem.vertex("from");
     Register to = problem.vertex("to");
     Register hops = problem.number("hops");
@@ -139,23 +141,14 @@ final class Giant {
     return worklist.define(Definition.of(Merge.MIN, List.of(start, step)));
   }
 
-  private List<Clause> linksLeft() {
-    Register from = problem.vertex("from");
-    Register to = problem.vertex("to");
-    Register giant = problem.vertex("giant");
-    Clause missed =
-        problem.clause(
-            Atom.of(problem.name("missed"), from),
-            Goal.match(least, from),
-            Goal.absent(reached, from));
-    Goal outside = Goal.match(worklist.define(Definition.of(Merge.SET, List.of(missed))), from);
-    Goal link = Goal.match(problem.links(), from, to);
-    Goal intoGiant = Goal.match(reached, to);
-    Goal isPivot = new Goal.Define(giant, pivot);
-    String left = problem.name("links_left");
-    return List.of(
-        problem.clause(Atom.of(left, from, to), outside, link, Goal.absent(reached, to)),
-        problem.clause(Atom.of(left, from, giant), outside, link, intoGiant, isPivot),
-        problem.clause(Atom.of(left, giant, from), outside, link, intoGiant, isPivot));
+  private String defineMissed() {
+    Register vertex = problem.vertex("vertex");
+    Atom head = Atom.of(problem.name("missed"), vertex);
+    List<Clause> clauses =
+        neighbours.stream()
+            .map(each ->
+                problem.clause(head, Goal.match(each, vertex), Goal.absent(reached, vertex)))
+            .toList();
+    return worklist.define(Definition.of(Merge.SET, clauses));
   }
 }

@@ -120,14 +120,11 @@ record Labelling(
   }
 
   /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
-  Labelling smaller(Worklist worklist, List<Clause> newLinks, List<Clause> newSeeds) {
+  Labelling smaller(Worklist worklist, String newLinks, List<Clause> newSeeds) {
     Definition seeded = Definition.of(labels.merge(), newSeeds);
     Definition shell =
         new Definition(
             name("reduced"), seeded.types(), labels.merge(), new Definition.Free(), List.of());
-    return new Labelling(
-        shell,
-        worklist.define(Definition.of(Merge.SET, newLinks)),
-        Optional.of(worklist.define(seeded)));
+    return new Labelling(shell, newLinks, Optional.of(worklist.define(seeded)));
   }
 }

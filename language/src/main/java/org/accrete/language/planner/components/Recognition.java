@@ -1,12 +1,12 @@
 package org.accrete.language.planner.components;
 
-import org.accrete.language.plan.Expression.Register;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.Store.Merge;

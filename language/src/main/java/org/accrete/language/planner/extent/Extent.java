@@ -3,6 +3,7 @@ package org.accrete.language.planner.extent;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -69,6 +70,23 @@ public final class Extent {
       combinations *= distinct.computeIfAbsent(column, sketches::distinct);
     }
     return Math.max(1, Math.min((double) rows(), combinations));
+  }
+
+  /** Of a symmetric relation of two columns: all but the feeds that only mirror others. */
+  public Extent oneWay() {
+    List<Feed> kept = new ArrayList<>();
+    for (Feed feed : feeds) {
+      if (!kept.contains(feed) && !kept.contains(feed.select(List.of(1, 0)))) {
+        kept.add(feed);
+      }
+    }
+    return new Extent(name + ".one_way", types, kept, situation);
+  }
+
+  /** Of a relation of two columns: the same with those swapped. */
+  public Extent mirrored() {
+    List<Feed> swapped = feeds.stream().map(feed -> feed.select(List.of(1, 0))).toList();
+    return new Extent(name + ".mirrored", types, swapped, situation);
   }
 
   /** True if two columns have the same values, and perhaps if they have nearly the same. */

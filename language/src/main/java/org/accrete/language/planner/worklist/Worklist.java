@@ -15,7 +15,6 @@ import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.accrete.language.plan.Reduction;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
@@ -23,7 +22,6 @@ import org.accrete.language.plan.Table;
 import org.accrete.language.planner.Situation;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
-import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.planner.extent.Index;
@@ -132,20 +130,6 @@ public final class Worklist {
   /** Needs every one of them, so that what is missing for any is derived side by side. */
   public boolean needAll(Collection<String> names) {
     return names.stream().map(this::need).filter(Optional::isEmpty).toList().isEmpty();
-  }
-
-  /** Whether the relation can be probed by the key; if not, the stage builds an index for that. */
-  public boolean needIndex(Extent extent, List<Integer> key) {
-    List<Integer> columns = Lists.upTo(extent.types().size());
-    Index index =
-        Stream.concat(
-                indexes.available(extent).stream(),
-                indexes.conceivable(extent, columns, key, List.of()).stream())
-            .filter(each -> each.key().equals(key) && each.columns().containsAll(columns))
-            .findFirst()
-            .orElseThrow();
-    indexes.request(index);
-    return index.isBuilt();
   }
 
   /** The rows of a relation that has been needed, and was finished. */
