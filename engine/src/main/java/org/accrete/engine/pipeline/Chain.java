@@ -9,7 +9,6 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
-import org.accrete.base.table.TableFile;
 import org.accrete.engine.exchange.Outbox;
 import org.accrete.engine.expression.Evaluator;
 import org.accrete.language.plan.Binding;
@@ -208,9 +207,7 @@ public final class Chain {
     long[] result = vector.register(step.register());
     return (site, _) -> {
       search.run(site);
-      for (int row = 0; row < vector.rows; row++) {
-        result[row] = search.groups[row] == TableFile.ABSENT ? 0 : 1;
-      }
+      search.markFound(result);
       return false;
     };
   }

@@ -39,6 +39,9 @@ final class TableSearch {
   /** About how many keys have been missing, less a penalty for those that were there. */
   private long misses;
 
+  /** How many rows passed the sieve in the last run, or -1 if none was used. */
+  private int sifted;
+
   TableSearch(long table, List<Integer> keyRegisters, List<Type> registerTypes, Vector vector) {
     this.table = table;
     this.vector = vector;
@@ -55,6 +58,7 @@ final class TableSearch {
   /** Fills {@link #groups}, and returns the file that they are in. */
   @Nullable TableFile run(Site site) {
     TableFile file = site.index(table);
+    sifted = -1;
     if (file == null) {
       Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
     } else if (keys.length == 1 && comesInRuns(keys[0], vector.rows)) {
@@ -72,6 +76,20 @@ final class TableSearch {
     return file;
   }
 
+  /** After a run: sets 1 for each row whose key was found, and 0 for the others. */
+  void markFound(long[] outcomes) {
+    if (sifted < 0) {
+      for (int row = 0; row < vector.rows; row++) {
+        outcomes[row] = ~(long) groups[row] >>> 63;
+      }
+      return;
+    }
+    Arrays.fill(outcomes, 0, vector.rows, 0);
+    for (int i = 0; i < sifted; i++) {
+      outcomes[chosen[i]] = ~(long) chosenGroups[i] >>> 63;
+    }
+  }
+
   private boolean isWorthSifting(TableFile file) {
     return keys.length == 1
         && file.groups() > 0
@@ -83,6 +101,7 @@ final class TableSearch {
     int passed = sieve.pass(keys[0], vector.rows, chosen);
     Selection.gather(keys[0], chosen, passed, chosenKeys[0]);
     findChosen(file, passed);
+    sifted = passed;
     Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
     for (int i = 0; i < passed; i++) {
       groups[chosen[i]] = chosenGroups[i];

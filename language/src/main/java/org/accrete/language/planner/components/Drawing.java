@@ -1,6 +1,5 @@
 package org.accrete.language.planner.components;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -82,13 +81,9 @@ record Drawing(StageBuilder stage, Worklist worklist, Type vertexType, Type labe
   }
 
   void pipe(Source source, Step... steps) {
-    pipe(source, List.of(steps));
-  }
-
-  void pipe(Source source, List<Step> steps) {
     List<Type> registers =
         List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER);
-    stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.copyOf(steps)), NAMES);
+    stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.of(steps)), NAMES);
   }
 
   /** Adds a pipeline for each of the relation's feeds. */
@@ -96,22 +91,21 @@ record Drawing(StageBuilder stage, Worklist worklist, Type vertexType, Type labe
     stage.scan(extent, bindings).forEach(source -> pipe(source, steps));
   }
 
-  /** Takes the labels of the vertices that are in neither of up to two tables placed alike. */
-  void pipeUnless(String labels, List<String> others, Step last) {
-    List<Step> steps = new ArrayList<>();
-    others.forEach(other -> steps.addAll(check(other, VERTEX, false, others.indexOf(other))));
-    steps.add(last);
-    pipe(extent(labels), into(VERTEX, LABEL), steps.toArray(Step[]::new));
+  /** Looks for a vertex in a table. A pipeline has room for two outcomes, numbered 0 and 1. */
+  Step find(String table, int vertex, int outcome) {
+    return new Step.Exists(read(table), List.of(vertex), found(outcome).index());
   }
 
-  /**
-   * Keeps the rows whose vertex a table has, or lacks. A pipeline's checks are numbered 0 and 1.
-   */
-  List<Step> check(String table, int vertex, boolean has, int number) {
-    Register found = new Register(FOUND + number, Type.NUMBER);
-    return List.of(
-        new Step.Exists(read(table), List.of(vertex), found.index()),
-        new Step.Filter(has ? found : Expressions.numeric(Operator.EQUAL, found, 0)));
+  static Register found(int outcome) {
+    return new Register(FOUND + outcome, Type.NUMBER);
+  }
+
+  static Step ifFound(int outcome) {
+    return new Step.Filter(found(outcome));
+  }
+
+  static Step unlessFound(int outcome) {
+    return new Step.Filter(Expressions.numeric(Operator.EQUAL, found(outcome), 0));
   }
 
   /** The rows of a table that has been needed. */

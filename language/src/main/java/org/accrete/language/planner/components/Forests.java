@@ -97,7 +97,7 @@ final class Forests {
             problem.labels().merge(),
             plotLinks(worklist),
             both),
-        steps);
+        steps.toArray(Step[]::new));
     drawing.pipe(new Source.Fired(memberStore, both), emit(parentStore, VERTEX, PARENT));
     drawing.pipe(new Source.Fired(parentStore, both), emit(parentStore, VERTEX, PARENT));
   }

@@ -6,7 +6,10 @@ import static org.accrete.language.planner.components.Drawing.GIANT;
 import static org.accrete.language.planner.components.Drawing.PARENT;
 import static org.accrete.language.planner.components.Drawing.VERTEX;
 import static org.accrete.language.planner.components.Drawing.emit;
+import static org.accrete.language.planner.components.Drawing.found;
+import static org.accrete.language.planner.components.Drawing.ifFound;
 import static org.accrete.language.planner.components.Drawing.into;
+import static org.accrete.language.planner.components.Drawing.unlessFound;
 
 import java.util.List;
 import java.util.Optional;
@@ -21,10 +24,11 @@ import org.accrete.language.plan.Store.Merge;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
+import org.accrete.language.planner.clause.Expressions;
 import org.accrete.language.planner.clause.Goal;
-import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.worklist.Worklist;
+import org.accrete.language.program.Operator;
 
 /**
  * The links with an end that the search for a {@link Giant} missed, with the pivot in the place of
@@ -82,17 +86,25 @@ record Strays(
     int store = drawing.store(drawing.links(strays), Merge.COLLECT, BY_VERTEX, FIRST, rows);
     int touching = drawing.passage(drawing.links(problem.name("touching")));
     List<Binding> ends = into(VERTEX, PARENT);
-    Step pass = emit(touching, VERTEX, PARENT);
-    for (Source source : drawing.stage().scan(links, ends)) {
-      drawing.pipe(source, Lists.plus(drawing.check(copies, VERTEX, true, 0), pass));
-    }
-    Source fired = new Source.Fired(touching, ends);
+    Step findFrom = drawing.find(copies, VERTEX, 0);
+    Step findTo = drawing.find(copies, PARENT, 1);
     drawing.pipe(
-        fired, Lists.plus(drawing.check(copies, PARENT, true, 0), emit(store, VERTEX, PARENT)));
-    List<Step> toGiant =
-        List.of(
-            new Step.Compute(GIANT, pivot), emit(store, VERTEX, GIANT), emit(store, GIANT, VERTEX));
-    drawing.pipe(fired, Lists.concat(drawing.check(copies, PARENT, false, 0), toGiant));
+        links.oneWay(),
+        ends,
+        findFrom,
+        findTo,
+        new Step.Filter(Expressions.numeric(Operator.BIT_OR, found(0), found(1))),
+        emit(touching, VERTEX, PARENT),
+        emit(touching, PARENT, VERTEX));
+    Source fired = new Source.Fired(touching, ends);
+    drawing.pipe(fired, findFrom, findTo, ifFound(0), ifFound(1), emit(store, VERTEX, PARENT));
+    drawing.pipe(
+        fired,
+        findTo,
+        unlessFound(1),
+        new Step.Compute(GIANT, pivot),
+        emit(store, VERTEX, GIANT),
+        emit(store, GIANT, VERTEX));
   }
 
   private void lookUp(String strays) {

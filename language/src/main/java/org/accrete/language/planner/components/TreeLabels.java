@@ -7,6 +7,7 @@ import static org.accrete.language.planner.components.Drawing.PARENT;
 import static org.accrete.language.planner.components.Drawing.VERTEX;
 import static org.accrete.language.planner.components.Drawing.emit;
 import static org.accrete.language.planner.components.Drawing.into;
+import static org.accrete.language.planner.components.Drawing.unlessFound;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -92,9 +93,17 @@ record TreeLabels(
     long rows = drawing.extent(parents).rows();
     int store = drawing.store(drawing.labels(labels), Merge.SET, route, FIRST, rows);
     Step take = emit(store, VERTEX, LABEL);
-    drawing.pipeUnless(best, List.of(parents), take);
+    Step findParent = drawing.find(parents, VERTEX, 0);
+    drawing.pipe(drawing.extent(best), into(VERTEX, LABEL), findParent, unlessFound(0), take);
     if (problem.seeds().isEmpty()) {
-      drawing.pipeUnless(trees, List.of(parents, best), take);
+      drawing.pipe(
+          drawing.extent(trees),
+          into(VERTEX, LABEL),
+          findParent,
+          unlessFound(0),
+          drawing.find(best, VERTEX, 1),
+          unlessFound(1),
+          take);
     }
     drawing.pipe(
         new Source.Fired(store, into(PARENT, LABEL)),
