@@ -22,7 +22,7 @@ with. Those figures are not our own.
 An index build, a stratum and each phase of an aggregate are the same thing to the engine: stores,
 pipelines, a fixpoint, a seal. So there is one recovery path and one file format, and the planner can plan
 each stage when the sizes before it are known. It turned out to matter more than expected: components by
-contraction ([components.md](components.md)) needed one new kind of store and no other change here. The price
+contraction ([components.md](components.md)) needed one new kind of store and one new source, and no change to recovery. The price
 is a commit and a seal for each stage, 10 to 20 ms, and independent strata overlap only if the planner
 puts them in one stage.
 

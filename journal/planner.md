@@ -17,8 +17,8 @@ Planning the whole query in advance was not built: it would have needed estimate
 a second mechanism for lost tables.
 
 The price is that a table's name must determine its contents. Three kinds of table did not, and
-have a version in the names of what is made from them: a giant component (its pivot), cells (their
-table's id) and a clause's prefix (its goals).
+have a version in the names of what is made from them: a giant component (its pivot), trees (the ids of
+the tables that they came from) and a clause's prefix (its goals).
 
 ## What saves stages
 - A relation that only selects, reorders and unites columns is a view. Its indexes are built from
