@@ -10,8 +10,8 @@ import org.accrete.language.planner.worklist.Worklist;
  * Plans the propagation of labels over symmetric links as the search for connected components that
  * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
  * wide, and on a path with rising labels is quadratic. So a large graph is united into {@link
- * Forests}, after setting its {@link Giant} component aside where that pays: where its
- * index will serve later queries, or uniting would gain little.
+ * Forests}, after setting its {@link Giant} component aside where that pays: where its index will
+ * serve later queries, or uniting would gain little.
  */
 final class Components {
   private static final double VERTICES_PER_LINK_IN_A_PLOT = 4;

@@ -43,6 +43,7 @@ final class Giant {
   private final Extent links;
   private final Expression pivot;
   private final List<String> neighbours;
+  private final String vertices;
   private final String reached;
 
   private Giant(Worklist worklist, Labelling problem, Extent links, Expression.Constant pivot) {
@@ -54,6 +55,7 @@ final class Giant {
     Extent forth = links.oneWay();
     neighbours =
         List.of(defineNeighbour(forth, Merge.MIN), defineNeighbour(forth.mirrored(), Merge.MAX));
+    vertices = defineVertices();
     reached = defineReached();
   }
 
@@ -68,9 +70,9 @@ final class Giant {
 
   /** Empty until the search has run. */
   Optional<Boolean> isLarge() {
-    return worklist
-        .need(reached)
-        .map(giant -> giant.rows() * WORTHWHILE > links.distinct(List.of(0)));
+    return worklist.needAll(List.of(vertices, reached))
+        ? Optional.of(rows(reached) * WORTHWHILE > rows(vertices))
+        : Optional.empty();
   }
 
   /** Defines the labels in terms of those of a graph in which the pivot stands for the giant. */
@@ -80,11 +82,17 @@ final class Giant {
     Register label = problem.label();
     Goal isPivot = new Goal.Define(giant, pivot);
     String seeds = problem.name("seeds_left");
-    String missed = defineMissed();
+    Clause missing =
+        problem.clause(
+            Atom.of(problem.name("missed"), vertex),
+            Goal.match(vertices, vertex),
+            Goal.absent(reached, vertex));
+    String missed = worklist.define(Definition.of(Merge.SET, List.of(missing)));
+    Strays strays = new Strays(worklist, problem, links, reached, missing, pivot);
     Labelling rest =
         problem.smaller(
             worklist,
-            new Strays(worklist, problem, links, reached, missed, pivot).define(),
+            strays.define(rows(vertices) - rows(reached)),
             List.of(
                 problem.seedsIn(Atom.of(reached, vertex), Atom.of(seeds, giant, label), isPivot),
                 problem.seedsWhere(
@@ -105,14 +113,11 @@ final class Giant {
     return rest;
   }
 
-  /** An index of one link from each vertex, which is kept if the links' other indexes are. */
   private String defineNeighbour(Extent directed, Merge merge) {
     worklist.give(directed);
-    String purpose = merge.name().toLowerCase(Locale.ROOT) + "_neighbour";
-    String name = links.isShared() ? directed.identity() + "." + purpose : problem.name(purpose);
-    Definition neighbour =
-        Definition.of(merge, List.of(Clause.copying(name, directed.name(), links.types())));
-    return worklist.define(links.isShared() ? neighbour.kept(links.sources()) : neighbour);
+    String name = indexName(directed, merge.name().toLowerCase(Locale.ROOT) + "_neighbour");
+    return defineIndex(
+        Definition.of(merge, List.of(Clause.copying(name, directed.name(), links.types()))));
   }
 
   private String defineReached() {
@@ -141,14 +146,24 @@ final class Giant {
     return worklist.define(Definition.of(Merge.MIN, List.of(start, step)));
   }
 
-  private String defineMissed() {
+  private String defineVertices() {
     Register vertex = problem.vertex("vertex");
-    Atom head = Atom.of(problem.name("missed"), vertex);
+    Atom head = Atom.of(indexName(links, "vertices"), vertex);
     List<Clause> clauses =
-        neighbours.stream()
-            .map(each ->
-                problem.clause(head, Goal.match(each, vertex), Goal.absent(reached, vertex)))
-            .toList();
-    return worklist.define(Definition.of(Merge.SET, clauses));
+        neighbours.stream().map(each -> problem.clause(head, Goal.match(each, vertex))).toList();
+    return defineIndex(Definition.of(Merge.SET, clauses));
+  }
+
+  private String indexName(Extent indexed, String purpose) {
+    return links.isShared() ? indexed.identity() + "." + purpose : problem.name(purpose);
+  }
+
+  /** It is kept if the links' other indexes would be. */
+  private String defineIndex(Definition index) {
+    return worklist.define(links.isShared() ? index.kept(links.sources()) : index.stored());
+  }
+
+  private long rows(String relation) {
+    return worklist.known(relation).orElseThrow().rows();
   }
 }

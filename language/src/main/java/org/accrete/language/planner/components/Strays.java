@@ -34,44 +34,35 @@ import org.accrete.language.program.Operator;
  * The links with an end that the search for a {@link Giant} missed, with the pivot in the place of
  * any end that it reached. If few vertices were missed, every partition is told them and scans its
  * links, which takes nanoseconds each. Only otherwise are the links indexed.
+ *
+ * @param missing derives the vertices that were missed
  */
 record Strays(
     Worklist worklist,
     Labelling problem,
     Extent links,
     String reached,
-    String missed,
+    Clause missing,
     Expression pivot) {
   /** Telling a partition of a vertex costs about as much as scanning this many links. */
   private static final int LINKS_PER_COPY = 32;
 
   /** Returns the name of the relation, which is symmetric. */
-  String define() {
+  String define(long missed) {
     String strays = problem.name("strays");
-    worklist.defineLater(
-        strays,
-        () ->
-            worklist
-                .need(missed)
-                .ifPresent(vertices -> {
-                  if (vertices.rows() > 0 && areFew(vertices)) {
-                    scan(strays);
-                  } else {
-                    lookUp(strays);
-                  }
-                }));
-    return strays;
-  }
-
-  private boolean areFew(Extent vertices) {
     long affordable =
         Math.max(links.rows() / LINKS_PER_COPY, worklist.situation().thresholds().copiedRows());
-    return vertices.rows() * worklist.situation().partitions() <= affordable;
+    if (missed > 0 && missed * worklist.situation().partitions() <= affordable) {
+      worklist.defineLater(strays, () -> scan(strays));
+    } else {
+      lookUp(strays);
+    }
+    return strays;
   }
 
   private void scan(String strays) {
     String copies = problem.name("missed_everywhere");
-    Clause copy = Clause.copying(copies, missed, links.types().subList(0, 1));
+    Clause copy = missing.deriving(copies, missing.head().variables());
     Definition.Form everywhere =
         new Definition.Keyed(new Seal.Working(), 1, new Route.Everywhere(), Optional.empty());
     if (worklist
@@ -82,7 +73,7 @@ record Strays(
   }
 
   private void scan(Drawing drawing, String strays, String copies) {
-    long rows = drawing.extent(missed).rows();
+    long rows = drawing.extent(copies).rows();
     int store = drawing.store(drawing.links(strays), Merge.COLLECT, BY_VERTEX, FIRST, rows);
     int touching = drawing.passage(drawing.links(problem.name("touching")));
     List<Binding> ends = into(VERTEX, PARENT);
@@ -111,7 +102,7 @@ record Strays(
     Register from = problem.vertex("from");
     Register to = problem.vertex("to");
     Register giant = problem.vertex("giant");
-    Goal outside = Goal.match(missed, from);
+    Goal outside = Goal.match(missing.head().relation(), from);
     Goal link = Goal.match(problem.links(), from, to);
     Goal intoGiant = Goal.match(reached, to);
     Goal isPivot = new Goal.Define(giant, pivot);
