@@ -27,8 +27,15 @@ public final class Client {
   /** Longer than an election and a recovery together. */
   public static final Duration USUAL_PATIENCE = Duration.ofSeconds(20);
 
-  /** How long a node may hold a question about a running query. It answers at once at the end. */
-  private static final Duration POLL = Duration.ofMillis(500);
+  /**
+   * How long a node may hold a question about a running query; it answers at once at the end. The
+   * first are short, or a silent node would keep a young query's answer waiting longer than the
+   * cluster does.
+   */
+  private static final Duration FIRST_POLL = Duration.ofMillis(120);
+
+  private static final Duration LONGEST_POLL = Duration.ofMillis(500);
+  private static final int AGE_PER_POLL = 32;
 
   private final Connection connection;
 
@@ -101,9 +108,16 @@ public final class Client {
 
   /** Returns when the query has ended, and until then shows the watcher how it is doing. */
   public QueryStatus await(String query, Consumer<QueryStatus> watcher) {
-    Request poll = Request.get(path(query) + "?wait=" + POLL.toMillis() / 1000.0).heldFor(POLL);
+    long startNanos = System.nanoTime();
     int turn = 0;
     for (long polls = 0; ; polls++) {
+      Duration hold =
+          Duration.ofNanos(
+              Math.clamp(
+                  (System.nanoTime() - startNanos) / AGE_PER_POLL,
+                  FIRST_POLL.toNanos(),
+                  LONGEST_POLL.toNanos()));
+      Request poll = Request.get(path(query) + "?wait=" + hold.toMillis() / 1000.0).heldFor(hold);
       QueryStatus status = connection.call(poll, QueryStatus.class, turn);
       if (status.state().ended()) {
         return status;

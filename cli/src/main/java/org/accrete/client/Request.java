@@ -44,9 +44,9 @@ public record Request(
     return of("POST", path, "application/octet-stream", body);
   }
 
-  /** For a request that the node holds back on purpose. */
+  /** For a request that the node holds back on purpose. It is late by twice that time. */
   Request heldFor(Duration time) {
-    return new Request(method, target, contentType, body, expected.plus(time), costly);
+    return new Request(method, target, contentType, body, time.multipliedBy(2), costly);
   }
 
   Request asCostly() {

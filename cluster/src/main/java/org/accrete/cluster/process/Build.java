@@ -21,8 +21,7 @@ public final class Build {
   /** The same wherever and whenever the same classes were packed. */
   public static String current() throws IOException {
     long sum = 0;
-    for (String entry :
-        Pattern.compile(File.pathSeparator).split(System.getProperty("java.class.path"))) {
+    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
       if (NODE_JAR.matcher(String.valueOf(Path.of(entry).getFileName())).matches()) {
         try (ZipFile jar = new ZipFile(entry)) {
           sum +=

@@ -1,0 +1,77 @@
+package org.accrete.engine.checkpoint;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.accrete.base.columns.ByteSink;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.memory.NativeMemory;
+import org.accrete.base.world.NodeId;
+import org.accrete.engine.checkpoint.CheckpointMessage.Missing;
+import org.accrete.engine.checkpoint.CheckpointMessage.Piece;
+import org.accrete.engine.checkpoint.CheckpointMessage.Reminder;
+import org.accrete.engine.partition.Partition;
+import org.accrete.engine.pipeline.Blueprint;
+import org.accrete.engine.store.Scratch;
+import org.accrete.language.plan.StagePlan;
+import org.junit.jupiter.api.Test;
+
+/** A cut of one piece has been sent, and its follower has said nothing for half a minute. */
+class StreamerTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final NodeId FOLLOWER = new NodeId("follower:1");
+
+  private final List<CheckpointMessage> sent = new ArrayList<>();
+  private final Streamer streamer;
+  private long nowNanos;
+
+  StreamerTest() {
+    Symbols symbols = new Symbols();
+    Blueprint empty = new Blueprint(new StagePlan("empty", List.of(), List.of(), List.of()));
+    Partition partition =
+        new Partition(0, empty, Map.of(), new Scratch(new NativeMemory(), symbols, 16), symbols);
+    partition.drained(1);
+    streamer = new Streamer(1, partition, 1024, nowNanos, (_, message) -> sent.add(message));
+    streamer.follow(1, List.of(FOLLOWER));
+    pass(30);
+  }
+
+  @Test
+  void aFollowerThatWasOnlySlowGetsThePieceOnce() {
+    answerReminders(1);
+    int messages = sent.size();
+    pass(30);
+
+    assertEquals(1, sentOf(Piece.class).size());
+    assertEquals(messages, sent.size());
+  }
+
+  @Test
+  void aLostPieceIsRepeatedOnceHoweverManyRemindersHadQueuedUp() {
+    answerReminders(0);
+    assertEquals(2, sentOf(Piece.class).size());
+
+    pass(3);
+    answerReminders(0);
+    assertEquals(3, sentOf(Piece.class).size());
+  }
+
+  private void answerReminders(int stored) {
+    for (Reminder reminder : sentOf(Reminder.class)) {
+      streamer.receive(FOLLOWER, new Missing(reminder.stream(), stored, reminder), nowNanos);
+    }
+  }
+
+  private <T> List<T> sentOf(Class<T> type) {
+    return sent.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private void pass(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      nowNanos += SECOND;
+      streamer.step(new ByteSink(), nowNanos);
+    }
+  }
+}
