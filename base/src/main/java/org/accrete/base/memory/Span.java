@@ -33,6 +33,12 @@ public final class Span implements AutoCloseable {
     return Native.getInt(address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES);
   }
 
+  /** The int at {@code index} in the low half, and the next in the high half. */
+  public long getTwoInts(int index) {
+    return Native.getLong(
+        address + (long) Objects.checkIndex(index, 2 * longs - 1) * Integer.BYTES);
+  }
+
   public void setInt(int index, int value) {
     Native.putInt(address + (long) Objects.checkIndex(index, 2 * longs) * Integer.BYTES, value);
   }

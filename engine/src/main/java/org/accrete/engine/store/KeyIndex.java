@@ -111,23 +111,32 @@ final class KeyIndex implements AutoCloseable {
     touched = sum;
   }
 
-  /** Looks at a key's first three slots. With no likely row there, it gives row 0 and a doubt. */
+  /**
+   * Looks at a key's first four slots. With no likely row there, it gives row 0 and a doubt.
+   *
+   * <p>Without the key's spare bits, a slot that shared them is a row's number plus one and any
+   * other is larger, so the least of the four is the one. The sign bit is flipped to compare them
+   * unsigned.
+   */
   private int pickLikely(long[] hashes, int count, int[] likely, long[] doubts) {
     int any = 0;
     for (int i = 0; i < count; i++) {
       int hash = (int) hashes[i];
-      int entry = Math.max(ifTagged(hash, 0), Math.max(ifTagged(hash, 1), ifTagged(hash, 2)));
-      likely[i] = Math.max(0, entry - 1);
-      doubts[i] = (entry - 1L) >>> 63;
-      any |= entry;
+      int slot = Math.min(hash & mask, mask - 3);
+      int spare = (hash & ~mask) ^ Integer.MIN_VALUE;
+      int least =
+          Math.min(
+              lesser(slots.getTwoInts(slot), spare), lesser(slots.getTwoInts(slot + 2), spare));
+      int isRow = (int) (((long) least - Integer.MIN_VALUE - mask) >> 63);
+      likely[i] = least & mask & isRow;
+      doubts[i] = isRow + 1L;
+      any |= isRow;
     }
-    return any;
+    return -any;
   }
 
-  /** The row plus one in a slot near the hash's, if the slot's spare bits agree; otherwise 0. */
-  private int ifTagged(int hash, int distance) {
-    int entry = slots.getInt((hash + distance) & mask);
-    return entry & mask & (int) ((Integer.toUnsignedLong((entry ^ hash) & ~mask) - 1) >> 63);
+  private static int lesser(long twoSlots, int spare) {
+    return Math.min(((int) twoSlots ^ spare) - 1, ((int) (twoSlots >>> Integer.SIZE) ^ spare) - 1);
   }
 
   /** Returns the key's row, or the complement of the free slot where it belongs. */
