@@ -14,6 +14,11 @@ started from. They are not in this repository, and figures from them are marked 
 | [recovery](recovery.md) | Rewinding, measured against re-deriving and restarting |
 | [hot loops](hot-loops.md) | Cache misses, the sent-cache, and what compilation costs a first query |
 | [spilling](spilling.md) | The memory budget, and partitions that take turns beyond it |
+| [index building](index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
+| [dense ids](dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |
+| [compiled rules](compiled-rules.md) | A generated loop is no quicker than vectors |
+| [sorted batches](sorted-batches.md) | Sorting a batch saves no bytes |
+| [spilling](spilling.md) | The memory budget, and mapped files beyond it |
 
 | the language | |
 | --- | --- |

@@ -36,10 +36,9 @@ that such rows keep the generation of the firing that they came from. Only the s
 
 ## Vectors, not generated code
 
-Operators are ordinary loops over 1,024 rows. We did not build a compiler to compare, for two reasons that
-the profiles later bore out. The time goes into waiting for memory, and a loop over a vector overlaps those
-waits where a fused loop over one row cannot. And compiling hot loops is already the largest cost of a
-node's first query ([hot-loops.md](hot-loops.md)); generated code would pay it again for every query.
+Operators are ordinary loops over 1,024 rows. The time goes into waiting for memory, and a loop over a vector
+overlaps those waits where a fused loop over one row cannot. A compiler was built later, to compare, and
+gained nothing ([compiled-rules.md](compiled-rules.md)).
 
 ## Facts have numbers
 

@@ -35,7 +35,27 @@ side. Two bounds that need only `or` replaced it; they sometimes cost a byte a v
 
 These three runs also differed in compiler flags, so only the bytes are a clean comparison. We had guessed
 that a cache which fits the processor's own would win. It did not: a miss in it costs less than sending and
-merging a row. It is now 4 MB.
+merging a row.
+
+That stayed true further up. These clusters were up together and took turns, seven times, on an EPYC:
+
+| size for each worker | median seconds, against 4 MB beside it | MB sent by a query that also builds the index |
+| --- | --- | --- |
+| 4 MB | | 665 |
+| 16 MB | 0.76 against 0.89 | 614 |
+| 32 MB | 0.73 against 0.87 | 600 |
+
+The index is about 520 MB of each. So the cache starts at 4 MB and, for values that improve, grows to 32 MB or to
+the worker's share of a sixty-fourth of `--memory`. Sets keep 4 MB, since their facts' size has a target. On 100
+million edges, in turns, a query with its index kept went from 1.29 to 1.48 s at `4515226` to 1.09 to 1.10.
+
+## Symbols
+
+With ids as strings of 19 bytes, shortest paths took three and a half times as long. Each symbol that was read from a
+file or a batch, written or digested missed the cache two or three times, one after another, and was hashed a
+byte at a time. Those now go in batches whose misses overlap (`FileSymbols`). On 16 million edges, in turns, a query
+with its index kept went from 0.85 to 0.95 s to 0.65 to 0.69; the first, in one run each, from 4.5 s to 2.9.
+They are still well slower than numbers, because each stage makes its dictionary anew from the bytes.
 
 ## The first query pays for compilation
 
@@ -63,8 +83,8 @@ benchmarks, and not a cluster that runs for weeks.
 - **A faster `KeyIndex` could be landed on its own tests.** It changed how new rows are reported, a store that
   had just been added relied on the old way, and components were wrong on the main branch for a short while.
   The simulator found it at once; it had been run before the two changes met, not after.
+- **Touching an edge list's lines before reading them** made no difference (0.93 s against 0.89). Nor did
+  three times the sender's buffer, or huge pages for the heap.
 
-## Not tried
-
-Dense ids: an index that holds each target's row number, so that merging is one miss into a small array. It
-would roughly halve merging, by our estimate, and make the first query's build two or three times as long.
+[Dense ids](dense-ids.md), [compiled rules](compiled-rules.md) and [sorted batches](sorted-batches.md) have entries
+of their own.
