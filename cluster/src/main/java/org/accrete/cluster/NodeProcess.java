@@ -97,7 +97,8 @@ public final class NodeProcess implements AutoCloseable {
     DataFolder folder = own(new DataFolder(settings.data()));
     NodeId self = new NodeId(settings.advertise());
     Transport transport =
-        new Transport(self, port.tokens().sign("peer"), Build.current(), port.tls());
+        new Transport(
+            self, port.tokens().sign("peer"), Build.current(), port.tls(), settings.slack());
     Optional<RaftConsensus> consensus =
         settings.coordinatorIds().contains(self)
             ? Optional.of(

@@ -1,5 +1,6 @@
 package org.accrete.control;
 
+import java.util.Comparator;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
@@ -108,7 +109,10 @@ final class Dispatcher {
           .forEach(departed);
       roster = next;
       instructions = new Instructions(next);
-      router.update(state.all(Member.class).stream().map(Member::id).toList(), next.liveIds());
+      List<Member> all =
+          state.all(Member.class).stream().sorted(Comparator.comparing(Member::host)).toList();
+      int hosts = (int) all.stream().map(Member::host).distinct().count();
+      router.update(all.stream().map(Member::id).toList(), next.liveIds(), hosts);
       seats = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
     }
     running = state.all(Stage.class).stream().map(Stage::query).toList();

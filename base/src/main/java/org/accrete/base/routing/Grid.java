@@ -13,6 +13,9 @@ import org.accrete.base.world.NodeId;
  * The nodes laid out row by row in a square. A frame travels along its sender's row and then down
  * its destination's column, so a node needs links only to its own row and column.
  *
+ * <p>A row is made of whole hosts if it can be. With one host to a row, a frame crosses the network
+ * only once; a row that straddled two would send most of its frames between that one pair.
+ *
  * <p>Nodes that are down keep their cells. Otherwise one loss would shift every later node, and the
  * whole cluster would dial new links in the middle of a recovery.
  */
@@ -22,10 +25,12 @@ final class Grid {
   private final Map<NodeId, Integer> cells = new HashMap<>();
   private final int width;
 
-  Grid(List<NodeId> roster, Collection<NodeId> up) {
+  Grid(List<NodeId> roster, Collection<NodeId> up, int nodesPerHost) {
     this.roster = List.copyOf(roster);
     this.up = new HashSet<>(up);
-    this.width = (int) Math.ceil(Math.sqrt(roster.size()));
+    int side = (int) Math.ceil(Math.sqrt(roster.size()));
+    int hostsPerRow = Math.round((float) side / nodesPerHost);
+    this.width = hostsPerRow == 0 ? side : hostsPerRow * nodesPerHost;
     roster.forEach(node -> cells.put(node, cells.size()));
   }
 

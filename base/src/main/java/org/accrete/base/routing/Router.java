@@ -30,7 +30,7 @@ public final class Router implements Network, Network.Receiver {
   private final Routing routing;
   private final Network links;
   private final Receiver receiver;
-  private volatile Grid grid = new Grid(List.of(), List.of());
+  private volatile Grid grid = new Grid(List.of(), List.of(), 1);
 
   /** Frames that arrive by {@code links} go to {@link #receive}, and from there to the receiver. */
   public Router(NodeId self, Routing routing, Network links, Receiver receiver) {
@@ -43,10 +43,10 @@ public final class Router implements Network, Network.Receiver {
   /**
    * Nodes that disagree about this for a while only use more links.
    *
-   * @param roster every node, up or down, in the same order everywhere
+   * @param roster every node, up or down, in the same order everywhere and host by host
    */
-  public void update(List<NodeId> roster, Collection<NodeId> up) {
-    grid = new Grid(roster, up);
+  public void update(List<NodeId> roster, Collection<NodeId> up, int hosts) {
+    grid = new Grid(roster, up, Math.max(1, Math.round((float) roster.size() / hosts)));
   }
 
   @Override

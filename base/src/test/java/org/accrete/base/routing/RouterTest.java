@@ -41,7 +41,7 @@ class RouterTest {
   void routesAvoidNodesThatAreDownWithoutNewLinks() {
     form(100);
     up.subList(20, 25).clear();
-    routers.values().forEach(router -> router.update(roster, up));
+    routers.values().forEach(router -> router.update(roster, up, roster.size()));
     assertEquals(18, mostLinksAfterExchange(Traffic.FACTS, 100));
   }
 
@@ -50,6 +50,14 @@ class RouterTest {
     form(16);
     assertEquals(6, mostLinksAfterExchange(Traffic.FACTS, 8));
     assertEquals(15, mostLinksAfterExchange(Traffic.CONTROL, 8));
+  }
+
+  @Test
+  void theFirstHopStaysOnTheSendersHost() {
+    form(1000);
+    Router router = requireNonNull(routers.get(roster.get(30)));
+    router.update(roster, up, 40);
+    assertEquals(roster.get(49), router.nextHop(roster.getLast()));
   }
 
   @Test
@@ -73,7 +81,7 @@ class RouterTest {
             delivered++;
           };
       Router router = new Router(self, ROUTING, wire, receiver);
-      router.update(roster, up);
+      router.update(roster, up, roster.size());
       routers.put(self, router);
     }
   }

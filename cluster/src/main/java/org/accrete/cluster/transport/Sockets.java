@@ -64,8 +64,10 @@ final class Sockets implements AutoCloseable {
   private final EventLoopGroup urgentLoop = loops(named("urgent"), 1);
   private final EventLoopGroup bulkLoops = loops(Courtesy.givingWay(named("network")), LOOPS);
   private final Optional<NodeTls> tls;
+  private final int slack;
 
-  Sockets(Optional<NodeTls> tls) {
+  Sockets(Optional<NodeTls> tls, int slack) {
+    this.slack = slack;
     this.tls = tls;
   }
 
@@ -98,11 +100,11 @@ final class Sockets implements AutoCloseable {
             .disableResolver()
             .option(ChannelOption.ALLOCATOR, BUFFERS)
             .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, slack * CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
             .handler(secured(true, () -> handler));
     if (EPOLL) {
-      dialler.option(EpollChannelOption.TCP_USER_TIMEOUT, lane.silenceMillis);
+      dialler.option(EpollChannelOption.TCP_USER_TIMEOUT, slack * lane.silenceMillis);
     }
     return dialler.connect(address);
   }

@@ -41,17 +41,17 @@ public final class Transport implements Network, AutoCloseable {
    * @param peerSecret what a peer must show before any of its frames is read
    * @param build and what it must run
    * @param tls if present, every connection in either direction uses it
+   * @param slack how many times the usual silence a connection is allowed
    */
-  public Transport(NodeId self, String peerSecret, String build, Optional<NodeTls> tls) {
-    this(self, peerSecret, build, tls, LONGEST_IDLE);
+  public Transport(NodeId self, String peerSecret, String build, Optional<NodeTls> tls, int slack) {
+    this(self, peerSecret, build, new Sockets(tls, slack), LONGEST_IDLE.multipliedBy(slack));
   }
 
-  Transport(
-      NodeId self, String peerSecret, String build, Optional<NodeTls> tls, Duration longestIdle) {
+  Transport(NodeId self, String peerSecret, String build, Sockets sockets, Duration longestIdle) {
     this.longestIdle = longestIdle;
     this.hello = new Hello(self, peerSecret, build);
     this.otherBuilds = new OtherBuilds(hello, peer -> send(peer, Traffic.CONTROL, new byte[0]));
-    this.sockets = new Sockets(tls);
+    this.sockets = sockets;
   }
 
   /**

@@ -35,7 +35,7 @@ final class Endpoint implements LinkWatcher, AutoCloseable {
   Endpoint(int port, String secret, String build, Optional<NodeTls> tls) throws IOException {
     this.port = port;
     id = new NodeId("127.0.0.1:" + port);
-    transport = new Transport(id, secret, build, tls, Duration.ofMillis(100));
+    transport = new Transport(id, secret, build, new Sockets(tls, 1), Duration.ofMillis(100));
     try {
       transport.listen(
           Sockets.resolve(id),

@@ -28,6 +28,9 @@ final class Conductor {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long STUCK_NANOS = 5 * SECOND_NANOS;
 
+  /** Among more links, some one is likelier to be waiting for TCP to send again. */
+  private static final int NODES_PER_STUCK = 250;
+
   /** Usage comes back node by node, so a larger cluster is asked for it less often. */
   private static final int NODES_PER_USAGE_GAP = 100;
 
@@ -165,7 +168,8 @@ final class Conductor {
     if (report.load().effort() != effort || report.load().paused()) {
       effort = report.load().effort();
       effortNanos = nowNanos;
-    } else if (nowNanos - effortNanos > STUCK_NANOS) {
+    } else if (nowNanos - effortNanos
+        > STUCK_NANOS * Math.ceilDiv(orders.members().size(), NODES_PER_STUCK)) {
       decisions.stuck(order.id(), epoch);
       effortNanos += SECOND_NANOS;
     }
