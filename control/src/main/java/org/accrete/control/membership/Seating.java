@@ -26,8 +26,8 @@ import org.accrete.control.state.Work;
  * Keeps the placement whole and even.
  *
  * <p>Lost seats are filled at once. Evening out is never urgent: the nodes that should hold a
- * partition first become its followers, and once they all have its parts and checkpoints, every
- * handover is made in one epoch, when that disturbs running stages least.
+ * partition first become its followers, and once they have its parts and checkpoints, the handovers
+ * are made together, when that disturbs running stages least.
  */
 public final class Seating {
   /**
@@ -49,6 +49,7 @@ public final class Seating {
   private boolean enrolled;
   private boolean gainful;
   private long aimedAtMillis;
+  private long waitingSinceMillis;
   private List<Member> placedFor = List.of();
 
   public Seating(LeaderContext context, Journal journal, Census census) {
@@ -123,15 +124,37 @@ public final class Seating {
       if (state.count(Work.class) == 0 || journal.millis() - aimedAtMillis >= LONG_STAGE_MILLIS) {
         enrol(state.roster().placement());
       }
-    } else if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
-      List<Seats> now = state.roster().placement();
-      boolean ownersChange =
-          moving.stream()
-              .anyMatch(seats -> !seats.owner().equals(now.get(seats.partition()).owner()));
-      journal.announce(moving.size() + " partitions moved, to even out the load");
-      moving = List.of();
-      seat(target, ownersChange);
+    } else {
+      handOverIfDue();
     }
+  }
+
+  /**
+   * All handovers share an epoch if they can. But faults may keep adding to them, so those that are
+   * ready do not wait long for the rest.
+   */
+  private void handOverIfDue() {
+    long waitedMillis = journal.millis() - waitingSinceMillis;
+    if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
+      handOver(moving);
+    } else if (waitedMillis >= (gainful ? LONG_STAGE_MILLIS : LONGEST_DELAY_MILLIS)) {
+      List<Seats> ready = moving.stream().filter(this::isReady).toList();
+      if (2 * ready.size() >= moving.size()
+          || (!ready.isEmpty() && waitedMillis >= LONGEST_DELAY_MILLIS)) {
+        handOver(ready);
+      }
+    }
+  }
+
+  private void handOver(List<Seats> ready) {
+    List<Seats> now = state.roster().placement();
+    boolean ownersChange =
+        ready.stream().anyMatch(seats -> !seats.owner().equals(now.get(seats.partition()).owner()));
+    journal.announce(ready.size() + " partitions moved, to even out the load");
+    Set<Seats> moved = Set.copyOf(ready);
+    moving = moving.stream().filter(seats -> !moved.contains(seats)).toList();
+    waitingSinceMillis = journal.millis();
+    seat(moving.isEmpty() ? target : ready, ownersChange);
   }
 
   /**
@@ -145,6 +168,9 @@ public final class Seating {
     List<Seats> repaired =
         Placement.repaired(state.roster().placement(), live, restarted, census::wasWhole);
     target = Placement.balanced(repaired, live);
+    if (moving.isEmpty()) {
+      waitingSinceMillis = journal.millis();
+    }
     moving =
         target.stream()
             .filter(seats -> !seats.holders().equals(repaired.get(seats.partition()).holders()))
