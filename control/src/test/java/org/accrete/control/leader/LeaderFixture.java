@@ -64,6 +64,9 @@ final class LeaderFixture implements Consensus {
   /** The tables that the nodes report that they lack, and that no node has. */
   final Set<Long> lacking = new TreeSet<>();
 
+  /** The partitions whose new followers never get their checkpoints. */
+  final Set<Integer> uncheckpointed = new TreeSet<>();
+
   /** What the engine says of every stage. */
   Optional<Progress> progress = Optional.empty();
 
@@ -260,7 +263,7 @@ final class LeaderFixture implements Consensus {
               partial,
               all,
               Set.copyOf(unavailable),
-              Set.of(),
+              Set.copyOf(uncheckpointed),
               Optional.empty()));
     }
   }

@@ -3,6 +3,7 @@ package org.accrete.control.leader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.List;
 import java.util.Optional;
 import org.accrete.base.wire.Codec;
 import org.accrete.control.api.Caller;
@@ -15,6 +16,7 @@ import org.accrete.control.state.Edits;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.Moment;
+import org.accrete.control.state.Seats;
 import org.junit.jupiter.api.Test;
 
 class ReignTest {
@@ -35,6 +37,24 @@ class ReignTest {
         new Change(cluster.committedState.whole().version() + 1, -1, Moment.ORIGIN, Edits.NONE);
     cluster.committedState.apply(Codec.encode(Change.class, rival));
     assertEquals(Optional.empty(), cluster.send(new Request.ListDatasets()).get());
+  }
+
+  @Test
+  void aHandoverThatIsReadyDoesNotWaitForOneThatNeverIs() {
+    cluster.load("sky", 1);
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    cluster.kill(2);
+    cluster.kill(3);
+    cluster.start(LeaderFixture.NODES.get(2));
+    cluster.start(LeaderFixture.NODES.get(3));
+    assertEquals(2, owners());
+    cluster.uncheckpointed.remove(3);
+    cluster.pass(61_000);
+    assertEquals(3, owners());
+  }
+
+  private long owners() {
+    return cluster.state().roster().placement().stream().map(Seats::owner).distinct().count();
   }
 
   @Test

@@ -13,22 +13,25 @@ import org.junit.jupiter.api.Test;
 
 class RelaysTest {
   /** The first of four nodes in a square reaches the last by way of the second. */
-  private static final IntUnaryOperator SQUARE = member -> member == 3 ? 1 : member;
+  private static int inSquare(int member) {
+    return member == 3 ? 1 : member;
+  }
 
   @Test
   void onlyRowsForAnotherRowAndColumnGoToARelay() {
-    assertArrayEquals(new int[] {0, 1, 2, 1, 1}, relays(SQUARE, 0, 1, 2, 3, 3).byPartition());
+    assertArrayEquals(
+        new int[] {0, 1, 2, 1, 1}, relays(RelaysTest::inSquare, 0, 1, 2, 3, 3).byPartition());
   }
 
   @Test
   void aRelayThatOwnsNoPartitionMergesNothing() {
-    assertFalse(relays(SQUARE, 0, 2, 3).merge(channel(Store.Merge.MIN)));
+    assertFalse(relays(RelaysTest::inSquare, 0, 2, 3).merge(channel(Store.Merge.MIN)));
   }
 
   @Test
   void onlyValuesThatCanBeBetteredAreMergedAndOnlyIfThereAreTwoHops() {
-    assertTrue(relays(SQUARE, 0, 1, 2, 3).merge(channel(Store.Merge.MAX)));
-    assertFalse(relays(SQUARE, 0, 1, 2, 3).merge(channel(Store.Merge.COLLECT)));
+    assertTrue(relays(RelaysTest::inSquare, 0, 1, 2, 3).merge(channel(Store.Merge.MAX)));
+    assertFalse(relays(RelaysTest::inSquare, 0, 1, 2, 3).merge(channel(Store.Merge.COLLECT)));
     assertFalse(relays(member -> member, 0, 1, 2, 3).merge(channel(Store.Merge.MAX)));
   }
 
