@@ -18,7 +18,6 @@ started from. They are not in this repository, and figures from them are marked 
 | [dense ids](dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |
 | [compiled rules](compiled-rules.md) | A generated loop is no quicker than vectors |
 | [sorted batches](sorted-batches.md) | Sorting a batch saves no bytes |
-| [spilling](spilling.md) | The memory budget, and mapped files beyond it |
 
 | the language | |
 | --- | --- |
