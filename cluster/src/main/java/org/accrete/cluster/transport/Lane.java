@@ -1,5 +1,6 @@
 package org.accrete.cluster.transport;
 
+import java.time.Duration;
 import org.accrete.base.world.Network.Traffic;
 
 /** Traffic that shares a connection. No frame waits behind those of another lane. */
@@ -9,6 +10,8 @@ enum Lane {
   FACTS(8000),
   COPIES(8000);
 
+  private static final long URGENT_IDLE_NANOS = 2_000_000_000;
+
   /**
    * How long data may go unacknowledged. TCP doubles its wait after each loss, so a connection that
    * sat out a long partition would stay silent for as long again. We give it up and dial afresh.
@@ -17,6 +20,14 @@ enum Lane {
 
   Lane(int silenceMillis) {
     this.silenceMillis = silenceMillis;
+  }
+
+  /**
+   * How long a link to a stranger may stay idle. Urgent frames are all sent again until they are
+   * answered, so that lane need not wait to be sure of them, and a coordinator has many strangers.
+   */
+  long idleNanos(Duration longest) {
+    return this == URGENT ? Math.min(URGENT_IDLE_NANOS, longest.toNanos()) : longest.toNanos();
   }
 
   static Lane of(Traffic traffic) {

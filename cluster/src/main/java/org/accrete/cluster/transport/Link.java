@@ -166,7 +166,7 @@ final class Link {
     channel = open;
     dialling = false;
 
-    long idleNanos = shared.longestIdle().toNanos();
+    long idleNanos = lane.idleNanos(shared.longestIdle());
     Future<?> check =
         loop.scheduleWithFixedDelay(
             () -> retireIfIdle(open), idleNanos, idleNanos / 2, TimeUnit.NANOSECONDS);
@@ -185,12 +185,13 @@ final class Link {
 
   /**
    * Joining, probing and loading dial nodes that are otherwise strangers, and those links would add
-   * up to a full mesh. Nothing is lost: by now a connection with unacknowledged data has failed.
+   * up to a full mesh. The system still delivers what was written, and by now a connection with
+   * unacknowledged facts has failed.
    */
   private void retireIfIdle(Channel open) {
     if (open.equals(channel)
         && backlog.isEmpty()
-        && System.nanoTime() - wroteAtNanos > shared.longestIdle().toNanos()
+        && System.nanoTime() - wroteAtNanos > lane.idleNanos(shared.longestIdle())
         && !shared.watcher().isNeighbour(peer)) {
       channel = null;
       carriedFrames = false;
