@@ -48,6 +48,7 @@ That stayed true further up. These clusters were up together and took turns, sev
 The index is about 520 MB of each. So the cache starts at 4 MB and, for values that improve, grows to 32 MB or to
 the worker's share of a sixty-fourth of `--memory`. Sets keep 4 MB, since their facts' size has a target. On 100
 million edges, in turns, a query with its index kept went from 1.29 to 1.48 s at `4515226` to 1.09 to 1.10.
+On 64 million, in two later sittings, the medians were 0.61 against 0.54, and 0.82 against 0.68.
 
 ## Symbols
 
@@ -85,6 +86,11 @@ benchmarks, and not a cluster that runs for weeks.
   The simulator found it at once; it had been run before the two changes met, not after.
 - **Touching an edge list's lines before reading them** made no difference (0.93 s against 0.89). Nor did
   three times the sender's buffer, or huge pages for the heap.
+- **Picking a key's likely row in half the instructions** gained 2% at most (0.54 s against 0.535). It stayed.
+- **Windows four times as wide** gained 10% on two nodes before stages had a horizon, but with
+  one and on four nodes only 1% (0.77 s against 0.76), or 8% with a hub, and joined a little more. Never landed.
+- **Deeper inlining** changed nothing. A limit of 6 levels, tried together with two flags that were harmless
+  alone, made everything 60 to 100% slower.
 
 [Dense ids](dense-ids.md), [compiled rules](compiled-rules.md) and [sorted batches](sorted-batches.md) have entries
 of their own.
