@@ -18,7 +18,8 @@ import org.accrete.engine.wave.WaveMessage.Wave;
 
 /**
  * The leader's part in one stage and one epoch: it sends waves one after another, and draws
- * conclusions from them. No worker ever waits for it.
+ * conclusions from them. No worker waits for it, unless all its facts lie beyond the {@link
+ * Horizon}.
  *
  * <p>Invariant: a conclusion rests only on waves of this epoch that were answered for every
  * partition. First every partition says what it covers, and the least becomes the rewind point.
