@@ -21,6 +21,7 @@ import org.accrete.engine.store.Cursor;
 import org.accrete.engine.store.Feed;
 import org.accrete.engine.store.Forest;
 import org.accrete.engine.store.HubWatch;
+import org.accrete.engine.store.LinkStore;
 import org.accrete.engine.store.Lookup;
 import org.accrete.engine.store.Pending;
 import org.accrete.engine.store.Scratch;
@@ -50,6 +51,7 @@ public final class Partition implements Site, AutoCloseable {
   private final Set<Fault> faults = new LinkedHashSet<>();
   private final List<Span> spans = new ArrayList<>();
   private final Memory memory;
+  private boolean sealing;
   private int attempt;
   private int covers = Rewind.NOTHING;
 
@@ -174,6 +176,28 @@ public final class Partition implements Site, AutoCloseable {
   /** Every batch of this generation and those before it has been merged, everywhere. */
   public void drained(int generation) {
     covers = Math.max(covers, generation);
+  }
+
+  /**
+   * The stage has reached a fixpoint, and the facts that will be sealed must change no more.
+   *
+   * <p>Normally there is only one fixpoint, so the partition covers everything. Where links meet
+   * there are many. A partition that is lost now may head for another, and needs this one to go on
+   * passing links along; so it goes on covering only what has drained.
+   */
+  public void finish() {
+    sealing = true;
+    List<LinkStore> linking =
+        stores.stream().filter(LinkStore.class::isInstance).map(LinkStore.class::cast).toList();
+    linking.forEach(LinkStore::freeze);
+    if (linking.isEmpty()) {
+      drained(Generation.EVERYTHING);
+    }
+  }
+
+  /** Whether rows for the store must be merged. If not, it has them all already. */
+  public boolean accepts(int store) {
+    return !(sealing || isFinished()) || stores.get(store) instanceof LinkStore;
   }
 
   /**

@@ -1,6 +1,7 @@
 package org.accrete.engine.store;
 
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Hashing;
@@ -19,7 +20,7 @@ import org.accrete.language.plan.Store;
  * will do, and a checkpoint holds each vertex only once, however often its parent changes. A cut
  * ends with the pairs made up to the moment when its last vertex was written.
  */
-final class LinkStore implements StoreState {
+public final class LinkStore implements StoreState {
   private static final long SALT = 0x13198A2E03707344L;
   private static final int PARENTS = 0;
   private static final int PAIRS = 1;
@@ -31,6 +32,7 @@ final class LinkStore implements StoreState {
   private final RowStore pairs;
   private final KeyIndex index;
   private boolean savingPairs;
+  private boolean frozen;
 
   LinkStore(List<Type> types, Scratch scratch) {
     this.types = types;
@@ -41,14 +43,30 @@ final class LinkStore implements StoreState {
     index = new KeyIndex(parents.facts(), Key.leading(types, 1), scratch);
   }
 
+  /**
+   * From now on the parents stay as they are, and offers only make pairs. The store must have been
+   * at a fixpoint: then it has each vertex that any schedule could give a parent, since those are
+   * all but the first of each component.
+   */
+  public void freeze() {
+    frozen = true;
+  }
+
   @Override
   public void merge(long[][] columns, int count) {
     Rows rows = parents.facts();
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
     long[] offers = columns[1];
-    int added = index.findOrAdd(columns, count, found);
-    rows.write(1, rows.size() - added, offers, chosen, added);
+    if (frozen) {
+      index.find(columns, count, found);
+      if (Arrays.stream(found, 0, count).anyMatch(row -> row == KeyIndex.ABSENT)) {
+        throw new IllegalStateException("a vertex had no parent when its links were sealed");
+      }
+    } else {
+      int added = index.findOrAdd(columns, count, found);
+      rows.write(1, rows.size() - added, offers, chosen, added);
+    }
     long[] differences = scratch.values;
     rows.gather(1, found, count, differences);
     for (int i = 0; i < count; i++) {
@@ -61,7 +79,9 @@ final class LinkStore implements StoreState {
       long held = rows.get(found[chosen[i]], 1);
       if (offered != held) {
         long earlier = precedes(offered, held) ? offered : held;
-        rows.set(found[chosen[i]], 1, earlier);
+        if (!frozen) {
+          rows.set(found[chosen[i]], 1, earlier);
+        }
         columns[0][made] = offered ^ held ^ earlier;
         columns[1][made++] = earlier;
       }

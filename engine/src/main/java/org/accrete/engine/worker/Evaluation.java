@@ -174,7 +174,7 @@ final class Evaluation implements AutoCloseable {
     int work = 0;
     for (Batch batch; work < budgetRows && (batch = rotation.poll(Inbox.STORES)) != null; ) {
       Partition partition = byNumber[batch.partition()];
-      if (!partition.isFinished()) {
+      if (partition.accepts(batch.channel())) {
         partition.merge(batch.channel(), unpack(batch), batch.rows());
       }
       outbox.consumed(batch);

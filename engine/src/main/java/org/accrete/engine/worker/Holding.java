@@ -16,7 +16,6 @@ import org.accrete.base.world.NodeId;
 import org.accrete.engine.checkpoint.CheckpointMessage;
 import org.accrete.engine.checkpoint.Restorer;
 import org.accrete.engine.checkpoint.Streamer;
-import org.accrete.engine.partition.Generation;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.port.StageOrder;
 import org.accrete.engine.sealing.Publisher;
@@ -164,7 +163,7 @@ final class Holding implements AutoCloseable {
   /** The stage has reached its fixpoint: starts sealing, at once or else in its next visit. */
   Optional<Sealing> seal(boolean inTurn) {
     if (sealing == null && !awaitsSealing) {
-      partition.drained(Generation.EVERYTHING);
+      partition.finish();
       holdOffCheckpoints(SEALING_GRACE);
       awaitsSealing = true;
     }

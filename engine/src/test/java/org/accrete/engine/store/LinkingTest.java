@@ -1,5 +1,6 @@
 package org.accrete.engine.store;
 
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -83,10 +84,48 @@ class LinkingTest {
       }
       backup.pending().rewind(0, 0);
       List<Link> kept = fire(backup.pending(), Integer.MAX_VALUE, 1);
-      backup.facts().forEachBlock(0, (rows, count) -> addAll(rows, count, kept));
+      kept.addAll(facts(backup));
       long[] least = leastLinked(kept);
       assertTrue(due.stream().allMatch(link -> least[(int) link.from()] == least[(int) link.to()]));
     }
+  }
+
+  @Test
+  void aStoreThatIsLostWhileTheOthersSealGetsAllItsVerticesBack() {
+    for (int trial = 0; trial < 20; trial++) {
+      LinkStore teller = new LinkStore(TYPES, scratch);
+      links(2 * VERTICES).forEach(link -> merge(teller, link));
+      List<Link> pairs = fire(teller.pending(), Integer.MAX_VALUE, 1);
+      LinkStore kept = new LinkStore(TYPES, scratch);
+      LinkStore lost = new LinkStore(TYPES, scratch);
+      hook(pairs, List.of(kept, lost));
+
+      kept.freeze();
+      List<Link> sealed = facts(kept);
+      kept.pending().rewind(0, 0);
+      LinkStore successor = new LinkStore(TYPES, scratch);
+      hook(pairs.reversed(), List.of(kept, successor));
+      assertEquals(sealed, facts(kept));
+      assertEquals(lost.facts().size(), successor.facts().size());
+      sealed.addAll(facts(successor));
+      assertArrayEquals(leastLinked(pairs), leastLinked(sealed));
+    }
+  }
+
+  /** Feeds the stores the pairs, and then their own, each to the store of its first vertex. */
+  private static void hook(List<Link> pairs, List<LinkStore> stores) {
+    List<Link> waiting = new ArrayList<>(pairs);
+    while (!waiting.isEmpty()) {
+      waiting.forEach(pair -> merge(stores.get((int) pair.from() % stores.size()), pair));
+      waiting.clear();
+      stores.forEach(store -> waiting.addAll(fire(store.pending(), Integer.MAX_VALUE, 1)));
+    }
+  }
+
+  private static List<Link> facts(StoreState store) {
+    List<Link> facts = new ArrayList<>();
+    store.facts().forEachBlock(0, (rows, count) -> addAll(rows, count, facts));
+    return facts;
   }
 
   private List<Link> links(int count) {
