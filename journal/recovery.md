@@ -82,9 +82,33 @@ workers *park* the rows that reach them in a store, where they are facts like an
 | before | 5.7 million | 6.2 | 31.6 |
 | with parking | 4.2 million | 0.4 | 19.3 |
 
-The simulator reaches it often: with parked rows thrown away, 59 of 500 seeds failed. It has not run on real
-machines. Parked rows are bounded by the quota and not by credit. And one fact is still fired whole or not at all,
-so one with a minute's worth of consequences in one partition would cost that minute.
+The simulator reaches it often: with parked rows thrown away, 59 of 500 seeds failed. Parked rows are bounded by the
+quota and not by credit.
+
+## One fact with a minute's consequences
+
+A firing is stamped only at its end, so every epoch starts it afresh. We had thought that harmless. Then a fault run on
+24 one-core machines lost 71 to 143 s to single kills, in shortest paths with each edge tried 1,000 times. The same query
+alone lost 1.1 s. The explanation that fitted was a vertex with tens of thousands of edges, too few to slice: on a core shared by ten analysts it
+takes longer than the 14 s between faults, and so never finishes. With 40,000 tries, on 12 nodes killed every 13 s, one loss took 15.8 s and ended only with the next.
+
+A segment that multiplies rows twice now has a *siding* before the second time. A firing that has gone on for a second
+parks its rows there, which ends it quickly, and they fire as facts like any others. The four losses of that run then cost 0.4, 2.2, 2.7
+and 2.9 s, against 1.1, 15.8, 2.7 and 0.9 (one run each). Resuming a firing from a saved position was considered; it would have to be checkpointed,
+and means nothing for a join with a growing store. A `range` has no siding after it, since its rows could be too many to keep,
+so one fact with a range of billions still costs as long as that takes.
+
+## Checkpoints that choked their own link
+
+The same runs found a collapse. An owner repeated its whole window of pieces every second until they were confirmed, although
+the first copies were still queued. A slow follower so got more the slower it was. The link's backlog overflowed, which cost an epoch,
+which gave every sender fresh credit and overflowed it again: 176 epochs with no fault in force, and five nodes of 448 MiB out of heap.
+
+- An owner now sends a small reminder after the pieces, and repeats only those that the follower says it lacks.
+- Pieces shrink with the heap, to 32 KiB.
+- A checkpoint frame that is shed costs no epoch, since the stream mends itself.
+- After three broken links in a row, the leader waits before the next epoch, from 0.25 s up to 4 (`Damper`).
+- Connections to a process that has left are closed. After a power cut, each had swallowed frames for the next process, and cost an epoch.
 
 ## Changes to the starting design
 

@@ -30,10 +30,13 @@ Seeds also showed wrong components for a few minutes, while a change had broken 
 - Its leader could step down during a short cut without the log electing another: 109 of 4,000 seeds hung.
 - It took a status as settled while a destroyed node was still listed as up.
 - One seed drew a worker that did about 3,000 rows a second, so a healthy query took 110 seconds and
-  the second missed the three-minute deadline. The deadline stayed. Slowness became a fault like the others,
-  and ends after 30 seconds.
+  the second missed the three-minute deadline. The deadline stayed. At first slowness was made to end after 30 seconds, which
+  would hide a livelock that only slow workers meet. With endless slowness back, 3,000 seeds passed, and after other changes 2 of 800 failed: they needed 346 and
+  1,330 seconds of honest work. Excusing all time spent on rows was too lax, since it excused wasted work on brisk seeds too.
+  Now workers stay slow, and only the time that they take beyond brisk ones is excused.
 - It demanded that ending a drain succeed for a node that had been drained and then lost. Such a node
-  has left the cluster by design, and "there is no such node" is the right reply. That one refusal is now accepted.
+  has left the cluster by design, and "there is no such node" is the right reply. It is accepted only if the
+  committed log shows that the node left in just that way (`Departures`).
 
 ## Planted flaws
 The first version, with one to six faults of any kind and one pace for all agents, caught only the blunt

@@ -26,7 +26,7 @@ public final class Simulation {
 
   /**
    * Some seeds' workers handle a thousand rows a second, for ever. The time that rows take them
-   * does not count against the deadline, up to this much, which only endless work exceeds.
+   * beyond what they would take brisk workers does not count against the deadline, up to this much.
    */
   private static final long MOST_TOIL = 100 * DEADLINE;
 

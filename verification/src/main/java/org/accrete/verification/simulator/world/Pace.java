@@ -79,7 +79,16 @@ public record Pace(
 
   /** From a step that did this much work until the agent's next. */
   long step(int work, Dice dice) {
-    return around(wake + row * Math.min(work, MOST_ROWS_CHARGED), dice);
+    return around(usualStep(work), dice);
+  }
+
+  /** How much of a step that took this long is owed to agents that are slower than brisk ones. */
+  long slowness(int work, long nanos) {
+    return (long) (nanos * Math.max(0, 1 - (double) BRISK.usualStep(work) / usualStep(work)));
+  }
+
+  private long usualStep(int work) {
+    return wake + row * Math.min(work, MOST_ROWS_CHARGED);
   }
 
   long frame(Traffic traffic, Dice dice) {

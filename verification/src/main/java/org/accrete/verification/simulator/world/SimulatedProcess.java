@@ -113,7 +113,7 @@ public final class SimulatedProcess implements Scheduler {
       naps++;
       long nanos = pace.step(work, dice);
       // One unit of work is only the answer to a wave.
-      timeline.toil(worker && work > 1 ? nanos : 0);
+      timeline.toil(worker && work > 1 ? pace.slowness(work, nanos) : 0);
       after(nanos, this::step);
     }
 

@@ -58,13 +58,13 @@ public final class Timeline {
     return List.copyOf(story);
   }
 
-  /** A worker has handled rows, and that takes it this long from now. */
+  /** A worker has handled rows, and that takes it this much longer than a brisk one. */
   void toil(long nanos) {
     toil += Math.max(0, now + nanos - Math.max(now, toilEnds));
     toilEnds = Math.max(toilEnds, now + nanos);
   }
 
-  /** For how long at least one worker has been handling rows. */
+  /** For how long at least one worker has been slow over its rows. */
   public long toil() {
     return toil;
   }
