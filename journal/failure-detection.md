@@ -17,8 +17,8 @@ eviction costs an epoch and some copying, and never an answer.
   measured on a clock that stands still while the measuring node is paused. Late answers raise the limit
   to twice the worst delay lately seen, up to 6 s. A node that was evicted and proved only slow raises its own
   limit likewise. It first raised everyone's, and the benchmark showed the price: after one paused node had come
-  back, later losses cost 3.3 to 5.4 s and not 1.6 to 2. [Some still do](../docs/performance.md#the-main-job), probably
-  when the same node is stopped again. A node that is evicted again waits 1, 2, 4 up to 30 s.
+  back, later losses cost 3.3 to 5.4 s and not 1.6 to 2. Some still did, when
+  the same node was stopped again; the roll call ended that. A node that is evicted again waits 1, 2, 4 up to 30 s.
 
 Considered and not built:
 
@@ -44,7 +44,7 @@ at the next ping; during a query its broken links give it away.
 No other node was evicted. In a profiled run of 1,000 nodes with two loads, two queries and two faults, the
 leader's own decisions took 0.5 s of processor in 9 simulated seconds, 0.17 s of it for the first placement.
 
-## Real processes
+## Real processes, before the roll call
 
 Shortest paths over 30 million edges, struck half way. One run each, on a shared 32-core machine with a
 load average of 30 to 90. "Evicted" is as a polling client saw it.
@@ -71,5 +71,54 @@ predecessor's host-mate from nothing. Host-mates now inherit the silence of the 
 To look for wrong evictions, 24 nodes were pinned to 4 cores and given four queries at once, which took
 71 s. No node was evicted and the epoch did not change.
 
-We did not try a limit below 1.5 s. It would lower the headline number one for one, and evict nodes for
-pauses that this limit rides out.
+## The roll call
+
+With the above, a query of 0.3 s took 2 to 5 s with a silent loss, nearly all of it waiting. One limit cannot suit every case,
+because being wrong has no one price. In an idle cluster, or under an hour's query, waiting 1.5 s costs nothing that anyone sees. In a
+large one an epoch is dear, and some node is always stalling. So the design above is untouched, and a second one runs beside it when waiting costs more than being wrong (`RollCall`, `Vigil`):
+
+- **When.** At most 33 nodes, on three hosts or more, while the oldest unfinished query is under 24 s old.
+- **How.** The leader calls on every member each 20 ms. The limit is a sixteenth of that query's age, or four times the worst late answer
+  or stall of its own (halving every 10 s), and at least 250 ms, which outlasts one TCP retransmission.
+- **The leader too.** Each call names the limit, and the other coordinators hold the leader to it. Its successor inherits the limit and the silence, and
+  evicts it in its first epoch and not in a second.
+- **Never the last copy.** There is no haste unless every partition has two whole copies and only one host is late. Trouble that is general is left to the slow detector.
+
+`bin/benchmark --rows 16M --threads 2 --memory 3G --repeats 4` on one virtual machine of 8 cores, `11adcc9` and its parent in turns, seeds 101 to 103.
+Every answer was exact.
+
+| seconds: range of 12 runs | no fault, with the roll call | a silent loss, before | with the roll call |
+| --- | --- | --- | --- |
+| lineage (leaving out the runs that build a second index) | 0.77 to 1.20 | 2.68 to 5.99 | 1.10 to 1.96 |
+| components | 0.24 to 0.48 | 0.64 to 4.53 | 0.50 to 0.86 |
+| shortest paths | 0.15 to 0.30 | 1.78 to 4.96 | 0.48 to 0.66 |
+| geometric mean of medians, by seed | | 3.05, 3.28, 2.85 | 0.86, 0.81, 0.69 |
+
+Where the rest goes, from twelve traced losses at 32 million rows on a busy machine:
+
+| | milliseconds |
+| --- | --- |
+| silence, to the verdict | 250 to 259; for the leader, with its election, 312 to 409 |
+| committing the epoch | 5 to 9; under a new leader 10 to 43 |
+| restoring checkpoints | 2 to 58 |
+| committing the rewind | 3 to 9 |
+| waiting for the answer's second copy | never seen |
+
+What remains is redoing the lost work, and finishing on three nodes. Nothing there seemed worth a change but [the client's own wait](client.md).
+
+**Wrong evictions.** The main job on 8 million rows, 15 queries a cluster, with the cluster pinned to 4 cores that others also used:
+
+| | worst delay, ms | evictions or elections |
+| --- | --- | --- |
+| 4 nodes of 4 threads | 137 | 0 |
+| 8 nodes of 2 | 150 | 0 |
+| 16 nodes of 2 | 318 | 0 |
+
+We expected a fixed 250 ms to fail here. Run later on the first and the last of these, when workers also had a lower priority, it did not: neither form evicted anyone.
+The margin is kept for the delays over 250 ms that were seen, but these runs do not show that it is needed.
+
+**A wrong turn.** At first, a node that answered within 125 ms of its eviction always counted as misjudged, and raised the limit. The benchmark resumes its victim when the query ends, which can be
+that soon, and the next six losses cost 1.3 to 1.5 s. If the query has finished without the node, haste paid; so now only a return during a query counts.
+
+**The price.** A node that really freezes for over 250 ms, out of the blue and during a young query, is evicted where it used to be waited for. That costs the query an epoch, and the node is back within a second, or
+after its back-off if it does so repeatedly. And lookups that run beside an old query still wait 1.5 s.
