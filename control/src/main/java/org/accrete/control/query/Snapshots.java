@@ -51,6 +51,12 @@ final class Snapshots {
     this.state = journal.state();
     this.census = census;
     this.stages = stages;
+    // A wrong wall clock must not shorten a snapshot's life.
+    long guessed = journal.guessedMillis();
+    for (Shown shown : guessed > 0 ? state.all(Shown.class) : List.<Shown>of()) {
+      journal.put(
+          new Shown(shown.query(), shown.sequence(), shown.atMillis() + guessed, shown.tables()));
+    }
   }
 
   /** Has the running stage write its outputs, if it has any, and then serves them. */

@@ -15,17 +15,21 @@ final class ClusterClock {
   private final LeaderContext context;
   private final long startMillis;
   private final long startNanos;
+  private final long guessedMillis;
 
   /** Goes on from the last committed change, which a restarted node has only replayed. */
   ClusterClock(LeaderContext context, Moment last, boolean restarted) {
     this.context = context;
     startNanos = context.scheduler().nanos();
     long outageMillis = restarted ? context.wallClock().millis() - last.wallMillis() : 0;
-    startMillis =
-        last.millis()
-            + Math.max(
-                context.committedState().idleNanos() / 1_000_000,
-                Math.min(outageMillis, LONGEST_OUTAGE_MILLIS));
+    long idleMillis = context.committedState().idleNanos() / 1_000_000;
+    guessedMillis = Math.max(0, Math.min(outageMillis, LONGEST_OUTAGE_MILLIS) - idleMillis);
+    startMillis = last.millis() + idleMillis + guessedMillis;
+  }
+
+  /** How far this reign moved the clock on the word of two wall clocks, which may disagree. */
+  long guessedMillis() {
+    return guessedMillis;
   }
 
   long millis() {

@@ -86,6 +86,11 @@ public final class Journal {
     return time.millis();
   }
 
+  /** Time that the clock skipped when this reign began, and that may not really have passed. */
+  public long guessedMillis() {
+    return time.guessedMillis();
+  }
+
   /** When an earlier reign last committed anything. */
   public long inheritedMillis() {
     return inheritedMillis;
