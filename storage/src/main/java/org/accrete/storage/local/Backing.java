@@ -115,7 +115,7 @@ final class Backing {
   private long closedPages(int from, int to) {
     int fromPage = from / UNITS_PER_PAGE;
     int toPage = Math.ceilDiv(to, UNITS_PER_PAGE);
-    return toPage - fromPage - openPages.get(fromPage, toPage).cardinality();
+    return (long) toPage - fromPage - openPages.get(fromPage, toPage).cardinality();
   }
 
   private int bordersAround(int from, int to) {

@@ -188,7 +188,7 @@ final class Region {
     return -1;
   }
 
-  private boolean makeResident(int from, int to, long limitBytes) {
+  private synchronized boolean makeResident(int from, int to, long limitBytes) {
     long limit = limitBytes / UNIT_BYTES;
     if (unitsInMemory + to - from > limit
         || !backing.mayBecome(false, from, to)
