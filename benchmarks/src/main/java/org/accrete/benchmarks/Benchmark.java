@@ -41,6 +41,9 @@ import picocli.CommandLine.Mixin;
           bin/benchmark --workloads shortest-paths --rows 268M --hub 50M --nodes 16 --threads 1
         """)
 public final class Benchmark implements Callable<Integer> {
+  /** One to warm up, and one that counts. At full size each can take minutes. */
+  private static final int PEER_RUNS = 2;
+
   @Mixin private Settings settings = new Settings();
 
   private final PrintStream out;
@@ -93,7 +96,7 @@ public final class Benchmark implements Callable<Integer> {
         new Trial(question, input, testbed, settings, report, losses).run();
         for (Peer peer : peers(workload)) {
           Path output = temporary.scratch();
-          peer.compete(question, input, output, 1 + settings.repeats, report);
+          peer.compete(question, input, output, PEER_RUNS, report);
           Folders.delete(output);
         }
         Folders.delete(input);
