@@ -3,55 +3,121 @@
 ## The problem
 Passing the least label along links joins every link at least once each way, takes as many hops as
 the graph is wide, and is quadratic on a path with rising ids. The target is at most 3 joins an edge
-and direction, on any graph. Where the rules' shape proves that labels pass unchanged over symmetric
-links (`Propagation`, `Symmetry`), the planner may find the components any way it likes.
+and direction, on any graph. Where the rules' shape proves that labels pass over symmetric links
+(`Recognition`), the planner may find the components any way it likes.
 
-Figures are from 4 nodes of 3 threads on a 32-core machine at a load of 30 to 60, with indexes kept.
-CPU seconds are of all nodes. Joins are for each edge and direction.
+There are now two ways. A dense graph has its **giant** component set aside. Any other is united into
+**forests**. They replaced **cells**, and an index of all links that both the cells and the giant needed.
 
-| graph | propagation | cells by distance | cells by first arrival | giant set aside |
-| --- | --- | --- | --- | --- |
-| power-law, 32M edges | 0.5 to 0.6 s, 6 to 7 CPU s, 1.0 joins | | | 0.35 to 0.44 s, 4 to 6 CPU s, 0.07 |
-| 900 snapshots of haloes, 16.7M edges | 6.3 s, 81 CPU s, 4.2 | 3.4 s, 42 CPU s, 3.4 | 2.9 s, 36 CPU s, 3.0; then 2.5 | |
-| rising path, 10M edges | not run | 2.7 joins | 1.8 s, 22 CPU s, 2.6 | |
+| seconds: first run; later ones | cells and an index (`4515226`) | forests and no index (`2fda27b`) |
+| --- | --- | --- |
+| 900 snapshots of haloes, 56 to 62M edges | 16.2 to 20.4; 11.1 to 13.6 | 8.2 to 9.5; 6.5 to 7.3 |
+| path of 10M edges, in the path's order | 3.0 to 3.9; 2.3 to 3.0 | 1.1 to 1.4; 0.9 to 1.0 |
+| the same edges in no order | 2.8 to 3.3; **2.3 to 2.8** | 3.1 to 3.6; **3.0 to 3.8** |
+| power-law, 64M edges | 9.2 to 12.7; **0.72 to 0.99** | 4.6 to 5.8; **0.86 to 1.26** |
 
-## Hooking was not built
-Hooking each vertex to its neighbour of least hash shrinks a path by only 3 a round. On paper that
-is 10 rounds of 3 stages for 10 million vertices, each with an index of its own, and 2.3 to 4 joins
-depending on how much is special-cased. Growing cells from sampled centres shrinks it by 32 a round
-and reads the kept index, so the same path takes 3 rounds.
+These are three seeds, old and new in turns, on 4 nodes of 2 threads on an 8-core virtual machine whose
+host was busy: the old power-law query had taken 0.45 s there half an hour earlier. The answers' digests
+agreed. The newer commit also has quicker sealing and exchanges, which the table does not separate out.
+The bold figures got worse. On the haloes, joins fell from about 5 an edge to 2, and bytes sent from 66 an
+edge (89 at first) to about 22.
 
-## Cells by distance lost to cells by first arrival
-The first version needed nothing new from the engine. A claim on a vertex was one number, with the
-distance in its top five bits and the centre's hash below, merged by `min`. But claims improved: on the
-haloes, a lower hash at the same distance or a late shorter way made vertices fire again. Any claim
-would do, so stores got a `FIRST` merge, which fires once. It also made symbols ordinary, where the
-packed hash had needed an election among symbols with the same hash.
+## Forests
+Each partition unites the links that it holds, with an ordinary union-find and no exchange. A vertex then
+goes to its owner with the name of its local tree. Where two trees meet in a vertex, the pair goes to a
+`LINK` store, which keeps the earlier of two parents and passes the pair of them on. That is union with
+splicing, spread over the cluster, and it takes one stage however long the graph is. Three more stages take
+labels up the forest, down it, and out to the vertices.
 
-`FIRST` is the only merge whose result depends on the schedule. The answer does not, but cells that
-are lost grow back differently, so everything made from them carries their table's id in its name.
+- **Uniting is a source, not a store.** Its rows depend only on the input, so nothing of it is checkpointed,
+  and a rewind works out one plot of at most 8 million links again.
+- **Parents are ordered by a hash.** By id, the root would be the label and one stage would go, but a rising
+  path would make a tree as deep as itself.
+- **Level by level was not built.** On paper a path in no order shrinks only by a third at each level, which is
+  16 levels for 10 million links, and as many on the way back. The store does the same work without sealing.
+- **Joins** count each link that is united and each probe. Pairs that meet in a store are merges, and are not
+  counted: on a path in no order there are about 2 or 3 an edge.
 
-The step from 3.0 to 2.5 joins was the cost model: it took a probe's output to cost no more than
-a scanned row, and so found the borders between cells with three joins an edge instead of two.
+### Loads had to keep their order
+A halo appears in the links of two snapshots, and blocks were dealt round the partitions, so hardly any two
+links of one halo would have met. Now a load is cut into a stretch for each partition, and clients send the
+stretches abreast. Equal numbers of blocks were not enough: early snapshots have more haloes, and the first
+stretch had 3.6 times its share of the rows. A stretch that outgrows its share now goes on elsewhere. That
+about doubled the number of trees, which is still a small part of the work.
+
+### A wrong answer, on the main branch for half an hour
+A partition that is sealing drops the rows that a rewind sends it, since it has its share of *the* fixpoint.
+But linking has many fixpoints. A partition that was lost during the seal headed for another, and needed the
+survivors to pass on pairs that they had never seen. The benchmark found it with a crash at a random moment.
+Killing a node as the first part was written gave five wrong answers in five, and after `8a3f5ac` five right.
+
+**The simulator did not find it**, in 2,000 seeds of nothing but components with 927 recoveries in such stages,
+nor in 4,000 more once we knew. We suppose that its graphs are too small for the few moments of a seal to
+matter. `PartitionTest` and `LinkingTest` now hold the case.
+
+### What lost
+- **Forests for every graph.** On the power-law graph they took 3.2 s at first against the indexed giant's 6.0,
+  but 1.6 s later against 0.45. We had guessed 25 ns to unite an edge, and it is 60 to 100: two lookups that
+  miss the cache, on machines where even overlapped misses cost some 25 ns.
+- **A table that holds the ids in its slots** (`bf4ded3`) misses once where `KeyIndex` does twice. Alone on one
+  thread it took 60 to 79 ns an edge against 88 to 104 on the power-law graph, but 80 to 104 against 96 to 110
+  on the haloes, which is where forests are used. It needed four times the memory, and went.
+- **An answer placed by vertex** sent 913 MB for 29M edges. Leaving each row where it got its label sends 629.
+- **Letting every tree's label climb** was 42M rows of work on the path in no order. Where vertices are their own
+  seeds, only a label that betters the parent's name now does, and joins fell from 41M to 33M.
 
 ## The giant component
-Cells cost at least 2.5 joins where propagation on a small world costs 1. The remedy follows
-Afforest (Sutton, Ben-Nun and Barak, 2018): two links from each vertex connect nearly all of such a
-graph, and the other links within that giant need never be read. The two are the least and the greatest
-neighbour, since `min` and `max` stores give them for nothing. They are kept as an index. The
-components themselves are not kept.
+Following Afforest (Sutton, Ben-Nun and Barak, 2018), two links from each vertex connect nearly all of a small
+world, and the other links within that giant cannot change a label. The two are the least successor and the
+greatest predecessor, since `min` and `max` stores give them. They are kept as an index, and the components
+are not. The search stops after 48 hops, so a long tail goes to the forests. A mean degree of 6 sets it off,
+and so does skew in the sample, without which graphs with many leaves on a hub were missed.
 
-The search stops after 48 hops, so a long tail goes to the cells. At first only a mean degree of 6
-set it off, which missed graphs with many leaves on a hub: they took 2.8 to 3.3 joins. Skew in the
-sample now does too, and they take 0.5.
+The links of the vertices that the search misses were at first found in an index of all links, and building
+that was most of a first run. They are few, so now each partition is told them and scans its links through a
+sieve. Only if they are many is the index built. With everything else the same, on 64M edges and a busy machine:
 
-The first run pays for the two extra indexes: 3.9 s against propagation's 2.3 s on the power-law
-graph. The neighbours are now picked after the main index is built, and from it, with no exchange.
+| | first run | later runs |
+| --- | --- | --- |
+| index of all links | 5.5 s, 62 CPU s | 0.65 to 0.84 s, 5.2 to 6.1 CPU s |
+| scan | 4.4 s, 39 CPU s | 0.75 to 0.90 s, 5.5 to 7.2 CPU s |
+
+That is one sitting. The scan was kept for the first run, and for the disk that the index took; an analyst who
+asks some tens of times loses by it. Answering the first query by forests and building the index in the second
+was not tried, since it only moves the wait.
+
+## Other ways of writing it
+Joins for each edge and direction, on a path of 10 million edges in no order. In the path's own order the
+first row is 1.0.
+
+| the program | rising or falling ids | random ids | how |
+| --- | --- | --- | --- |
+| each vertex is its own seed; `min` or `max` | 1.6 | 1.4 | |
+| the same with `cc(y, min(l, y))` | 1.6 | 1.4 | the `min` changes nothing |
+| a table of seeds | 2.4 | 2.1 | |
+| the same with `cc(y, min(l, y))` | 2.4 | 2.1 | a stage shows that the `min` changes nothing |
+| a filtered, symmetric relation derived first | 2.1 | 1.9 | both directions are united |
+| a condition on the target only | 2.4 | 2.1 | `Gates`: only a path's first and last link are special |
+| one rule, over data that has both directions | 2.1 | 1.9 | `Mirroring`: sketches, then a sample, then all |
+
+If that `min` does change something, the components are found twice, which took 4.4 joins when last measured.
+
+## Cells, which forests replaced
+One vertex in 32 was a centre, cells grew from all centres at once over the index, and each cell became a vertex
+of a smaller graph. On 16.7M edges of haloes, propagation took 6.3 s and 4.2 joins an edge and direction, cells by
+least distance 3.4 s and 3.4, and cells by first arrival 2.9 s and 2.5. They were indifferent to the order of
+the links, which is why they still win where there is none. Keeping both was not worth a third way.
 
 ## What is still slow or missing
-- On deep, thin graphs every vertex is still exchanged about five times. One thread with union-find
-  on dense ids is more than ten times faster there.
-- A graph of symbols gets cells but no giant, because a sample holds only symbols' hashes.
-- No snapshot shows a label until the last stage.
+- **One thread is still far ahead on the haloes.** It is given dense ids and leaves its answer in memory. The answer
+  has nearly a row for each edge, and a query that only copies the edges to a durable answer takes a fifth of our
+  time: 1.7 s against 8.1 to 8.4, in one sitting.
+- Dense ids kept with the input would spare later runs the lookups and the exchange, but not that. They were not built.
+- **Directed propagation is still quadratic** on a path with rising ids. Jumping from label to label would be sound
+  where vertices are their own seeds, but costs a logarithm's worth of joins on every graph, and was not built.
+- Snapshots show each vertex with the name of one of its trees, and then stand still until the answer is sealed.
+  With a table of seeds, or a giant, they are empty until the last stage.
+- Links that a recursive stratum derived have lost their order.
+- A graph of symbols gets no giant, because a sample holds only symbols' hashes.
 - With few seeds (one to 4,096 links) labels are simply propagated, so that a lookup touches only its
   own component. One seed on a very long path therefore pays for every hop.
