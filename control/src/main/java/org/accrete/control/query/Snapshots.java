@@ -1,10 +1,13 @@
 package org.accrete.control.query;
 
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.accrete.base.query.QueryState;
@@ -39,6 +42,7 @@ final class Snapshots {
   private static final long PATIENCE_MILLIS = 120_000;
   private static final long STALLED_PATIENCE_MILLIS = 3_000;
   private static final int MOST_SHOWN = 16;
+  private static final int MOST_SHOWN_WITH_REPEATS = 256;
 
   private final Journal journal;
   private final Catalogue state;
@@ -185,10 +189,23 @@ final class Snapshots {
     long sequence = showing.sequence() + 1;
     journal.put(new Showing(query, sequence, showing.latest()));
     journal.put(new Shown(query, sequence, journal.millis(), tables));
-    state.all(Shown.class, query).stream()
-        .filter(shown -> shown.sequence() <= sequence - MOST_SHOWN)
-        .forEach(journal::remove);
+    forgetOldest(query);
     return answer(submission, false, sequence, tables);
+  }
+
+  /** One that shows the same tables as a later one takes no room, and so pushes none out. */
+  private void forgetOldest(long query) {
+    List<Shown> newestFirst =
+        state.all(Shown.class, query).stream()
+            .sorted(Comparator.comparingLong(Shown::sequence).reversed())
+            .toList();
+    Set<Map<String, Long>> different = new HashSet<>();
+    for (int newer = 0; newer < newestFirst.size(); newer++) {
+      different.add(newestFirst.get(newer).tables());
+      if (different.size() > MOST_SHOWN || newer >= MOST_SHOWN_WITH_REPEATS) {
+        journal.remove(newestFirst.get(newer));
+      }
+    }
   }
 
   private boolean isAtHand(long table) {

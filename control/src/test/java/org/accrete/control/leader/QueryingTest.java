@@ -326,6 +326,23 @@ class QueryingTest {
     repeats.forEach(reply -> assertEquals(Optional.of(last), reply.get()));
   }
 
+  @Test
+  void onlyNewRowsPushASnapshotOut() {
+    long query = submit(ADA, request(REACH));
+    Request take = new Request.TakeSnapshot(query);
+    Request findFirst = new Request.FindSnapshot(query, 1);
+    IntStream.range(0, 40).forEach(_ -> cluster.ask(take, Reply.Outputs.class));
+    outputStage(query);
+    List<Long> previous = List.of();
+    for (int taken = 0; taken < 16; taken++) {
+      cluster.ask(findFirst, Reply.Outputs.class);
+      previous =
+          List.of(snapshot(query, previous).relations().getFirst().parts().getFirst().table());
+    }
+
+    assertEquals(Refusal.Kind.NOT_FOUND, cluster.refusal(findFirst).kind());
+  }
+
   private Answer snapshot(long query, List<Long> previous) {
     var reply = cluster.send(new Request.TakeSnapshot(query));
     Stage stage = stage(query);
