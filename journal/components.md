@@ -11,7 +11,7 @@ There are now two ways. A dense graph has its **giant** component set aside. Any
 
 | seconds: first run; later ones | cells and an index (`4515226`) | forests and no index (`2fda27b`) |
 | --- | --- | --- |
-| 900 snapshots of haloes, 56 to 62M edges | 16.2 to 20.4; 11.1 to 13.6 | 8.2 to 9.5; 6.5 to 7.3 |
+| 900 snapshots of haloes, 53 to 58M edges | 16.2 to 20.4; 11.1 to 13.6 | 8.2 to 9.5; 6.5 to 7.3 |
 | path of 10M edges, in the path's order | 3.0 to 3.9; 2.3 to 3.0 | 1.1 to 1.4; 0.9 to 1.0 |
 | the same edges in no order | 2.8 to 3.3; **2.3 to 2.8** | 3.1 to 3.6; **3.0 to 3.8** |
 | power-law, 64M edges | 9.2 to 12.7; **0.72 to 0.99** | 4.6 to 5.8; **0.86 to 1.26** |
@@ -19,8 +19,8 @@ There are now two ways. A dense graph has its **giant** component set aside. Any
 These are three seeds, old and new in turns, on 4 nodes of 2 threads on an 8-core virtual machine whose
 host was busy: the old power-law query had taken 0.45 s there half an hour earlier. The answers' digests
 agreed. The newer commit also has quicker sealing and exchanges, which the table does not separate out.
-The bold figures got worse. On the haloes, joins fell from about 5 an edge to 2, and bytes sent from 66 an
-edge (89 at first) to about 22.
+The bold figures got worse. On the haloes, joins fell from about 5 an edge to 2, and bytes sent from 70 an
+edge (94 at first) to 24.
 
 ## Forests
 Each partition unites the links that it holds, with an ordinary union-find and no exchange. A vertex then
@@ -36,7 +36,7 @@ labels up the forest, down it, and out to the vertices.
 - **Level by level was not built.** On paper a path in no order shrinks only by a third at each level, which is
   16 levels for 10 million links, and as many on the way back. The store does the same work without sealing.
 - **Joins** count each link that is united and each probe. Pairs that meet in a store are merges, and are not
-  counted: on a path in no order there are about 2 or 3 an edge.
+  counted: on a path in no order there are about 2 an edge.
 
 ### Loads had to keep their order
 A halo appears in the links of two snapshots, and blocks were dealt round the partitions, so hardly any two
@@ -83,8 +83,12 @@ sieve. Only if they are many is the index built. With everything else the same, 
 | scan | 4.4 s, 39 CPU s | 0.75 to 0.90 s, 5.5 to 7.2 CPU s |
 
 That is one sitting. The scan was kept for the first run, and for the disk that the index took; an analyst who
-asks some tens of times loses by it. Answering the first query by forests and building the index in the second
+asks more than some 15 times loses by it. Answering the first query by forests and building the index in the second
 was not tried, since it only moves the wait.
+
+With 50 million of 268 million edges on one hub, on 16 nodes sharing 8 cores, a first run took 47 s and the next
+7.6, with the busiest worker at 1.04 times the mean. With those edges spread, they took 44 s and 9.0 to 9.6, at 1.01.
+Both joined 0.21 rows an edge and direction. They gave the same digest, but no direct program checked it.
 
 ## Other ways of writing it
 Joins for each edge and direction, on a path of 10 million edges in no order. In the path's own order the
