@@ -66,10 +66,28 @@ the limit of 32, which would also have kept real lookups out. No plan tells the 
 passes four million rows when the heavy places are taken is ended and queued. The first then
 ended after 35 seconds and the last after 83.
 
-A lookup that walks 100 links takes four to five times as long beside two heavy queries. We cut their steps
-to a sixteenth whenever a light stage shared the worker. In one run each, the median went from 4.6 times the
-idle median to 4.1, and the 99th percentile from 10 times to 8, while lookups that only read got worse. That
-is within this machine's noise, so it was not kept.
+### Lookups beside heavy queries
+
+On a quiet machine of eight cores, with four nodes of two threads, the slowest 1% of lookups took 14 to 17 times
+the idle median beside two heavy queries. We believed that each hop waits for a heavy step. One run each, in
+milliseconds, on a day when the idle medians were 18 and 50:
+
+| heavy stages, while a light one shares the worker | read: median, 99th | walk | a heavy query |
+| --- | --- | --- | --- |
+| there are none | 42, 83 | 142, 223 | |
+| take steps a sixteenth as long | 104, 216 | 426, 712 | 5.3 s |
+| and rest as long as they work | 59, 124 | 225, 337 | 10.8 s |
+| and rest three times as long | 53, 113 | 210, 322 | 11.7 s |
+
+Short steps alone leave most of it. A hop also passes through two network threads, and a lookup through waves,
+commits and fsyncs, and all those were waiting for a *core*. So heavy stages now rest (`Courtesy`), in proportion
+to the light stages beside them, which leaves them the share that equal turns would. A lone query is not affected.
+
+The first row is the floor, and it is near the aim by itself. A profile gave about 42 ms of processor time for
+one lookup, over all nodes: a quarter in workers, a fifth in waves, a sixth in creating and syncing 48 small files, and 3%
+in planning. Waves are now spaced further apart the more stages run. Two things did not help the ratio: spinning only when
+the last spin had paid, and keeping the files in memory. What is left is to run a small query on fewer partitions,
+which was not built.
 
 ## Credit as a window
 

@@ -5,15 +5,59 @@ random and rebuilt as they double. On our virtual machines a page fault is the d
 
 ## Spilling is a kind of memory
 
-Past the budget, `BudgetedMemory` hands out a mapping of an unlinked file, and the kernel decides which pages stay. The engine
-has no second code path, and a crash leaves nothing to clean up. The file is written full of zeros first, so a full disk is
-an exception that fails one query; with a sparse file it would be a signal in the middle of some store.
+Past the budget, `BudgetedMemory` hands out a mapping of an unlinked file, and the kernel decides which pages stay. The stores
+have no second code path, and a crash leaves nothing to clean up. A block is written full of zeros first, so a full disk is
+an exception; a hole would meet it as a signal in the middle of some store.
 
-At first each block had a file of its own. A runaway query showed 14,000 of them for 4 GiB, since rows lie in pages of 128 KiB
-and up, so the limit on mappings would have refused a node at about 10 GiB. Small blocks now share files of 16 MiB.
+At first each block had a file of its own. A runaway query showed 14,000 of them for 4 GiB, so the limit on mappings would
+have refused a node at about 10 GiB. Now one sparse file stands behind the whole region of addresses, and neighbouring blocks
+share a mapping.
 
-The alternative, sorted runs merged on disk, would cope far better with a table much larger than the machine's memory,
-where ours costs a disk read for each probe. It was not built: it is a second implementation of every store.
+## That alone fails under real pressure
+
+It had only ever run on machines with memory to spare. We gave four one-core machines 768 MiB each, by letting another process
+hold the rest, with no swap, and ran nodes of `--memory 512M` on 520 million edges (8.2 GiB a copy).
+
+The index was not finished when the query's limit of 300 s came. We had expected reads to be the trouble, and it was
+**writes**: one node wrote 1.1 TB in four minutes while sealing 3 GB, with its processor two thirds idle. Linux lets about a
+sixth of the cache be dirty. Past that it writes pages back as fast as they are touched, and each store into a clean page
+dirtied the whole large piece in which the kernel cached it. So a mapped table that is updated at random is ruinous well before
+it outgrows the cache. The same run showed that a failed query went on sealing for four more minutes; tasks that have not
+begun are now dropped.
+
+| design | why it was, or was not, built |
+| --- | --- |
+| leave it to the kernel | above. It is still what happens while the cache has room |
+| sorted runs, merged on disk | needs no partition to fit, but is a second implementation of every store and lookup. Not built |
+| one partition at a time, in the mapped file | cures the reads and not the writes, unless a partition is a tenth of the cache. Not built |
+| **one partition at a time, in real memory** | works for any store, since blocks keep their addresses |
+
+## Taking turns
+
+When memory is short, a worker's partitions take turns (`Rotation`). A visit reads one partition's blocks into anonymous
+memory and its indexes into the cache, merges the batches that waited on disk, fires for three times as long as the reading
+took, and writes the blocks back. A block moves by mapping the file or fresh memory over its addresses, so a checkpoint or
+a rewind can still read it where it lies. Work too small to pay for the paging is done in place. Sealing takes turns too.
+
+Waiting batches count as in transit, so termination and recovery did not change. The price is that a generation drains only
+once every partition has had a turn.
+
+With turns (from `7f9db50` on), the same machines built the index in 198 s, and ran shortest paths with up to 98 million facts;
+[sharing](../docs/sharing.md#memory) has the table.
+
+- **That price is too high for the fourth promise.** Checkpoints came about once a minute, and a silent loss cost 46 s of
+  restoring and 466 s in all, on three machines that were also making the lost copies again. Visits that only merge while a generation
+  is overdue would shorten it, for more paging. That was not tried.
+- Only 96 partitions were tried. With the default 24, one of them would not fit nodes this small.
+- We feared that firing each partition on its own would undo best-first order. It joined 1.05 to 1.08 rows an edge.
+- Space was first reserved with `fallocate`. Each page of it then cost a major fault, 20,000 a second while sealing, and
+  those made a machine with 100 GB free look short of memory. Zeros are written again, and only pages that the kernel
+  had dropped count as a sign.
+- That mistake measured what turns cost where the cache has room: 58 and 61 s against 38 s, for 24 million facts on a busy
+  machine. So they do not begin merely because the budget is spent.
+- These machines read 8 MiB around each fault. On the spill file that is mostly other partitions' pages, so it is turned off
+  there. Scanning 24 partitions' input side by side read 110 GB for 2 GB, so under pressure they are scanned one by one. With
+  that and the zeros, the index took 198 s instead of 346.
 
 ## Large blocks
 
@@ -33,10 +77,3 @@ sixteenth of that. Keeping freed blocks by size helps little, since a table that
 So all blocks of 64 KiB and more are cut from one region, at the lowest address that fits. Freed neighbours merge, any size
 reuses any freed page, and middling blocks get huge pages too. The budget counts resident pages, so fragmentation cannot
 exceed it. Pages idle for 20 to 40 seconds go back to the system. A node's first large query still pays for its faults.
-
-A spilled GiB took 278 to 2,237 ms to create and touch, and then 1,010 ms for the random updates while it stayed in the page
-cache.
-
-Four nodes of `--memory 512m` indexed 48 million edges and ran shortest paths and components, with up to 132 spill files on the
-node that was watched; its anonymous memory peaked at 332 MiB. The machine had memory to spare, so those files stayed cached.
-How slow a spilled query is when the kernel really evicts them has not been measured.

@@ -59,7 +59,26 @@ checksum for each column would avoid it.
 
 An owner writes 8 MiB at a time and a follower 256 KiB. On Linux 7.3 with ext4 only the first gives huge pages in the
 mapping: 30 million random reads of 512 MiB took 0.46 to 0.53 seconds against 0.75 to 1.2, but the write took 0.7 to 1.7
-seconds against 0.3 to 0.4. The owner's copy is the one that queries read, so both stayed as they are.
+seconds against 0.3 to 0.4. The owner's copy is the one that queries read, so both stayed as they are. We later had followers write 2 MiB of zeros ahead of their chunks, to give
+them huge pages for the day they take over. Eight losses each in shortest paths on 100 million edges took 1.9 to 3.4 s with that
+and 1.7 to 3.4 s without, so it was not kept.
+
+## One full disk
+
+Every table has parts on every node, so one full disk failed nearly every query: 63 in one fault run. Draining the node would
+not do, since its running stages could not be sealed meanwhile. It now loses its seats at once, as a dead node does, but stays
+a member and supplies its old copies. The engine needed no new protocol: a refused part or spill waits a few seconds before it
+fails its stage, and by then a new epoch has moved the partition.
+
+A node that has lost its partitions deletes their files, and so has room again. It therefore counts as full until it has room
+for its whole share and a quarter more. Spills are not part of that share: a runaway query filled a small disk three times in
+30 s, so each relapse now doubles the time away. The leader keeps the list of such nodes only in memory, since they go on reporting.
+
+The new simulator test found at once that a load still failed if it happened to enter through the full node and needed to
+spill there. That is now `unavailable`, so the client tries another node.
+
+With a disk filled under four real processes, a query of 0.72 s took 0.89 s, and later queries and a load were not held up. The
+node had its share back within 20 s of the space being freed.
 
 ## What went wrong
 
