@@ -40,6 +40,24 @@ busiest worker would gain, when a stage or the wait is 10 s old; or after a minu
   and gone, 8 nodes held from 7 to 17 partitions each, one of them backing none. With a cap on each node's
   total they hold 12 to 15, of an ideal 14.
 
+## Slow machines
+
+Sixteen virtual machines of one kind took from 1.2 to 4.5 busy seconds over equal shares of a query, and the same ones were
+slow minute after minute. So beyond 8 nodes the leader keeps a running estimate of each node's time for a row (`Speeds`), and
+shares follow it when that promises to be 1.3 times as quick. Nodes start with at least 6 partitions, to have some to give up.
+
+| shortest paths, 10 million edges a machine | equal shares, s | by speed, s | partitions a node |
+| --- | --- | --- | --- |
+| 16 machines | 6.0, 5.8, 5.4 | 3.3, 2.8, 3.1 | 4 to 8 |
+| 197 machines | 10.5, 10.7 | 7.2, 7.4, 8.6 | 2 to 8 |
+
+Stealing work within a stage would follow changes faster, but the thief would first need the index; it was not built. The first version
+moved something after every other query, because among 200 machines one is always having a bad minute, and the copying
+slowed the next query by a second or two. Each move now waits for twice as many stages as the last.
+
+Handovers also used to wait for each other without limit. With a crash every 14 s on a busy cluster they never happened, and
+returned nodes owned nothing for minutes. After 10 s, half of them being ready is now enough.
+
 ## Knowing that there are two copies
 
 The catalogue records no file locations. Each change of members or placement begins an *audit*, and each

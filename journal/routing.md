@@ -1,42 +1,61 @@
 # Direct links or two hops
 
-**Problem.** Facts go from every node to every other. With direct links that is N - 1 bulk connections out of each node
-and as many in, and a thin frontier becomes N - 1 tiny writes. The design notes (not our measurement) could not even
-connect a full mesh of 289 machines, while a grid worked and was faster for small exchanges from 16 machines up.
+**Problem.** Facts go from every node to every other. With direct links that is N - 1 connections out of each node
+and as many in, each with a trickle. On 197 machines a node sent 160,000 packets for one shortest-paths query, of under
+a kilobyte each, and the kernel and the tunnels took five times as long over them as the worker took over the facts.
 
-**What was built.** `base.routing.Router` sits between the engine and the sockets. It lays the nodes out in a square and
-sends a frame along the sender's row, then down the destination's column. It has no thread and no queue. A relay hands the
-frame to its own link, which already bounds what waits and writes all waiting frames with one system call, so a row's
-frames for one destination share a write. Only facts are relayed: heartbeats and waves go through trees, copies go to a
-few followers, and none of them should depend on a third node. A lost relay is lost frames, and so a new epoch.
+## What is built
 
-Nodes that are down keep their cells, and the opposite corner stands in. Numbering only the live nodes would shift every
-later node by one cell after a loss, and make the cluster dial new links during its recovery.
+- **A grid** (`base/routing`). Up to 48 nodes send directly. Beyond that a frame goes along the sender's row and
+  down the destination's column, so a node has about 2 sqrt(N) links. Only facts are relayed, and a lost relay is only
+  lost frames. Nodes that are down keep their cells, or one loss would have everyone dial new links in mid-recovery.
+- **Merging at the relay** (`Relays`). Rows for a `min` or `max` store go to a worker at the corner, which passes them
+  through its sent-cache. It sees a whole row's facts for one column, so keys repeat again. Other rows pass as bytes.
+- **Links that rest** (`Rest`). After a write, a link waits 10 microseconds for each byte, at most 2 ms for each link that
+  the node has, unless 64 KiB gather first. A steady flow makes large packets, and a deep query's few bytes hardly wait.
+- **Everything else goes through a tree**: heartbeats, committed state, waves, and also requests and suspicions
+  (`Courier`). Links that are dialled for other reasons, such as joining or a probe, are closed when idle.
 
-## Measured
+The simulator gives 40% of its small clusters the grid, and two in three a tree of fan-out 1 or 2, so its faults hit relays of both kinds.
 
-One process a node on one 32-core machine, over loopback, with the real transport and a throwaway driver. In a round each
-node sends one frame to every other and waits for all of its own. Milliseconds a round; one run each, on a machine that
-was doing other work, so differences under 2x mean little.
+## On 197 machines
 
-| nodes | route | first round, with dialling | 64 B | 1 KiB | 4 KiB | 16 KiB | 64 KiB | open files a node |
-| --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| 16 | direct | 124 | 0.8 | 1.1 | 1.3 | 1.7 | 3.8 | 56 |
-| 16 | grid | 101 | 0.7 | 1.1 | 1.8 | 2.3 | 4.6 | 38 |
-| 64 | direct | 781 | 7.1 | 7.3 | 10 | 42 | 63 | 152 |
-| 64 | grid | 722 | 11 | 25 | 38 | 27 | 81 | 54 |
-| 100 | direct | 691 | 10 | 11 | 16 | 56 | 64 | 224 |
-| 100 | grid | 1,363 | 13 | 23 | 23 | 42 | 117 | 62 |
-| 196 | direct | 4,609 | 91 | 125 | 91 | 147 | 226 | 416 |
-| 196 | grid | 3,174 | 41 | 54 | 65 | 132 | 401 | 78 |
+Shortest paths over 2 billion edges, index kept, on machines of one core. One cluster, in this order within each group,
+with the settings switched between queries. Packets and megabytes are the median machine's, with acknowledgements.
 
-We first set the switch at 64 nodes, expecting the grid to win there as in the design notes. On loopback it did not win
-until 196. The defaults follow the table: direct up to 128 nodes; up to 256, frames of at most 8 KiB are relayed; beyond
-that all facts are, because the number of links is then the limit. That last threshold is a judgement, not a measurement.
-`RouterTest` checks that 1,000 nodes use at most 2 sqrt(N) links each for facts.
+| route | longest rest | also | seconds | packets | MB |
+| --- | --- | --- | --- | --- | --- |
+| direct | 3 ms | | 36.0, 33.9, 32.0 | 155,000 | 150 |
+| relay passes bytes | 3 ms | | 21.8, 22.3 | 97,000 | 255 |
+| relay merges | 3 ms | | 20.6, 19.4, 19.7 | 83,000 | 180 |
+| relay merges | 12 ms | 4 times the credit | 15.3 | | |
+| relay merges | 30 ms | 16 times | 11.7 | | |
+| relay merges | 80 ms | 16 times | 9.9 | | |
+| relay passes bytes | 30 ms | 4 times, fewer waves | 15.0 | | |
+| relay merges | 30 ms | the same | 10.5, 10.7 | | |
+| | | and [shares by speed](placement.md#slow-machines) | 8.1, 8.4, 7.2, 7.4, 8.6 | | |
+| relay merges | 60 ms | 8 times, shares by speed, a cache of 16 MB | 8.6, 6.4 | | |
+| **relay merges** | **60 ms** | the same with a cache of 64 MB | 7.4, 5.5 | | |
+| relay merges | 120 ms | 16 times, still fewer waves and flushes | 5.2, 4.9 | | |
+| direct | 150 ms | 4 times, shares by speed, 16 MB | 20.3, 11.3, 12.7 | | |
 
-A relay only moves bytes. Merging facts there was built and measured on 200 machines, beside direct links, and did not
-win: see [scale.md](scale.md#three-ways-to-route).
+The first of those last runs dialled 39,000 links at once, and a healthy node was evicted. Spacing the waves and the
+flushes gained no more than the noise, and was not kept. On 16 machines the three routes could not be told apart
+(4.0 to 5.7 s direct, 5.0 to 5.6 through relays, 5.6 to 6.0 merging). Nothing between 16 and 197 was run on real
+machines, so the switch at 48 is a judgement.
+
+**Wrong guesses.** We first counted bytes: a direct frame crosses once, so up to 256 nodes large frames went directly. A merging
+relay was built then too, measured on 200 machines of two cores, found no faster (6.0, 4.9, 5.3 s against 4.4 to 4.6) and thrown
+away. But it had kept a mesh's narrow windows, and wrote each frame at once. The cost was in packets, about 0.1 ms each, which
+we saw only on dividing the kernel's time by their number. A trial on loopback had misled us the same way: there the grid
+lost until 196 processes.
+
+## Rows of whole hosts
+
+1,000 nodes on 40 hosts made a square of side 32, so each row straddled two hosts, and that pair carried about 400
+connections. Some lost so many packets in a row that TCP's timeout closed them, each closure began an epoch, and the first index
+was never built. A row is now as wide as whole hosts, here one, so the first hop stays in the machine and the second is spread
+over all pairs. The timeouts also grow with the cluster. The same query then ran without a broken link. We changed both at once.
 
 ## The transport underneath
 

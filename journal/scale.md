@@ -45,40 +45,37 @@ because the join with the fares came first. It now applies after any steps that 
 The same query, with more fares, then lost 12 to 29 s to each of six losses.
 
 That left rules that really must move their facts before joining each with millions of rows. Such rows are now
-[parked](recovery.md#work-that-waits-in-an-exchange), which came too late to be tried on these machines.
+[parked](recovery.md#work-that-waits-in-an-exchange).
 
 ## 1,000 nodes: the leader
 
 The first load exhausted the leader's heap of 350 MB, and the cluster never answered again: the process
 thrashed instead of exiting. A client probes a node that is slow over a task, and did so by asking for the
 cluster's status. So up to 1,908 tasks each had the leader describe 1,000 nodes, every 1.5 s. The probe now
-lists the data sets. That cause comes from reading the code, and the second attempt also gave the
-coordinators 900 MB, so we do not know that the new probe alone is enough.
+lists the data sets. The leader has since run with 300 MB.
 
-**Still open.** Healthy leaders were deposed 9 times, while their hosts were saturated, mostly during the
-first load and the first index builds. Each cost an epoch. The coordinators wait a fixed 1.2 s for each other,
-and throw away an answer that takes over 0.4 s, where the detector for workers learns from late answers.
-Every node also sends its suspicions and requests straight to the leader. We suspect both, and tested
-neither. On 200 machines with a node each, no healthy leader was deposed.
+Healthy leaders were also deposed 9 times, while their hosts were saturated. Five things were changed together, and we
+do not know which of them are needed:
 
-## Three ways to route
+| was | now |
+| --- | --- |
+| heartbeats queued for a processor behind the workers | workers, disks and bulk sockets run at a niceness of 5 (`Courtesy`) |
+| every node sent its suspicions and requests to the leader, and after 250 ms to all three coordinators | they go up the tree, which passes on four suspicions at a time (`Courier`), and are repeated less often |
+| a coordinator's answer was thrown away after 0.4 s | a late one counts |
+| the limits on silence were the same at any size | they double above 200 expected nodes, and are four times as long above 600 |
+| every node's usage came up five times a second | once in 2 s at 1,000 nodes |
 
-Shortest paths on 200 machines, with build B\*. Each variant began with a restart, so its first run is cold.
+The longer limits are paid for: a lost host takes 6 s to notice instead of 1.5.
 
-| facts go | first run, s | later runs, s | sent, GB | busiest node, busy s |
-| --- | --- | --- | --- | --- |
-| by a relay if the frame is small (kept) | 17.2, with the index | 4.6, 4.4, 4.5, 4.4 | 22, first hops only | 7.2 to 7.8 |
-| always directly | 11.3 | 6.2, 5.2, 5.4 | 23 | 9.0 to 10.3 |
-| always by a relay that merges them | 18.3, with the index | 6.0, 4.9, 5.3 | 27, both hops | 5.3 to 6.1 |
+## A new cluster's first load
 
-The merging relay was about 60 lines: a second channel for each `min` or `max` store, on a credit level of its
-own, to a partition at the grid's corner, whose worker passed the rows through its sent-cache. It passed 150
-simulator seeds. It cut what the median machine put on the wire from about 47 to 27 MB/s, and lightened the
-busiest node, but the query was no faster, so it was not kept. On a network that is short of bandwidth it
-might win. Direct links sent less than ours too, 23 MB/s, but in a quarter more packets.
+Making the graph took 204 s once, and 42 s before. The client spread its tasks by the number of partitions, and a cluster
+has none until its first load begins, so all 1,908 went to one node. On four nodes nobody had noticed.
 
 ## Scaling
 
-200 machines keep 40 to 50% of the throughput a machine of 16, against a target of 60%. Only routing was
-varied. The measurements point first at placement, which gives a machine a third as fast the same number of
-partitions. Sharing them out by measured speed is what we would try next.
+200 machines first kept 40 to 50% of the throughput that a machine has among 16. We blamed the slowest machine, which was
+half of it; the other half was packets. Four designs were tried against the two: [direct links, relays that pass bytes and relays that
+merge](routing.md), and [shares by speed](placement.md#slow-machines). Together they took shortest paths on 197 machines of one core from 20 s
+to under 6. But shares by speed help 16 machines as much, and so raise the bar. [What is left](../docs/scale.md#from-16-to-200-machines) is
+a second hop, and for components the fixed cost of small stages.
