@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
+import org.accrete.base.routing.Routing;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.exchange.Batch;
@@ -39,6 +40,9 @@ final class Evaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
   private static final int STEPS_PER_FLUSH = 16;
 
+  /** Up to here, a packet to every node costs little beside that many steps. */
+  private static final int FEW_MEMBERS = 16;
+
   /** A generation that takes this many of the shortest to drain is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
 
@@ -67,6 +71,7 @@ final class Evaluation implements AutoCloseable {
   private final Scratch scratch;
   private final Meter meter;
   private final int stepRows;
+  private final long budgetPerFlush;
   private final long madePendingAgain;
   private final long overdueNanos;
   private int draining = Rewind.NOTHING;
@@ -91,6 +96,7 @@ final class Evaluation implements AutoCloseable {
             ? around.sizing().forBestFirst(assignment.orders.members().size())
             : around.sizing();
     stepRows = sizing.stepRows();
+    budgetPerFlush = (long) stepsPerFlush(assignment.orders.members().size()) * stepRows;
     overdueNanos = OVERDUE_GENERATIONS * sizing.generationNanos();
     channels = assignment.blueprint.channels();
     inbox = assignment.inboxes.get(worker);
@@ -130,6 +136,15 @@ final class Evaluation implements AutoCloseable {
     agenda.reach(Long.MIN_VALUE);
   }
 
+  /**
+   * A flush is a packet to every node, so with more nodes it takes more work to pay for one. Waves
+   * flush too, which bounds the wait. With relays, links gather small writes by themselves.
+   */
+  private static int stepsPerFlush(int members) {
+    boolean manyLinks = members > FEW_MEMBERS && members <= Routing.DEFAULT.directNodes();
+    return STEPS_PER_FLUSH * (manyLinks ? members / 2 : 1);
+  }
+
   private static Routes routes(Surroundings around, Assignment assignment, int worker) {
     Orders orders = assignment.orders;
     int self = orders.members().indexOf(around.self());
@@ -160,7 +175,7 @@ final class Evaluation implements AutoCloseable {
     work += joinOnward(budgetRows - work);
     work += mayFire ? agenda.fireBest(budgetRows - work, rotation.active()) : 0;
     budgetSinceFlush += budgetRows;
-    if (work == 0 || budgetSinceFlush >= (long) STEPS_PER_FLUSH * stepRows) {
+    if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
       budgetSinceFlush = 0;
       work += outbox.flush();
     }
