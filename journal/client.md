@@ -8,7 +8,7 @@ that the client is talking to.
 A timeout has to be longer than the slowest honest answer, and all of it is lost when a node goes
 silent. Since every request takes effect once, the client instead leaves the first attempt running and
 starts another at the next node after 0.4 s (`client/Call`). `wait` asks to be held only briefly, and
-moves on after twice that: 0.12 s while the query is young, and up to 0.5 s later. It was 0.5 s throughout until
+moves on after twice that: 0.12 s while the query is young, and up to 0.5 s later or when replies come late. It was 0.5 s throughout until
 the cluster itself recovered sooner than that. With the client's node stopped during a query of half a second, the
 command ended 0.06 to 0.18 s after the query did, and 0.12 to 0.25 s before (five runs each, on a busy machine).
 

@@ -94,6 +94,10 @@ Every answer was exact.
 | shortest paths | 0.15 to 0.30 | 1.78 to 4.96 | 0.48 to 0.66 |
 | geometric mean of medians, by seed | | 3.05, 3.28, 2.85 | 0.86, 0.81, 0.69 |
 
+At `eed50ad`, three more seeds gave means of 0.75, 0.83 and 0.78 s, against 0.40, 0.42 and 0.49 with no fault. With `--loss crash`, a killed
+node cost 0.07 to 0.22 s by `lost_seconds`, and a killed leader 0.37 to 0.74. That run's mean was worse, 1.38 s, probably because each victim comes back
+as a cold JVM; its fault-free mean was 0.59.
+
 Where the rest goes, from twelve traced losses at 32 million rows on a busy machine:
 
 | | milliseconds |

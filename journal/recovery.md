@@ -110,6 +110,10 @@ which gave every sender fresh credit and overflowed it again: 176 epochs with no
 - After three broken links in a row, the leader waits before the next epoch, from 0.25 s up to 4 (`Damper`).
 - Connections to a process that has left are closed. After a power cut, each had swallowed frames for the next process, and cost an epoch.
 
+Those one-core machines then proved short of time for packets. A busy worker flushed every 16 steps, which is a packet to every node, however
+few rows had survived merging. From 17 to 48 nodes the interval now grows with the cluster: on 18 local nodes, writes fell from 332 a second and node to 178, at
+the same speed. Letting those links rest, as a larger cluster's do, gave 317, and was dropped.
+
 ## Changes to the starting design
 
 **Cuts are not atomic.** Copying a partition's changes at one instant would stall its worker and double its
