@@ -36,8 +36,8 @@ the table format was left alone.
 
 ## Sets moved whole
 If the recursion only says which haloes are wanted, a halo gets all of its witnesses or none, and only their number
-is read. So `KeptCounts` counts them for every halo in one pass, and keeps that: 2% as many rows as `member`. The
-recursion walks those rows.
+is read. So `KeptCounts` counts them for every halo in one pass, and keeps that: a row for each pair of haloes
+that share a particle. The recursion walks those rows.
 
 We had rejected this once, because it "keeps most of an answer". That worry stands, and a reader comparing us with
 programs that count afresh should use the first run. What changed our mind is that the first run is *cheaper* this
