@@ -6,16 +6,19 @@ This is what measuring it showed.
 
 ## Whole and sliced
 
-Shortest paths on 32 million edges, 6 million of them out of one vertex; four nodes of four threads, three
-runs each, load average 60 to 120 on 32 cores. The first three rows are commit `d6078f8` (see
-[scheduling](scheduling.md)), and took turns. The last was measured later.
+Shortest paths on 32 million edges, 12 million of them out of one vertex; four nodes of two threads on an
+otherwise idle machine of 8 cores. The variants are those of commit `de64317` (see [scheduling](scheduling.md)),
+and took turns on three seeds.
 
 | | seconds | joins, millions | busiest worker over the mean | memory, MiB |
 | --- | --- | --- | --- | --- |
-| `whole-hubs` | 1.0, 1.1, 1.5 | 40 to 42 | 2.2 to 2.3 | 332 to 363 |
-| `eager-hubs`: sliced, fired at once | 1.2, 1.2, 1.4 | 57 to 75 | 1.2 to 1.3 | 535 to 644 |
-| sliced, settling | 1.4, 1.5, 1.6 | 59 to 67 | 1.2 to 1.3 | 508 to 536 |
-| and only hubs take the exchange (kept) | 0.72, 0.77, 0.79 | 40 to 45 | 1.2 to 1.3 | not recorded |
+| `whole-hubs` | 1.86, 1.91, 2.00 | 34 to 36 | 2.4 to 2.5 | 682 to 735 |
+| `eager-hubs`: sliced, fired at once | 1.48, 1.57, 1.58 | 32 | 1.01 to 1.02 | 781 to 797 |
+| sliced, settling (kept) | 1.59, 1.61, 1.78 | 32 to 33 | 1.01 to 1.03 | 781 to 796 |
+
+Settling costs a little where the hub's first value is its last, as here. The first such comparison, at
+`d6078f8` with a hub of 6 million on a crowded machine, looked quite different: 40 to 42 million joins whole, and
+57 to 75 million sliced.
 
 At first slicing evened out the work and gained nothing, because it added half as many joins again. We were
 sure that the hub was firing several times. Letting other facts fire between its slices, so that a better
@@ -43,13 +46,47 @@ and a hub's slices, which are all distinct, put it to sleep just before all thei
 In components on 268 million edges the busiest worker did 1.7 to 1.9 times the mean. A resting cache now
 still sifts one vector in sixteen, and that figure is 1.13.
 
-## Counts, and what is left
+## Counts
 
 A `count` key with 20 million witnesses took 2.4 s against 0.8 s, its owner doing 4.5 times the mean of
 eight workers. Outside a recursion such a count is now made in parts, like an aggregate, and costs no more
 than an even one.
 
-A hub that first appears *inside* a recursion, as a count or as the key on which two growing relations
-meet, is still whole: there is no sample yet when the stage is planned. With 50 million rows that took 12 s
-against 2.4 s. Moving a key while a stage runs would change what a partition's checkpoint covers, and we
-did not attempt it.
+## Hubs that a recursion makes
+
+No sample can show a hub that first appears inside a recursion. With 50 million rows under the key on which two
+growing relations meet, the query took 12 s against 2.4 s, and one worker did ten times the mean.
+
+Only the last of these was built, so the others lost on argument and not on figures.
+
+- *Always route by all columns, and always count in two levels.* It needs no detection, but every recursion would pay
+  for another copy or another hop, and nearly none has such a hub.
+- *Let an owner declare a hub, as one more fact, and have senders spread its rows from then on.* That is monotone and so
+  safe under rewind. But a row could then be in two partitions, which counts, snapshots and sealed tables all rule out.
+- *Change the routes at an epoch.* An old checkpoint would no longer cover what it says that it covers.
+- **Give the stage up, and plan it again with the hub known.** Routes stay fixed for a stage's life, so recovery
+  needs no new argument. Any set of keys called hubs gives the same answer, and the random programs are run with
+  random ones.
+
+Each partition samples one in 257 of the rows that it merges or joins (`HubWatch`). The leader gives a stage up when
+one key has had a million rows of work and more than the mean worker (`Imbalance`): by then the hub has cost
+more than starting again will. That happens after about 0.2 s, so carrying the stores over was not worth its risk.
+The new plan spreads the hub's facts, and copies to every partition only what they join with under that key
+(`Slicing`). A count is taken in each partition, and a second store adds up each one's greatest report (`SlicedCount`).
+[Sharing a cluster](../docs/sharing.md#hubs) has the figures.
+
+Hubs come in chains. A set that fed a count was found first, and the count only in the second attempt, which left the
+busiest worker at 2.2 times the mean. Counts now slice every hub of their recursion, and that is 1.2. Slicing a join
+on such a guess could copy the larger side, so joins do not, and a set handed from one key to another starts twice.
+
+The outside check then found a query that never ended, and that no slicing would have saved:
+`size(0, n), n >= k, found(i)` joined all of `found` again at every rise of `n`, 4.3 billion rows in 14 minutes. A value
+that is only tested now passes through a set of the keys that have passed (`Splitting`).
+
+## Wide rows
+
+Three runs could not tell 200-byte rows from narrow ones. Ten and then sixteen pairs, each loaded afresh and taking turns to
+go first, can: the first query takes 1.098 and 1.105 times as long, with standard errors of 0.020 and 0.015, and the next 1.00.
+The difference lies in the stage that builds the index, and fits the checksum of each whole file when it is first mapped.
+Trusting a file that the process has just written would remove it, and would also let a disk's silent damage into an answer.
+A checksum for each column is the right cure, and was not built.

@@ -2,61 +2,82 @@
 
 Without rounds a worker may fire a value that is about to improve, and everything that follows from it
 is then done twice. We built the alternatives into this engine to see what each defence is worth. They
-are in commit `d6078f8`, behind `ACCRETE_NODE_JAVA_OPTIONS=-Daccrete.variant=NAME`, and the next commit
+are in commit `de64317`, behind `ACCRETE_NODE_JAVA_OPTIONS=-Daccrete.variant=NAME`, and the next commit
 removes them.
 
-All runs are shortest paths on four nodes of four threads with kept indexes and data in `/dev/shm`. The
-variants took turns, three runs each, and gave the same digest. The 32-core machine had a load average of
-67 to 150, so **trust the joins, and of the times only large ratios**. Memory is the peak of the stage's
-stores on all nodes.
+The runs in the first three sections are shortest paths with kept indexes, on four nodes of two threads that had a
+machine of 8 cores to themselves, and every answer was checked against Dijkstra's. In the first two, the variants took
+turns on three seeds, and each figure is a cluster's fifth query. Memory is the peak of the stage on all nodes.
 
 ## Merging and priority
 
-A power-law graph of 32 million edges, nearly all of which Dijkstra's algorithm relaxes once.
+A power-law graph of 32 million edges, of which Dijkstra's algorithm relaxes 31.7 million.
 
 | | seconds | joins, millions | sent, MiB | memory, MiB |
 | --- | --- | --- | --- | --- |
-| `unmerged`: no sent-cache, and every improvement fires | 1.9, 1.9, 7.0 | 278 to 341 | 2,009 to 2,456 | 163 to 185 |
-| `first-come`: merged, in order of arrival | 0.32, 0.46, 0.54 | 53 to 60 | 155 to 174 | 128 to 129 |
-| merged, best first (kept) | 0.33, 0.38, 0.45 | 35 to 38 | 105 to 113 | 167 to 171 |
+| `unmerged`: no sent-cache, and every improvement fires | 4.14, 4.21, 4.51 | 270 to 287 | about 2,000 | 150 to 152 |
+| `first-come`: merged, in order of arrival | 0.58, 0.68, 0.70 | 48 to 52 | 96 to 101 | 178 to 179 |
+| `no-horizon`: merged, best first | 0.54, 0.60, 0.60 | 32.0 to 32.1 | 71 to 72 | 211 to 213 |
+| and within a horizon (kept) | 0.56, 0.59, 0.60 | 31.8 to 32.0 | 71 | 211 to 213 |
 
-Merging saves five sixths of the joins and more than nine tenths of the bytes. Priority saves a third of
-what is left, for a third more memory. At this size it saves no time that we could measure; its worth is
-that the waste stays small.
+Merging saves five sixths of the joins and nineteen twentieths of the bytes. Priority saves a third of what is left and
+a tenth of the time, for a fifth more memory.
+
+A `union` set is merged at its senders in the same way. Order cannot save it a join, since each member fires exactly
+once, so the oldest go first, in the partition that has most. Symbols are ranked by their first eight bytes.
 
 ## A barrier
 
 In `barrier`, what a round derives fires only after the waves have found the whole cluster idle. It keeps
 merging and priority within a round, so it is kinder to rounds than most engines that have them. The slow
-node was stopped for 10 ms of every 20.
+node was stopped for 10 ms of every 20. On the haloes, Dijkstra's algorithm relaxes 3.6 to 4.0 million edges.
 
 | graph | schedule | slow node | seconds | joins, millions | memory, MiB |
 | --- | --- | --- | --- | --- | --- |
-| power-law, 32 million edges | barrier | no | 0.66, 0.67, 0.78 | 36 to 40 | 172 to 174 |
-| | none (kept) | no | 0.51, 0.54, 0.61 | 35 to 38 | 165 to 169 |
-| | barrier | yes | 0.85, 1.15, 1.24 | 39 to 41 | 150 to 173 |
-| | none (kept) | yes | 0.82, 0.87, 1.04 | 38 to 39 | 168 to 169 |
-| haloes, 16 million edges, 900 snapshots deep | barrier | no | 6.2, 6.3, 8.3 | 4.9 to 5.0 | 167 |
-| | none (kept) | no | 1.3, 1.7, 1.9 | 7.0 to 7.2 | 168 to 169 |
-| | barrier | yes | 10.7, 11.6, 13.0 | 5.0 to 5.1 | 167 to 168 |
-| | none (kept) | yes | 2.3, 2.6, 2.8 | 7.4 to 7.5 | 169 |
+| power-law, 32 million edges | barrier | no | 0.64, 0.68, 0.75 | 33 to 34 | 213 to 214 |
+| | kept | no | 0.56, 0.59, 0.60 | 32 | 211 to 213 |
+| | barrier | yes | 0.98, 1.06, 1.08 | 34 | 213 to 215 |
+| | kept | yes | 1.01, 1.04, 1.04 | 32 to 33 | 210 to 212 |
+| haloes, 16 million edges, 900 snapshots deep | barrier | no | 2.19, 2.62, 2.69 | 3.8 to 4.1 | 121 to 128 |
+| | `no-horizon` | no | 1.01, 1.10, 1.19 | 5.9 to 6.2 | 123 to 130 |
+| | kept | no | 0.92, 0.93, 1.06 | 4.6 to 5.0 | 121 to 130 |
+| | barrier | yes | 4.74, 4.96, 5.61 | 3.8 to 4.2 | 121 to 128 |
+| | `no-horizon` | yes | 1.40, 1.69, 1.71 | 6.1 to 6.5 | 122 to 130 |
+| | kept | yes | 1.49, 1.49, 1.77 | 4.7 to 5.0 | 122 to 129 |
 
-On a shallow graph a barrier costs a quarter, and saves no joins. On a deep one it saves three joins in
-ten and takes about four times as long. A crowded machine is hard on barriers, since each waits for sixteen
-threads to be scheduled, so a quiet one may show less. Having no barrier does not hide a slow node: that
-node still owns a quarter of the facts, and slowed both schedules by a half or more.
+On a shallow graph a barrier costs a sixth, and nothing once a node is slow: that node owns a quarter of the facts
+under either schedule. On a deep one it saves a sixth of the joins and takes two and a half times as long, or over three
+times with a slow node.
 
-## What priority does not do
+## A horizon
 
-It is local. A worker that has only poor facts fires them, so the waste is greatest when there is little
-work for each worker. We saw 1.01 to 1.04 times Dijkstra's joins at 268 million edges, 1.1 to 1.2 at 32
-million. On a uniform random graph it was 1.36 at 100 million edges, and 2.2 to 3.3 at 12.5 million.
-A cluster-wide window would bound that
-by idling workers; it was not built.
+Priority is local. A worker that has only poor facts fires them, which hardly matters when each has plenty of good
+ones. We knew that small random graphs wasted joins, and took that for the worst case. Then we tried a grid, which is
+what a road map looks like: its front is always thin, so workers ran ahead breadth first and corrections chased them.
 
-We guessed that a slow worker spends all its time merging and never fires its good facts. Limiting merging
-to a half, a quarter or an eighth of a step did not lower the joins. The cause was elsewhere: see
-[hubs](hubs.md).
+Now waves carry the least rank that is pending or has just fired, and only facts within a window above it may fire
+(`Horizon`). The window narrows when more than a fifth of the firings are overtaken, and widens otherwise, so it needs to
+know nothing about the weights. Joins over Dijkstra's, and seconds, three runs each with weights up to 256:
+
+| edges | random, without | random, with | grid, without | grid, with |
+| --- | --- | --- | --- | --- |
+| 250,000 | 6.0 to 6.8; 0.18 to 0.22 | 1.2 to 1.4; 0.22 to 0.27 | 37 to 38; 0.53 to 0.65 | 1.3 to 1.4; 0.27 to 0.41 |
+| 2 million | 2.6 to 2.9; 0.14 to 0.18 | 1.2 to 1.3; 0.12 to 0.18 | 52 to 53; 2.4 to 2.6 | 1.3; 0.60 to 0.63 |
+| 16 million | 1.2 to 1.3; 0.52 to 0.59 | 1.05; 0.47 to 0.49 | 26; 10.9 to 11.3 | 1.3; 2.2 to 2.3 |
+
+What went wrong on the way:
+
+- The first version took the least *pending* rank. The best facts are often in transit, so it jumped to and fro, and it
+  dropped the window whenever nobody was held. Grids still joined 6 to 17 times too much.
+- Waves were hurried only while a worker was held. The wave that released them all was followed by the usual pause
+  of up to 12 ms, which made the large grid take 3.3 to 3.8 s.
+- Waste shows only afterwards, too late for a small graph that explodes. So for half a second the firings of one wave
+  may only grow by half. That costs a power-law graph of 64 million edges about 0.03 s in 0.95. Clusters of more than 32
+  nodes, whose waves are slower, start with no horizon and get one if they see waste; that case was not measured.
+
+It applies only where lengths are added. Labels that are handed on unchanged would be spread one window after another,
+each through the graph's whole depth. It is dropped if the front keeps moving back, as with negative lengths, and does not
+narrow for a mere trickle of waste, which is cheaper than waiting.
 
 ## Between queries
 
@@ -91,7 +112,7 @@ which was not built.
 
 ## Credit as a window
 
-The waste on small inputs comes from workers that run ahead of a slower one, and credit already limits how far
+This came before the horizon. The waste on small inputs comes from workers that run ahead of a slower one, and credit already limits how far
 they can. Shortest paths on 4 nodes of 4 threads, at a load of 38 to 54, three runs or more of each; millions of
 joins, then seconds:
 
