@@ -16,6 +16,10 @@ A second copy of a load's block or task would double the work of a cluster that 
 those the client first asks the same node for something cheap, and moves on only if that goes unanswered
 too. Timeouts were not built for comparison.
 
+That was not enough on 24 starved machines. The cheap question needs the leader, whose answers took over 1.5 s, so
+two in three of a load's tasks were started again elsewhere, which made the leader slower still. Every wait now grows
+with how late the cluster's last few answers were, by up to 6 s (`Roster.slack`).
+
 Seen with the leader, which was also the client's node, stopped by SIGSTOP during components over 40
 million edges: the cluster reported 9.4 s, and the command took 10.5 s, with its start-up and 1.3 million
 rows fetched.

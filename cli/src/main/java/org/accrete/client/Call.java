@@ -21,10 +21,10 @@ import org.accrete.cluster.api.Reply;
 /**
  * One request, sent to as many nodes as it takes to get an answer.
  *
- * <p>Invariant: no node can hold a call up for longer than the request should take. A silent node
- * cannot be told from a slow one, so an attempt is never timed out; another is started beside it,
- * and the first answer wins. That is safe because a request takes effect once however often it is
- * sent.
+ * <p>Invariant: no node can hold a call up for much longer than others have lately taken. A silent
+ * node cannot be told from a slow one, so an attempt is never timed out; another is started beside
+ * it, and the first answer wins. That is safe because a request takes effect once however often it
+ * is sent.
  */
 final class Call {
   private static final int MOST_ATTEMPTS_AT_ONCE = 4;
@@ -96,7 +96,7 @@ final class Call {
             probes.remove(node);
             if (attempts.containsKey(node)) {
               lastHeardNanos = System.nanoTime();
-              moveAfter(PROBE_PATIENCE);
+              moveAfter(PROBE_PATIENCE.plus(roster.slack().dividedBy(2)));
             }
           }
         }
@@ -122,7 +122,7 @@ final class Call {
   /** Time is up for the attempts under way, if there are any. */
   private void move() {
     if (request.costly() && startProbes()) {
-      moveAfter(PROBE_PATIENCE);
+      moveAfter(PROBE_PATIENCE.plus(roster.slack()));
       return;
     }
     attempts.keySet().forEach(roster::suspect);
@@ -132,7 +132,7 @@ final class Call {
             .findFirst();
     if (next.isPresent()) {
       start(next.get());
-      moveAfter(request.expected());
+      moveAfter(request.expected().plus(roster.slack().dividedBy(2)));
     } else {
       triedThisRound.clear();
       moveAfter(PAUSE_BETWEEN_ROUNDS);
@@ -179,6 +179,7 @@ final class Call {
 
   private Event exchange(String node, Request what, Attempt attempt) {
     try {
+      long dueNanos = System.nanoTime() + what.expected().toNanos();
       Reply reply = transport.exchange(node, what, attempt);
       if (reply.status() != 200) {
         ClusterError error = ClusterError.of(reply);
@@ -188,6 +189,9 @@ final class Call {
           }
           return new Missed(node, error.getMessage(), false);
         }
+      }
+      if (!what.costly()) {
+        roster.answered(System.nanoTime() - dueNanos);
       }
       return new Answered(node, reply);
     } catch (UnknownHostException e) {

@@ -1,14 +1,21 @@
 package org.accrete.client;
 
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 
 /** The nodes that a client knows of, and the order in which to try them. Safe for any thread. */
 final class Roster {
+  private static final int ANSWERS_REMEMBERED = 8;
+  private static final int SLACK_PER_LATENESS = 4;
+  private static final long MOST_SLACK_NANOS = 6_000_000_000L;
+
+  private final AtomicLong meanLateNanos = new AtomicLong();
   private final List<String> nodes;
 
   /** Nodes that have let us down since they last answered, numbered in the order they did. */
@@ -47,5 +54,18 @@ final class Roster {
 
   synchronized void trust(String node) {
     suspects.remove(node);
+  }
+
+  /** Notes how long after it was due an answer came, which may be less than nothing. */
+  void answered(long lateNanos) {
+    meanLateNanos.updateAndGet(mean -> mean + (Math.max(0, lateNanos) - mean) / ANSWERS_REMEMBERED);
+  }
+
+  /**
+   * How much longer than usual to wait for any node. When answers are late all round, the cluster
+   * is busy, and sending everything again would make it busier.
+   */
+  Duration slack() {
+    return Duration.ofNanos(Math.min(SLACK_PER_LATENESS * meanLateNanos.get(), MOST_SLACK_NANOS));
   }
 }
