@@ -48,7 +48,7 @@ With turns (from `7f9db50` on), the same machines built the index in 198 s, and 
 - **That price is too high for the fourth promise.** Checkpoints came about once a minute, and a silent loss cost 46 s of
   restoring and 466 s in all, on three machines that were also making the lost copies again. Visits that only merge while a generation
   is overdue would shorten it, for more paging. That was not tried.
-- Only 96 partitions were tried. With the default 24, one of them would not fit nodes this small.
+- With the default 24 partitions instead of 96, one does not fit nodes this small, and everything took twice as long or more.
 - We feared that firing each partition on its own would undo best-first order. It joined 1.05 to 1.08 rows an edge.
 - Space was first reserved with `fallocate`. Each page of it then cost a major fault, 20,000 a second while sealing, and
   those made a machine with 100 GB free look short of memory. Zeros are written again, and only pages that the kernel
