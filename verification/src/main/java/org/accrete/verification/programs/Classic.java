@@ -48,6 +48,35 @@ record Classic(int vertices, List<Shape> derived, String rules) {
               distance(y, d + w) :- distance(x, d), edge(x, y, w).\
               """));
 
+  /** Leaving out the heaviest edges breaks a tree into several components. */
+  static final List<Classic> COMPONENTS =
+      List.of(
+          new Classic(
+              800,
+              List.of(shape("least", 2, MIN)),
+              """
+              least(x, x), least(y, y) :- edge(x, y, _).
+              least(y, l) :- least(x, l), (edge(x, y, _) ; edge(y, x, _)).\
+              """),
+          new Classic(
+              800,
+              List.of(shape("link", 2, NONE), shape("heaviest", 2, MAX)),
+              """
+              link(x, y), link(y, x) :- edge(x, y, w), w < 9.
+              heaviest(x, x % 1000 * w) :- edge(x, _, w), w > 5.
+              heaviest(y, l) :- heaviest(x, l), link(x, y).\
+              """),
+          new Classic(
+              800,
+              List.of(
+                  new Shape("tie", List.of(Type.SYMBOL, Type.SYMBOL), NONE),
+                  new Shape("last", List.of(Type.SYMBOL, Type.SYMBOL), MAX)),
+              """
+              tie(a, b), tie(b, a) :- edge(x, y, w), w < 9, a = to_string(x), b = to_string(y).
+              last(x, x) :- tie(x, _).
+              last(y, l) :- last(x, l), tie(x, y).\
+              """));
+
   private static final List<Classic> OTHERS =
       List.of(
           new Classic(

@@ -29,9 +29,16 @@ final class ProgramWriter {
   }
 
   static ProgramWriter draw(Dice dice, Dialect dialect, Size size) {
-    if (size == Size.DEEP || size == Size.BRITTLE) {
-      boolean brittle = size == Size.BRITTLE;
-      Classic classic = dice.pick(brittle ? Classic.BRITTLE : Classic.ALL);
+    List<Classic> classics =
+        switch (size) {
+          case DEEP -> Classic.ALL;
+          case BRITTLE -> Classic.BRITTLE;
+          case COMPONENTS -> Classic.COMPONENTS;
+          case SMALL, LARGE -> List.of();
+        };
+    if (!classics.isEmpty()) {
+      boolean brittle = size == Size.BRITTLE || (size == Size.COMPONENTS && dice.chance(0.8));
+      Classic classic = dice.pick(classics);
       ProgramWriter writer =
           new ProgramWriter(
               dice, dialect, dice.between(classic.vertices() / 4, classic.vertices()));

@@ -8,6 +8,8 @@ public enum Size {
   DEEP(350_000, 3_000),
   /** One of {@link Classic#BRITTLE} over a tree. */
   BRITTLE(350_000, 3_000),
+  /** One of {@link Classic#COMPONENTS}, mostly over trees, where every link matters. */
+  COMPONENTS(4_000_000, 3_000),
   /** Random rules over enough rows to pass the block sizes that no setting can shrink. */
   LARGE(1_000_000, 200_000);
 

@@ -14,7 +14,7 @@ record Layout(int nodes, int nodesPerHost, int coordinators, int workers, int pa
     int nodes =
         setup.nodes() > 0
             ? setup.nodes()
-            : setup.isStorm() || setup.isRace()
+            : setup.isStorm() || setup.isRace() || setup.isAmbush()
                 ? dice.between(4, 5)
                 : dice.oneOf(1, 2, 3, 3, 3, 3, 4, 4, 4, 5, 6);
     int nodesPerHost = nodes >= 5 && dice.chance(0.6) ? Math.max(2, nodes / LARGE) : 1;

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when faults strike, and whom. A clock would mostly hit an idle cluster, so the saboteur
  * counts frames instead: facts mean a stratum, parts a load, a sealing or a fetch. Some faults
- * follow another closely, to fall into its recovery.
+ * follow another closely, to fall into its recovery. In an ambush, most wait for a wave that says
+ * that a stage is sealing, since some partitions have then stopped for good and others have not.
  *
  * <p>Unless it is reckless, it destroys no host's data until the cluster has said that it is over
  * the last such loss. The promises then hold in full.
@@ -29,12 +30,15 @@ final class Saboteur {
   private final Dice dice;
   private final Damage damage;
   private final boolean storm;
+  private final boolean ambush;
   private final boolean reckless;
   private final List<Mishap> repertoire;
   private final long longest;
   private int remaining;
   private @Nullable Traffic awaited;
   private long framesToGo;
+  private boolean awaitsSeal;
+  private final Seals seals = new Seals();
   private long quietFrom;
   private boolean exposed;
   private boolean hostDestroyed;
@@ -48,9 +52,10 @@ final class Saboteur {
     this.damage = new Damage(cluster, operator, witness, dice.fork());
     this.reckless = dice.chance(0.06);
     this.storm = setup.isStorm();
+    this.ambush = setup.isAmbush();
     this.repertoire = Mishap.repertoire(dice, setup);
-    this.remaining = setup.calm() ? 0 : storm ? 8 : dice.oneOf(1, 1, 2, 2, 3, 4, 6);
-    this.longest = storm ? 300 * MILLISECOND : 12 * SECOND;
+    this.remaining = setup.calm() ? 0 : storm || ambush ? 8 : dice.oneOf(1, 1, 2, 2, 3, 4, 6);
+    this.longest = storm ? 300 * MILLISECOND : ambush ? 2 * SECOND : 12 * SECOND;
   }
 
   void begin() {
@@ -81,6 +86,12 @@ final class Saboteur {
   }
 
   private void arm() {
+    awaitsSeal = ambush && dice.chance(0.7);
+    if (awaitsSeal) {
+      awaited = Traffic.WAVES;
+      framesToGo = dice.between(1, 3);
+      return;
+    }
     if (storm) {
       awaited = Traffic.CHECKPOINTS;
       framesToGo = dice.magnitude(4, 200);
@@ -102,8 +113,11 @@ final class Saboteur {
   }
 
   private void count(Frame frame) {
+    boolean beginsSeal = ambush && seals.isFirstNews(frame);
     if ((frame.traffic() == Traffic.RELAYED ? Traffic.FACTS : frame.traffic()) == awaited
+        && (beginsSeal || !awaitsSeal)
         && --framesToGo == 0) {
+      witness.count("ambushes", awaitsSeal && hasMore() ? 1 : 0);
       awaited = null;
       NodeId suspect = dice.oneOf(frame.from(), frame.to());
       cluster.timeline.after(dice.magnitude(1, 20 * MILLISECOND), () -> strike(suspect));

@@ -3,16 +3,36 @@ package org.accrete.verification.simulator;
 /**
  * Everything that decides a simulation.
  *
- * @param calm whether to inject no faults, and spend the time on more varied programs instead
  * @param nodes 0 to let the seed choose a few
  */
-public record Setup(long seed, boolean calm, int nodes) {
+public record Setup(long seed, Mode mode, int nodes) {
+  /** Each has its own series of seeds. */
+  public enum Mode {
+    /** No faults, and the time goes to more varied programs instead. */
+    CALM,
+    FAULTS,
+    /** Most faults wait for a stage to seal, and most programs ask for components. */
+    AMBUSH
+  }
+
   public static Setup withFaults(long seed) {
-    return new Setup(seed, false, 0);
+    return new Setup(seed, Mode.FAULTS, 0);
   }
 
   public static Setup calm(long seed) {
-    return new Setup(seed, true, 0);
+    return new Setup(seed, Mode.CALM, 0);
+  }
+
+  public static Setup ambush(long seed) {
+    return new Setup(seed, Mode.AMBUSH, 0);
+  }
+
+  public boolean calm() {
+    return mode == Mode.CALM;
+  }
+
+  public boolean isAmbush() {
+    return mode == Mode.AMBUSH;
   }
 
   /**
@@ -20,17 +40,17 @@ public record Setup(long seed, boolean calm, int nodes) {
    * while it recovers. The subtlest rules of recovery matter nowhere else.
    */
   public boolean isStorm() {
-    return !calm && seed % 4 == 0;
+    return !calm() && seed % 4 == 0;
   }
 
   /** In every eighth, facts make several hops during one wave, which tests how waves count. */
   public boolean isRace() {
-    return !calm && seed % 8 == 2;
+    return !calm() && seed % 8 == 2;
   }
 
   /** Every fiftieth calm seed has thousands of rows instead of dozens, and sizes to suit. */
   public boolean isBulky() {
-    return calm && seed % 50 == 0;
+    return calm() && seed % 50 == 0;
   }
 
   /** In every seventh, nodes are short of memory, from the first byte or from up to 32 KiB on. */
@@ -41,7 +61,7 @@ public record Setup(long seed, boolean calm, int nodes) {
   public String replayCommand() {
     return "bin/simulate --seed "
         + seed
-        + (calm ? " --calm" : "")
+        + (calm() ? " --calm" : isAmbush() ? " --ambush" : "")
         + (nodes > 0 ? " --nodes " + nodes : "");
   }
 }

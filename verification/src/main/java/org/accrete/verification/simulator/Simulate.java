@@ -3,6 +3,7 @@ package org.accrete.verification.simulator;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
+import org.accrete.verification.simulator.Setup.Mode;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -24,6 +25,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--calm", description = "No faults, and more programs instead.")
   private boolean calm;
 
+  @Option(names = "--ambush", description = "Faults that wait for a stage to seal.")
+  private boolean ambush;
+
   @Option(names = "--nodes", description = "The size of each cluster. Default: 1 to 6, by seed.")
   private int nodes;
 
@@ -39,8 +43,12 @@ public final class Simulate implements Callable<Integer> {
     return (seeds == 1 ? tellStory() : runMany()) ? 0 : 1;
   }
 
+  private Setup setup(long number) {
+    return new Setup(number, calm ? Mode.CALM : ambush ? Mode.AMBUSH : Mode.FAULTS, nodes);
+  }
+
   private boolean tellStory() {
-    Report report = Simulation.run(new Setup(seed, calm, nodes));
+    Report report = Simulation.run(setup(seed));
     report.story().forEach(System.out::println);
     report.failure().ifPresent(failure -> failure.printStackTrace(System.out));
     System.out.println(report.tally());
@@ -51,7 +59,7 @@ public final class Simulate implements Callable<Integer> {
   private boolean runMany() {
     List<Setup> setups =
         LongStream.range(seed, seed + seeds)
-            .mapToObj(each -> new Setup(each, calm, nodes))
+            .mapToObj(this::setup)
             .toList();
     Campaign campaign =
         Campaign.run(setups, threads, report -> System.out.println(report.verdict()));

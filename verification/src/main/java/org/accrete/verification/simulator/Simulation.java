@@ -123,6 +123,9 @@ public final class Simulation {
     if (setup.isBulky()) {
       return Size.LARGE;
     }
+    if (setup.isAmbush() && dice.chance(0.7)) {
+      return Size.COMPONENTS;
+    }
     if (setup.isStorm() || setup.isRace()) {
       return dice.oneOf(Size.DEEP, Size.BRITTLE, Size.BRITTLE);
     }

@@ -20,7 +20,7 @@ final class Tunings {
             hurried ? 0 : dice.oneOf(0, 0, 30, 300, 100_000),
             dice.oneOf(2, 5, 20, 2_000),
             dice.oneOf(0, 20, 100_000),
-            dice.oneOf(0, 100_000),
+            setup.isAmbush() ? 0 : dice.oneOf(0, 100_000),
             setup.isRace() ? 100_000 : dice.oneOf(0, 100_000));
     boolean small = !layout.isLarge();
     int scale = setup.isBulky() ? 100 : 1;

@@ -39,6 +39,14 @@ final class SimulationTest {
   }
 
   @Test
+  void everyPromiseHoldsWhenFaultsFallOnSeals() {
+    Map<String, Long> tally = run(200, Setup::ambush);
+    assertAtLeast(400, tally, "queries complete");
+    assertAtLeast(500, tally, "ambushes");
+    assertAtLeast(200, tally, "recoveries in stages that unite links");
+  }
+
+  @Test
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.rangeClosed(1, 40)
         .parallel()

@@ -1,6 +1,7 @@
 package org.accrete.verification.simulator.flaws;
 
 import java.util.List;
+import org.accrete.verification.simulator.Setup;
 
 /** Mistakes that are easy to make, as edits to the production sources. */
 enum Flaw {
@@ -91,6 +92,11 @@ enum Flaw {
   ROWS_PAST_A_SIDING_ARE_DROPPED(
       engine("pipeline/Chain", "depth = parkBefore - 1; park();", "depth = parkBefore - 1;")),
 
+  /** This one was made: it takes the fixpoint that links have reached to be the only one. */
+  LINKS_STOP_AT_THE_SEAL(
+      engine("partition/Partition", "if (linking.isEmpty()) {", "if (true) {"),
+      engine("partition/Partition", "|| stores.get(store) instanceof LinkStore;", ";")),
+
   PARTS_ARE_NOT_SYNCED(
       new Edit(
           "storage/src/main/java/org/accrete/storage/PartFiles.java",
@@ -123,19 +129,17 @@ enum Flaw {
     this.edits = List.of(edits);
   }
 
-  /**
-   * The n-th seed to try. Some flaws need a storm or a race; see {@link
-   * org.accrete.verification.simulator.Setup}.
-   */
-  long seed(long n) {
+  /** The n-th to try. Some flaws need a storm, a race or an ambush. */
+  Setup setup(long n) {
     return switch (this) {
       case DRAINS_WHILE_A_SENDER_BUFFERS,
           PENDING_AGAIN_NOT_CHECKPOINTED,
           MISSED_REWINDS_FORGOTTEN,
           NARROWED_ROWS_REMEMBERED_AS_SENT ->
-          4 * n;
-      case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> 8 * n + 2;
-      default -> n;
+          Setup.withFaults(4 * n);
+      case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Setup.withFaults(8 * n + 2);
+      case LINKS_STOP_AT_THE_SEAL -> Setup.ambush(n);
+      default -> Setup.withFaults(n);
     };
   }
 

@@ -51,14 +51,15 @@ final class FlawedBuild implements AutoCloseable {
   }
 
   /** What the flawed copy's {@link org.accrete.verification.simulator.Report#verdict} says. */
-  String verdict(long seed) {
+  String verdict(Setup wanted) {
+    String factory = wanted.isAmbush() ? "ambush" : "withFaults";
     try {
       Class<?> setup = loader.loadClass(Setup.class.getName());
       Object report =
           loader
               .loadClass(Simulation.class.getName())
               .getMethod("run", setup)
-              .invoke(null, setup.getMethod("withFaults", long.class).invoke(null, seed));
+              .invoke(null, setup.getMethod(factory, long.class).invoke(null, wanted.seed()));
       return (String) report.getClass().getMethod("verdict").invoke(report);
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);

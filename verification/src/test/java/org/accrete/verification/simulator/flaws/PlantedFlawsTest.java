@@ -6,7 +6,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.stream.LongStream;
 import org.accrete.verification.simulator.Campaign;
 import org.accrete.verification.simulator.Setup;
@@ -27,22 +26,22 @@ final class PlantedFlawsTest {
   void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException {
     Campaign.silenceNodes();
     int batch = 2 * Runtime.getRuntime().availableProcessors();
-    OptionalLong caught = OptionalLong.empty();
+    Optional<Setup> caught = Optional.empty();
     try (FlawedBuild build = new FlawedBuild(flaw, scratch)) {
       for (long first = 1; first <= MOST_SEEDS && caught.isEmpty(); first += batch) {
         caught =
             LongStream.range(first, first + batch)
                 .parallel()
-                .map(flaw::seed)
-                .filter(seed -> !build.verdict(seed).endsWith("passed"))
+                .mapToObj(flaw::setup)
+                .filter(setup -> !build.verdict(setup).endsWith("passed"))
                 .findFirst();
       }
       assertTrue(caught.isPresent(), flaw + " was not caught");
-      System.out.println(flaw + ": " + build.verdict(caught.getAsLong()));
+      System.out.println(flaw + ": " + build.verdict(caught.get()));
     }
     assertEquals(
         Optional.empty(),
-        Simulation.run(Setup.withFaults(caught.getAsLong())).failure(),
+        Simulation.run(caught.get()).failure(),
         "that seed fails without the flaw too");
   }
 }
