@@ -52,8 +52,27 @@ survivors to pass on pairs that they had never seen. The benchmark found it with
 Killing a node as the first part was written gave five wrong answers in five, and after `8a3f5ac` five right.
 
 **The simulator did not find it**, in 2,000 seeds of nothing but components with 927 recoveries in such stages,
-nor in 4,000 more once we knew. We suppose that its graphs are too small for the few moments of a seal to
-matter. `PartitionTest` and `LinkingTest` now hold the case.
+nor in 4,000 more once we knew. `PartitionTest` and `LinkingTest` hold the case, and the simulator has since
+learnt to `--ambush`: it overhears the waves, and strikes as a stage begins to seal.
+
+Timing was not all that had been missing. With the bug put back, and about four ambushes a seed, 2 seeds of 400 gave
+a wrong answer on trees of up to 200 vertices, and 6 of 400 on up to 800, which is what it now draws. It seems that most
+dropped pairs only join what the survivors had joined another way. The bug is planted as `LINKS_STOP_AT_THE_SEAL`.
+
+Then we looked for more of its kind, and found none:
+
+| the sound engine, ambushed | vertices | seeds | failed |
+| --- | --- | --- | --- |
+| as it is | up to 200 | 8,600 | 0 |
+| with checkpoints never held off, so that more links are restored | up to 800 | 2,500 | 0 |
+| the same, and a query's sealed tables dropped at random | up to 800 | 999 | 0 |
+
+One more seed of the last kind was stopped after ten minutes. Its random rules made 550,000 rows for very slow
+workers, and a replay showed steady progress, long after its components were done.
+
+The search is weak in two places. A cut that takes its pairs too early was caught by 1 seed in 600 with checkpoints
+never held off, and by none in 400 otherwise. And taking the versions out of the tables' names changed nothing
+in 200 seeds with dropped tables, probably because what was made from a lost table is then given up as spent.
 
 ### What lost
 - **Forests for every graph.** On the power-law graph they took 3.2 s at first against the indexed giant's 6.0,

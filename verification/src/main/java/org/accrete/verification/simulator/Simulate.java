@@ -57,10 +57,7 @@ public final class Simulate implements Callable<Integer> {
   }
 
   private boolean runMany() {
-    List<Setup> setups =
-        LongStream.range(seed, seed + seeds)
-            .mapToObj(this::setup)
-            .toList();
+    List<Setup> setups = LongStream.range(seed, seed + seeds).mapToObj(this::setup).toList();
     Campaign campaign =
         Campaign.run(setups, threads, report -> System.out.println(report.verdict()));
     campaign.tally().forEach((what, count) -> System.out.printf("%,15d  %s%n", count, what));
