@@ -7,18 +7,19 @@ from statistics import median
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
-BASELINE, PEERS, LATEST = "9022ad1", "5d76c4f", "1b8267a"
+BASELINE, LATEST = "9022ad1", "0253dbd"
 MAIN_JOB = ["lineage", "components", "shortest-paths"]
 RUNS = list(csv.DictReader((HERE / "runs.csv").read_text().splitlines()))
 
 
-def draw(name, title, rows, workloads, bars):
+def draw(name, title, machine, rows, workloads, bars):
     """A panel for each workload, a bar for each median, and a dot for each run."""
     figure, panels = plt.subplots(1, len(workloads), sharex=True, sharey=True, figsize=(11, 3.2))
     for panel, workload in zip(panels, workloads):
         for place, (_, colour, commit, system, sort) in enumerate(bars):
             wanted = (commit, "4x4", rows, workload, system, sort)
             runs = [run for run in RUNS if tuple(run.values())[:6] == wanted]
+            runs = [run for run in runs if run["note"].startswith(machine)]
             seconds = [float(run["seconds"]) for run in runs]
             if not runs or "time limit" in runs[0]["note"]:
                 panel.text(0.02, place, "no answer", va="center", transform=panel.get_yaxis_transform())
@@ -36,6 +37,7 @@ def draw(name, title, rows, workloads, bars):
 draw(
     "main-job.png",
     "The main job: 64 million rows on 4 nodes of 4 threads",
+    "EPYC",
     "64M",
     MAIN_JOB,
     [
@@ -46,13 +48,14 @@ draw(
 )
 draw(
     "peers.png",
-    f"Beside the peers: 268 million rows on 16 cores, at {PEERS}",
+    f"Beside the peers: 268 million rows on 16 cores, at {LATEST}",
+    "Xeon",
     "268M",
     MAIN_JOB + ["halo-components"],
     [
-        ("Accrete, first run", "lightsteelblue", PEERS, "accrete", "first"),
-        ("Accrete, second run", "steelblue", PEERS, "accrete", "kept"),
-        ("one thread", "silver", PEERS, "one-thread", "kept"),
-        ("DuckDB", "silver", PEERS, "duckdb", "kept"),
+        ("Accrete, first run", "lightsteelblue", LATEST, "accrete", "first"),
+        ("Accrete, indexes kept", "steelblue", LATEST, "accrete", "kept"),
+        ("one thread", "silver", LATEST, "one-thread", "kept"),
+        ("DuckDB", "silver", LATEST, "duckdb", "kept"),
     ],
 )
