@@ -18,9 +18,9 @@ import org.accrete.control.state.Stage;
 import org.accrete.control.tree.Relay;
 import org.accrete.control.tree.Replica;
 import org.accrete.engine.Engine;
-import org.accrete.storage.Holdings;
-import org.accrete.storage.Manifest;
 import org.accrete.storage.Storage;
+import org.accrete.storage.manifest.Holdings;
+import org.accrete.storage.manifest.Manifest;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -16,7 +16,7 @@ import org.accrete.control.state.Roster;
 import org.accrete.control.state.Stage;
 import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.StageOrder;
-import org.accrete.storage.Manifest;
+import org.accrete.storage.manifest.Manifest;
 
 /** Turns the shared state into what the engine and storage are told. */
 final class Instructions {

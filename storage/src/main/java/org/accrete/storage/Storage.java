@@ -18,6 +18,15 @@ import org.accrete.base.world.NodeId;
 import org.accrete.base.world.Scheduler;
 import org.accrete.engine.port.Decisions.Durable;
 import org.accrete.engine.port.Parts;
+import org.accrete.storage.download.Borrowed;
+import org.accrete.storage.files.Fullness;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.manifest.Holdings;
+import org.accrete.storage.manifest.Manifest;
+import org.accrete.storage.message.Chunking;
+import org.accrete.storage.message.Frame;
+import org.accrete.storage.message.Surroundings;
 
 /** One node's table files, and its share in keeping each on two hosts. Safe for any thread. */
 public final class Storage implements Parts {

@@ -9,6 +9,26 @@ import org.accrete.base.table.Part;
 import org.accrete.base.world.Agent;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Decisions.Durable;
+import org.accrete.storage.download.Borrowed;
+import org.accrete.storage.download.Download;
+import org.accrete.storage.download.Downloads;
+import org.accrete.storage.download.Intake;
+import org.accrete.storage.download.Reads;
+import org.accrete.storage.download.Repair;
+import org.accrete.storage.files.Disposal;
+import org.accrete.storage.files.Fullness;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.files.Patrol;
+import org.accrete.storage.manifest.Holdings;
+import org.accrete.storage.manifest.Manifest;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Frame;
+import org.accrete.storage.message.Message;
+import org.accrete.storage.message.Surroundings;
+import org.accrete.storage.upload.Publication;
+import org.accrete.storage.upload.Publications;
+import org.accrete.storage.upload.Supply;
 
 /**
  * The one thread that owns a node's storage state: it routes each event, then moves everything on.

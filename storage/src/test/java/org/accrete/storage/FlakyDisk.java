@@ -10,6 +10,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.Disk;
+import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.local.FileDisk;
 
 /** A real folder that can be full, and that knows which of its files a power cut could take. */

@@ -1,7 +1,7 @@
 package org.accrete.storage;
 
 import static java.util.Objects.requireNonNull;
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -32,6 +32,8 @@ import org.accrete.base.world.NodeId;
 import org.accrete.base.world.Scheduler;
 import org.accrete.engine.port.Decisions.Durable;
 import org.accrete.engine.port.Orders.Replicas;
+import org.accrete.storage.manifest.Manifest;
+import org.accrete.storage.message.Chunking;
 
 /** Storage agents on one thread and a virtual clock, over a network that loses and reorders. */
 final class StorageCluster {

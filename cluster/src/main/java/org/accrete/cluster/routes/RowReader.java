@@ -16,7 +16,7 @@ import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.cluster.calls.Calls;
 import org.accrete.control.api.Service;
-import org.accrete.storage.Borrowed;
+import org.accrete.storage.download.Borrowed;
 
 /**
  * Reads rows of a part where the part is. A client spreads its pages over the nodes, and each would

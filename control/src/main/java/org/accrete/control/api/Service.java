@@ -6,7 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
-import org.accrete.storage.Borrowed;
+import org.accrete.storage.download.Borrowed;
 
 /**
  * What any node offers to clients. Safe for any thread, and never blocks.

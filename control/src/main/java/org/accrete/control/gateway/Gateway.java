@@ -24,9 +24,9 @@ import org.accrete.control.api.Service;
 import org.accrete.control.message.Reply;
 import org.accrete.control.message.Request;
 import org.accrete.engine.port.Orders;
-import org.accrete.storage.Borrowed;
-import org.accrete.storage.Manifest;
 import org.accrete.storage.Storage;
+import org.accrete.storage.download.Borrowed;
+import org.accrete.storage.manifest.Manifest;
 
 /** The {@link Service} of one node: rows go to and from storage, the rest to the leader. */
 public final class Gateway implements Service {

@@ -3,7 +3,7 @@ package org.accrete.control.port;
 import org.accrete.base.routing.Routing;
 import org.accrete.engine.port.Sizing;
 import org.accrete.language.planner.Thresholds;
-import org.accrete.storage.Chunking;
+import org.accrete.storage.message.Chunking;
 
 /** Sizes and times that only a simulator, with its tiny inputs, has reason to change. */
 public record Tuning(

@@ -5,7 +5,7 @@ import org.accrete.control.port.Timings;
 import org.accrete.control.port.Tuning;
 import org.accrete.engine.port.Sizing;
 import org.accrete.language.planner.Thresholds;
-import org.accrete.storage.Chunking;
+import org.accrete.storage.message.Chunking;
 import org.accrete.verification.programs.Dice;
 
 /** Shrinks sizes at random, so that a few hundred rows meet the boundaries that billions would. */

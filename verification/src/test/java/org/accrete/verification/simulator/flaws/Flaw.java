@@ -99,7 +99,7 @@ enum Flaw {
 
   PARTS_ARE_NOT_SYNCED(
       new Edit(
-          "storage/src/main/java/org/accrete/storage/PartFiles.java",
+          "storage/src/main/java/org/accrete/storage/files/PartFiles.java",
           "disk.sync(name(part));",
           "")),
 

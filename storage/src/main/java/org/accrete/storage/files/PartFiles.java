@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.files;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -10,6 +10,7 @@ import java.util.zip.CRC32C;
 import org.accrete.base.table.Checksums;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.Disk;
+import org.accrete.storage.message.Chunking;
 
 /**
  * Parts as files. Every method waits for the disk.
@@ -18,7 +19,7 @@ import org.accrete.base.world.Disk;
  * trusted until it has been checked against that name. So a write is atomic without a rename: a
  * torn file is no part at all.
  */
-final class PartFiles {
+public final class PartFiles {
   private static final String FOLDER = "parts";
   private static final Pattern NAME =
       Pattern.compile(
@@ -27,7 +28,7 @@ final class PartFiles {
   private final Disk disk;
   private final Fullness fullness;
 
-  PartFiles(Disk disk, Fullness fullness) {
+  public PartFiles(Disk disk, Fullness fullness) {
     this.fullness = fullness;
     this.disk = disk;
   }
@@ -42,7 +43,7 @@ final class PartFiles {
   }
 
   /** Writing at the start begins a new file, since an old one may still be mapped. */
-  void write(Part part, long position, MemorySegment bytes) throws IOException {
+  public void write(Part part, long position, MemorySegment bytes) throws IOException {
     if (position == 0) {
       delete(part);
     }
@@ -54,11 +55,11 @@ final class PartFiles {
     }
   }
 
-  void sync(Part part) throws IOException {
+  public void sync(Part part) throws IOException {
     disk.sync(name(part));
   }
 
-  void read(Part part, long position, MemorySegment into) throws IOException {
+  public void read(Part part, long position, MemorySegment into) throws IOException {
     disk.read(name(part), position, into);
   }
 
@@ -67,7 +68,7 @@ final class PartFiles {
   }
 
   /** As {@link Disk#revision}, with one number for all files that cannot be looked at. */
-  long revision(Part part) {
+  public long revision(Part part) {
     try {
       return disk.revision(name(part));
     } catch (IOException gone) {
@@ -101,7 +102,7 @@ final class PartFiles {
     }
   }
 
-  static String name(Part part) {
+  public static String name(Part part) {
     return FOLDER
         + "/"
         + part.table()

@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.message;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
@@ -9,22 +9,22 @@ import org.accrete.base.wire.Codec;
  * array, so the codec never copies it.
  */
 @SuppressWarnings("ArrayRecordComponent")
-record Frame(Message message, byte[] bytes, int payloadStart) {
+public record Frame(Message message, byte[] bytes, int payloadStart) {
   /** A frame with room for a payload that the caller fills in. */
-  static Frame of(Message message, int payloadBytes) {
+  public static Frame of(Message message, int payloadBytes) {
     byte[] header = Codec.encode(Message.class, message);
     int payloadStart = Integer.BYTES + header.length;
     ByteBuffer frame = ByteBuffer.allocate(payloadStart + payloadBytes);
     return new Frame(message, frame.putInt(payloadStart).put(header).array(), payloadStart);
   }
 
-  static Frame decode(byte[] bytes) {
+  public static Frame decode(byte[] bytes) {
     int payloadStart = bytes.length < Integer.BYTES ? -1 : ByteBuffer.wrap(bytes).getInt();
     Message message = Codec.decode(Message.class, bytes, Integer.BYTES, payloadStart);
     return new Frame(message, bytes, payloadStart);
   }
 
-  MemorySegment payload() {
+  public MemorySegment payload() {
     return MemorySegment.ofArray(bytes).asSlice(payloadStart);
   }
 }

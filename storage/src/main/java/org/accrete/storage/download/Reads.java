@@ -1,7 +1,7 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
 import static java.util.Objects.requireNonNull;
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -11,13 +11,14 @@ import java.util.concurrent.CompletableFuture;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.MemoryExhausted;
 import org.accrete.base.table.Part;
+import org.accrete.storage.files.LocalParts;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Lends parts to readers such as a result fetch. A part that is elsewhere is pulled into memory, so
  * reading leaves nothing on this node's disk and works when that is full.
  */
-final class Reads {
+public final class Reads {
   private static final long PATIENCE_NANOS = 20 * SECOND;
 
   private final LocalParts local;
@@ -27,17 +28,17 @@ final class Reads {
   /** Bounded by the readers, who each wait for a few parts at a time. */
   private final List<Read> reads = new ArrayList<>();
 
-  Reads(LocalParts local, Downloads downloads, Memory memory) {
+  public Reads(LocalParts local, Downloads downloads, Memory memory) {
     this.local = local;
     this.downloads = downloads;
     this.memory = memory;
   }
 
-  void add(Part part, CompletableFuture<Borrowed> outcome) {
+  public void add(Part part, CompletableFuture<Borrowed> outcome) {
     reads.add(new Read(part, outcome));
   }
 
-  void advance() {
+  public void advance() {
     reads.removeIf(Read::advance);
   }
 

@@ -1,7 +1,7 @@
-package org.accrete.storage;
+package org.accrete.storage.files;
 
 import static java.util.Objects.requireNonNull;
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
 import java.util.List;
@@ -9,13 +9,15 @@ import java.util.Optional;
 import java.util.concurrent.atomic.AtomicReference;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.Disk;
+import org.accrete.storage.manifest.Manifest;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * Whether this node's disk counts as full: from any refusal until it has room for its share of all
  * tables, and a little more. Merely having room would not do, since a full node loses its
  * partitions, deletes their files, and would then be given them back.
  */
-final class Fullness {
+public final class Fullness {
   /** Long enough for the leader to hear of it, and for whatever filled the disk to end. */
   private static final long LEAST_NANOS = 10 * SECOND;
 
@@ -34,14 +36,14 @@ final class Fullness {
   private long lastStayNanos;
   private long relievedNanos;
 
-  Fullness(Surroundings world, Disk disk) {
+  public Fullness(Surroundings world, Disk disk) {
     this.world = world;
     this.disk = disk;
     lookedNanos = world.nanos();
   }
 
   /** Safe for any thread. The first reason is kept, so that reports do not keep changing. */
-  void refused(String reason, long bytes) {
+  public void refused(String reason, long bytes) {
     boolean first = reason().isEmpty();
     latest.set(Optional.of(new Refusal(reason().orElse(reason), bytes, world.nanos())));
     if (first) {
@@ -49,11 +51,11 @@ final class Fullness {
     }
   }
 
-  Optional<String> reason() {
+  public Optional<String> reason() {
     return current().map(Refusal::reason);
   }
 
-  void advance(Manifest manifest, LocalParts local) {
+  public void advance(Manifest manifest, LocalParts local) {
     Optional<Refusal> refusal = current();
     long now = world.nanos();
     if (refusal.isPresent()

@@ -1,11 +1,14 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Message;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * Looks for a node that can supply a part: first among its replicas, then among all nodes.

@@ -1,10 +1,10 @@
-package org.accrete.storage;
+package org.accrete.storage.message;
 
 import java.util.List;
 import org.accrete.base.table.Part;
 
 /** What nodes say to each other about parts. Any of it may be lost, late or said again. */
-sealed interface Message {
+public sealed interface Message {
   /** Keep this part; ask me for its chunks. A small part may be the frame's payload. */
   record Offer(Part part) implements Message {}
 

@@ -1,6 +1,6 @@
-package org.accrete.storage;
+package org.accrete.storage.files;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.util.ArrayDeque;
 import java.util.HashSet;
@@ -10,12 +10,13 @@ import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import org.accrete.base.table.Part;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * Compares the disk with what the node believes, so that a copy that vanished or rotted is replaced
  * before the other one is needed. It lists the folder often and reads the files again slowly.
  */
-final class Patrol {
+public final class Patrol {
   private static final long LISTING_NANOS = 5 * SECOND;
   private static final long LISTING_NANOS_PER_FILE = SECOND / 1000;
   private static final int REREAD_AFTER_SECONDS = 600;
@@ -31,7 +32,7 @@ final class Patrol {
   private boolean listing;
   private boolean listed;
 
-  Patrol(Surroundings world, PartFiles files, LocalParts local) {
+  public Patrol(Surroundings world, PartFiles files, LocalParts local) {
     this.world = world;
     this.files = files;
     this.local = local;
@@ -40,17 +41,17 @@ final class Patrol {
   }
 
   /** Until then the node does not know what it has, so it must not say that it lacks anything. */
-  boolean hasListed() {
+  public boolean hasListed() {
     return listed;
   }
 
-  void suspect(Part part) {
+  public void suspect(Part part) {
     if (local.has(part)) {
       suspects.add(part);
     }
   }
 
-  void advance() {
+  public void advance() {
     long now = world.nanos();
     if (!listing && now - nextListingNanos >= 0) {
       listing = true;

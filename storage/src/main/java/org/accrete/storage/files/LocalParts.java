@@ -1,6 +1,6 @@
-package org.accrete.storage;
+package org.accrete.storage.files;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -13,6 +13,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.base.table.Part;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * The state of each part's file on this node.
@@ -22,7 +24,7 @@ import org.accrete.base.table.Part;
  * engine only through a mapping that matched too. At most one errand changes or checks a file at a
  * time.
  */
-final class LocalParts {
+public final class LocalParts {
   private static final System.Logger LOG = System.getLogger(LocalParts.class.getName());
   private static final int MAX_CHECKS = 8;
 
@@ -59,7 +61,7 @@ final class LocalParts {
   private final List<Part> changes = new ArrayList<>();
   private int checks;
 
-  LocalParts(Surroundings world, PartFiles files) {
+  public LocalParts(Surroundings world, PartFiles files) {
     this.world = world;
     this.files = files;
   }
@@ -70,7 +72,7 @@ final class LocalParts {
   }
 
   /** Safe for any thread. A file that has been written to since its check needs another. */
-  Optional<MemorySegment> mapping(Part part) {
+  public Optional<MemorySegment> mapping(Part part) {
     Mapping mapping = mappings.get(part);
     if (mapping != null && mapping.revision() != files.revision(part)) {
       mappings.remove(part, mapping);
@@ -79,18 +81,18 @@ final class LocalParts {
     return Optional.ofNullable(mapping).map(Mapping::bytes);
   }
 
-  boolean isSound(Part part) {
+  public boolean isSound(Part part) {
     Copy copy = copies.get(part);
     return copy != null && copy.state == State.SOUND;
   }
 
   /** Whether there is a finished file, checked or not. */
-  boolean has(Part part) {
+  public boolean has(Part part) {
     Copy copy = copies.get(part);
     return copy != null && copy.state != State.CLAIMED;
   }
 
-  boolean isVacant(Part part) {
+  public boolean isVacant(Part part) {
     return !copies.containsKey(part);
   }
 
@@ -105,24 +107,24 @@ final class LocalParts {
   }
 
   /** The parts that may have become or stopped being sound since the last call. */
-  List<Part> takeChanges() {
+  public List<Part> takeChanges() {
     List<Part> taken = List.copyOf(changes);
     changes.clear();
     return taken;
   }
 
   /** Reserves a vacant part's file for one writer, who must then install or abandon it. */
-  void claim(Part part) {
+  public void claim(Part part) {
     copies.put(part, new Copy(State.CLAIMED, world.nanos()));
   }
 
-  void install(Part part) {
+  public void install(Part part) {
     copies.put(part, new Copy(State.SOUND, world.nanos()));
     changes.add(part);
   }
 
   /** Deletes a file that the caller claimed. If that fails, the next listing finds it again. */
-  void abandon(Part part) {
+  public void abandon(Part part) {
     forget(part);
     claim(part);
     world.perform(() -> files.delete(part), () -> copies.remove(part), _ -> copies.remove(part));
@@ -136,7 +138,7 @@ final class LocalParts {
   }
 
   /** Starts checking a finished file. Says false, and does nothing, if it cannot start now. */
-  boolean verify(Part part) {
+  public boolean verify(Part part) {
     return check(
         part,
         () -> {
@@ -146,7 +148,7 @@ final class LocalParts {
   }
 
   /** Like {@link #verify}, and leaves a {@link #mapping}. */
-  void map(Part part) {
+  public void map(Part part) {
     if (!mappings.containsKey(part)) {
       check(
           part,

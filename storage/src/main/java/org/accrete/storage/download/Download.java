@@ -1,6 +1,6 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -13,6 +13,9 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Message;
+import org.accrete.storage.message.Surroundings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,9 +25,9 @@ import org.jspecify.annotations.Nullable;
  * lost. Chunks are written in order and the part arrives only if they add up to its checksum, so
  * they may come from any mix of sources.
  */
-final class Download {
+public final class Download {
   /** Why a part is wanted, most urgent first. */
-  enum Urgency {
+  public enum Urgency {
     /** Somebody is waiting to read it. */
     DEMANDED,
     /** Somebody is waiting for it to be durable. */
@@ -97,7 +100,7 @@ final class Download {
     return requested - written;
   }
 
-  void presentAt(NodeId node) {
+  public void presentAt(NodeId node) {
     if (source == null) {
       source = node;
       heardNanos = world.nanos();
@@ -109,7 +112,7 @@ final class Download {
     }
   }
 
-  void absentAt(NodeId node) {
+  public void absentAt(NodeId node) {
     if (node.equals(source)) {
       searchAgain();
     } else {
@@ -131,7 +134,7 @@ final class Download {
     accept(from, 0, bytes);
   }
 
-  void accept(NodeId from, int chunk, MemorySegment bytes) {
+  public void accept(NodeId from, int chunk, MemorySegment bytes) {
     if (chunk >= received
         && chunk < requested
         && bytes.byteSize() == world.chunking().length(part, chunk)) {

@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.upload;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
@@ -6,11 +6,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import org.accrete.base.table.Part;
+import org.accrete.storage.download.Intake;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * The parts that this node is publishing. A bounded number are under way; the rest wait in order.
  */
-final class Publications {
+public final class Publications {
   private static final int MAX_UNDER_WAY = 128;
 
   private final Surroundings world;
@@ -22,26 +26,26 @@ final class Publications {
   /** Bounded by the publishers' memory, which holds the bytes of each. */
   private final Queue<Publication> waiting = new ArrayDeque<>();
 
-  Publications(Surroundings world, PartFiles files, LocalParts local, Intake intake) {
+  public Publications(Surroundings world, PartFiles files, LocalParts local, Intake intake) {
     this.world = world;
     this.files = files;
     this.local = local;
     this.intake = intake;
   }
 
-  void add(Publication publication) {
+  public void add(Publication publication) {
     waiting.add(publication);
   }
 
-  List<Publication> of(Part part) {
+  public List<Publication> of(Part part) {
     return underWay.stream().filter(publication -> publication.part().equals(part)).toList();
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return underWay.isEmpty();
   }
 
-  void advance() {
+  public void advance() {
     underWay.removeIf(publication -> publication.advance(this::keepHere));
     while (underWay.size() < MAX_UNDER_WAY && !waiting.isEmpty()) {
       Publication next = waiting.remove();

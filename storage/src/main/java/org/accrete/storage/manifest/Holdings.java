@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.manifest;
 
 import java.util.Optional;
 import java.util.Set;

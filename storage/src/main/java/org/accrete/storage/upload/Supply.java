@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.upload;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -8,12 +8,17 @@ import java.util.Optional;
 import java.util.Set;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.message.Frame;
+import org.accrete.storage.message.Message;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * Answers peers' downloads, from a part that is being published or from the disk. Chunks are read a
  * few at a time, off the agent's thread.
  */
-final class Supply {
+public final class Supply {
   private static final int MAX_READS = 8;
 
   /** Further requests are dropped, and made again by their downloads. */
@@ -28,19 +33,19 @@ final class Supply {
   private final LinkedHashSet<Request> waiting = new LinkedHashSet<>();
   private final Set<Request> reading = new HashSet<>();
 
-  Supply(Surroundings world, PartFiles files, LocalParts local, Publications publications) {
+  public Supply(Surroundings world, PartFiles files, LocalParts local, Publications publications) {
     this.world = world;
     this.files = files;
     this.local = local;
     this.publications = publications;
   }
 
-  void asked(NodeId from, Part part) {
+  public void asked(NodeId from, Part part) {
     boolean present = local.has(part) || !publications.of(part).isEmpty();
     world.send(from, present ? new Message.Present(part) : new Message.Absent(part));
   }
 
-  void wanted(NodeId from, Part part, int chunk) {
+  public void wanted(NodeId from, Part part, int chunk) {
     Request request = new Request(from, part, chunk);
     boolean valid = chunk >= 0 && chunk < world.chunking().count(part);
     if (valid && waiting.size() < MAX_WAITING && !reading.contains(request)) {
@@ -48,7 +53,7 @@ final class Supply {
     }
   }
 
-  void advance() {
+  public void advance() {
     while (reading.size() < MAX_READS && !waiting.isEmpty()) {
       serve(waiting.removeFirst());
     }

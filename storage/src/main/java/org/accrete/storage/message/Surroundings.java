@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.message;
 
 import java.io.IOException;
 import java.util.function.Consumer;
@@ -10,16 +10,16 @@ import org.accrete.base.world.NodeId;
 import org.accrete.base.world.Scheduler;
 
 /** How the storage agent reaches peers, the clock and slow work, and how those reach it. */
-final class Surroundings {
-  static final long SECOND = 1_000_000_000L;
+public final class Surroundings {
+  public static final long SECOND = 1_000_000_000L;
 
   /** Work that waits for a disk. */
-  interface Errand<T> {
+  public interface Errand<T> {
     T run() throws IOException;
   }
 
   /** An errand with no result. */
-  interface Chore {
+  public interface Chore {
     void run() throws IOException;
   }
 
@@ -29,48 +29,48 @@ final class Surroundings {
   private final Chunking chunking;
   private final Mailbox mailbox = new Mailbox();
 
-  Surroundings(NodeId self, Scheduler scheduler, Network network, Chunking chunking) {
+  public Surroundings(NodeId self, Scheduler scheduler, Network network, Chunking chunking) {
     this.chunking = chunking;
     this.self = self;
     this.scheduler = scheduler;
     this.network = network;
   }
 
-  void start(Agent agent) {
+  public void start(Agent agent) {
     mailbox.open(scheduler, "storage", agent);
   }
 
-  NodeId self() {
+  public NodeId self() {
     return self;
   }
 
-  Chunking chunking() {
+  public Chunking chunking() {
     return chunking;
   }
 
-  long nanos() {
+  public long nanos() {
     return scheduler.nanos();
   }
 
-  void send(NodeId to, Message message) {
+  public void send(NodeId to, Message message) {
     send(to, Frame.of(message, 0));
   }
 
-  void send(NodeId to, Frame frame) {
+  public void send(NodeId to, Frame frame) {
     network.send(to, Traffic.PARTS, frame.bytes());
   }
 
   /** Has the agent run an event. Safe for any thread; each caller bounds what it posts. */
-  void post(Runnable event) {
+  public void post(Runnable event) {
     mailbox.execute(event);
   }
 
-  int runPosted(int limit) {
+  public int runPosted(int limit) {
     return mailbox.run(limit);
   }
 
   /** Runs the errand off the agent's thread, and then one of the two outcomes on it. */
-  <T> void fetch(Errand<T> errand, Consumer<T> succeeded, Consumer<IOException> failed) {
+  public <T> void fetch(Errand<T> errand, Consumer<T> succeeded, Consumer<IOException> failed) {
     scheduler.blocking(() -> {
       try {
         T result = errand.run();
@@ -84,7 +84,7 @@ final class Surroundings {
     });
   }
 
-  void perform(Chore chore, Runnable succeeded, Consumer<IOException> failed) {
+  public void perform(Chore chore, Runnable succeeded, Consumer<IOException> failed) {
     fetch(
         () -> {
           chore.run();

@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.manifest;
 
 import java.util.Collection;
 import java.util.HashMap;
@@ -14,7 +14,7 @@ import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Orders.Replicas;
 
 /** Answers questions about the latest manifest. */
-final class ManifestView {
+public final class ManifestView {
   private final NodeId self;
 
   /** By table and partition, for only the partitions that this node has asked about. */
@@ -23,16 +23,16 @@ final class ManifestView {
   private Manifest manifest = Manifest.UNKNOWN;
   private Set<Integer> placed = Set.of();
 
-  ManifestView(NodeId self) {
+  public ManifestView(NodeId self) {
     this.self = self;
   }
 
-  Manifest manifest() {
+  public Manifest manifest() {
     return manifest;
   }
 
   /** Returns the tables of which this node may now have to hold other parts than before. */
-  Set<Long> update(Manifest next) {
+  public Set<Long> update(Manifest next) {
     Manifest previous = manifest;
     manifest = next;
     Set<Long> changed = new TreeSet<>();
@@ -52,19 +52,19 @@ final class ManifestView {
   }
 
   /** The partitions that this node should hold. */
-  Set<Integer> placed() {
+  public Set<Integer> placed() {
     return placed;
   }
 
-  boolean owns(int partition) {
+  public boolean owns(int partition) {
     return exists(partition) && manifest.placement().get(partition).owner().equals(self);
   }
 
-  boolean isUp(NodeId node) {
+  public boolean isUp(NodeId node) {
     return manifest.hosts().containsKey(node);
   }
 
-  Set<Part> committed(long table, int partition) {
+  public Set<Part> committed(long table, int partition) {
     List<Part> parts = manifest.committed().get(table);
     if (parts == null) {
       return Set.of();
@@ -83,23 +83,23 @@ final class ManifestView {
    * An index goes to two hosts like any table, but reaches their disks in the system's own time. If
    * both lose power before then, its checksums fail and it is built again.
    */
-  boolean needsFsync(Part part) {
+  public boolean needsFsync(Part part) {
     return !manifest.indexes().contains(part.table());
   }
 
-  boolean isCommitted(Part part) {
+  public boolean isCommitted(Part part) {
     return committed(part.table(), part.partition()).contains(part);
   }
 
   /** Once true, true by every later manifest too. An id that is news to us is never dead. */
-  boolean isDead(Part part) {
+  public boolean isDead(Part part) {
     return part.table() < manifest.nextTable()
         && !manifest.open().contains(part.table())
         && !isCommitted(part);
   }
 
   /** The partition's owner and followers that are up. */
-  List<NodeId> replicas(int partition) {
+  public List<NodeId> replicas(int partition) {
     if (!exists(partition)) {
       return List.of();
     }
@@ -111,7 +111,7 @@ final class ManifestView {
   }
 
   /** The replicas that a new part must reach. Further followers catch up by repair. */
-  List<NodeId> keepers(int partition) {
+  public List<NodeId> keepers(int partition) {
     List<NodeId> replicas = replicas(partition);
     int count = Math.min(2, replicas.size());
     while (count < replicas.size() && !spanEnoughHosts(replicas.subList(0, count))) {
@@ -120,7 +120,7 @@ final class ManifestView {
     return replicas.subList(0, count);
   }
 
-  boolean spanEnoughHosts(Collection<NodeId> nodes) {
+  public boolean spanEnoughHosts(Collection<NodeId> nodes) {
     return nodes.stream().filter(this::isUp).map(manifest.hosts()::get).distinct().count()
         >= manifest.copies();
   }

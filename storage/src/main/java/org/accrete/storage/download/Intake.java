@@ -1,6 +1,6 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -11,7 +11,12 @@ import java.util.Map;
 import java.util.Set;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
-import org.accrete.storage.Download.Urgency;
+import org.accrete.storage.download.Download.Urgency;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Message;
+import org.accrete.storage.message.Surroundings;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  * that offers a part, or repair. A wish that is not repeated lapses, and its half-written file
  * goes.
  */
-final class Intake {
+public final class Intake {
   private static final long LEASE_NANOS = 15 * SECOND;
   private static final long FAULT_PAUSE_NANOS = 2 * SECOND;
 
@@ -36,7 +41,7 @@ final class Intake {
   private final Downloads downloads;
   private final Map<Part, Wish> wishes = new LinkedHashMap<>();
 
-  Intake(
+  public Intake(
       Surroundings world,
       ManifestView view,
       PartFiles files,
@@ -49,11 +54,11 @@ final class Intake {
     this.downloads = downloads;
   }
 
-  void wish(Part part, Urgency urgency) {
+  public void wish(Part part, Urgency urgency) {
     renew(part, urgency);
   }
 
-  void offered(NodeId from, Part part, MemorySegment payload) {
+  public void offered(NodeId from, Part part, MemorySegment payload) {
     if (local.isSound(part)) {
       world.send(from, new Message.Stored(part));
     } else if (wishes.size() < MAX_WISHES_FOR_OFFERS || wishes.containsKey(part)) {
@@ -71,7 +76,7 @@ final class Intake {
   }
 
   /** Puts a file that the caller claimed, wrote and fsynced on the shelf. */
-  void install(Part part) {
+  public void install(Part part) {
     local.install(part);
     if (view.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
       local.map(part);
@@ -85,7 +90,7 @@ final class Intake {
         && (wish.fault != null || (wish.download != null && wish.download.isStuck()));
   }
 
-  Set<Part> unavailable() {
+  public Set<Part> unavailable() {
     Set<Part> unavailable = new LinkedHashSet<>();
     wishes.forEach((part, wish) -> {
       if (wish.download != null && wish.download.isHopeless()) {
@@ -95,7 +100,7 @@ final class Intake {
     return Collections.unmodifiableSet(unavailable);
   }
 
-  void advance() {
+  public void advance() {
     wishes.values().removeIf(Wish::advance);
   }
 

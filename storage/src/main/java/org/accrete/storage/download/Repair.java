@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
 import java.util.Collections;
 import java.util.Comparator;
@@ -8,12 +8,14 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import org.accrete.base.table.Part;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.manifest.ManifestView;
 
 /**
  * Works out which committed parts this node should hold and does not, and wishes for a few of them
  * at a time. The newest tables go first, since a query may be waiting for its answer to be durable.
  */
-final class Repair {
+public final class Repair {
   private static final int MAX_UNDER_WAY = 6;
 
   /** Parts that nobody supplies must not hide the ones behind them, but searches cost messages. */
@@ -26,14 +28,14 @@ final class Repair {
   private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
   private final Map<Long, Set<Part>> missingByTable = new TreeMap<>(Comparator.reverseOrder());
 
-  Repair(ManifestView view, LocalParts local, Intake intake) {
+  public Repair(ManifestView view, LocalParts local, Intake intake) {
     this.view = view;
     this.local = local;
     this.intake = intake;
   }
 
   /** Looks afresh at these tables, committed or not any more. */
-  void takeStock(Set<Long> tables) {
+  public void takeStock(Set<Long> tables) {
     for (long table : tables) {
       missingByTable.getOrDefault(table, Set.of()).forEach(part -> count(part, -1));
       missingByTable.remove(table);
@@ -43,7 +45,7 @@ final class Repair {
     }
   }
 
-  void advance() {
+  public void advance() {
     for (Part part : local.takeChanges()) {
       if (view.placed().contains(part.partition()) && view.isCommitted(part)) {
         reconsider(part);
@@ -66,13 +68,13 @@ final class Repair {
     }
   }
 
-  Set<Integer> whole() {
+  public Set<Integer> whole() {
     Set<Integer> whole = new TreeSet<>(view.placed());
     whole.removeIf(missingByPartition::containsKey);
     return Collections.unmodifiableSet(whole);
   }
 
-  Set<Long> lacking() {
+  public Set<Long> lacking() {
     return Collections.unmodifiableSet(new TreeSet<>(missingByTable.keySet()));
   }
 

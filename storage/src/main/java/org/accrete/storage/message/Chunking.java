@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.message;
 
 import org.accrete.base.table.Part;
 
@@ -7,15 +7,15 @@ public record Chunking(int chunkBytes) {
   /** Small enough for the collector to treat a chunk as an ordinary object. */
   public static final Chunking DEFAULT = new Chunking(256 << 10);
 
-  int count(Part part) {
+  public int count(Part part) {
     return (int) Math.max(1, Math.ceilDiv(part.bytes(), chunkBytes));
   }
 
-  long start(int chunk) {
+  public long start(int chunk) {
     return (long) chunk * chunkBytes;
   }
 
-  int length(Part part, int chunk) {
+  public int length(Part part, int chunk) {
     return (int) Math.min(chunkBytes, part.bytes() - start(chunk));
   }
 }

@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicBoolean;

@@ -1,4 +1,4 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;

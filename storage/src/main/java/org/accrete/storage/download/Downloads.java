@@ -1,6 +1,6 @@
-package org.accrete.storage;
+package org.accrete.storage.download;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -8,13 +8,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import org.accrete.base.table.Part;
-import org.accrete.storage.Download.Urgency;
+import org.accrete.storage.download.Download.Urgency;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Chunking;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * Shares one bounded window among all downloads, the most urgent first. Repair gets little of it,
  * at a limited rate, and almost none while a reader is waiting.
  */
-final class Downloads {
+public final class Downloads {
   private static final int WINDOW_CHUNKS = 64;
   private static final int REPAIR_WINDOW_CHUNKS = 24;
   private static final long NANOS_PER_REPAIR_CHUNK =
@@ -26,7 +29,7 @@ final class Downloads {
   private long repairPaidNanos;
   private int window;
 
-  Downloads(Surroundings world, ManifestView view) {
+  public Downloads(Surroundings world, ManifestView view) {
     this.world = world;
     this.view = view;
     this.repairPaidNanos = world.nanos();
@@ -38,11 +41,11 @@ final class Downloads {
     return download;
   }
 
-  List<Download> of(Part part) {
+  public List<Download> of(Part part) {
     return byPart.getOrDefault(part, List.of());
   }
 
-  boolean isIdle() {
+  public boolean isIdle() {
     return byPart.isEmpty();
   }
 
@@ -51,11 +54,11 @@ final class Downloads {
     return window++ < 2 * WINDOW_CHUNKS;
   }
 
-  void nodesChanged() {
+  public void nodesChanged() {
     all().forEach(Download::nodesChanged);
   }
 
-  void advance() {
+  public void advance() {
     List<Download> all = all();
     all.sort(Comparator.comparing(Download::urgency));
     window = all.stream().mapToInt(Download::window).sum();

@@ -1,6 +1,6 @@
-package org.accrete.storage;
+package org.accrete.storage.files;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -10,6 +10,9 @@ import java.util.Map;
 import java.util.Set;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Message;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * Deletes files: those of dead tables, and spare copies of partitions that have moved away.
@@ -20,7 +23,7 @@ import org.accrete.base.world.NodeId;
  * still newer manifest, by the same rule, so the chain of promises always ends at nodes that hold
  * the part.
  */
-final class Disposal {
+public final class Disposal {
   private static final long SWEEP_NANOS = SECOND;
 
   /** A spare copy may have been fetched for a reader who has yet to open it. */
@@ -37,14 +40,14 @@ final class Disposal {
   private long sweeps;
   private long round;
 
-  Disposal(Surroundings world, ManifestView view, LocalParts local) {
+  public Disposal(Surroundings world, ManifestView view, LocalParts local) {
     this.world = world;
     this.view = view;
     this.local = local;
     this.sweptNanos = world.nanos();
   }
 
-  void advance() {
+  public void advance() {
     if (world.nanos() - sweptNanos >= SWEEP_NANOS) {
       sweptNanos = world.nanos();
       local.olderThan(0).stream().filter(view::isDead).limit(MAX_PER_SWEEP).forEach(local::remove);
@@ -55,11 +58,11 @@ final class Disposal {
   }
 
   /** Promises that were made under another placement no longer count. */
-  void placementChanged() {
+  public void placementChanged() {
     confirmations.clear();
   }
 
-  void confirm(NodeId from, Message.Confirm request) {
+  public void confirm(NodeId from, Message.Confirm request) {
     if (view.manifest().version() >= request.version()) {
       List<Part> kept =
           request.parts().stream()
@@ -69,7 +72,7 @@ final class Disposal {
     }
   }
 
-  void confirmed(NodeId from, Message.Confirmed reply) {
+  public void confirmed(NodeId from, Message.Confirmed reply) {
     for (Part part : reply.parts()) {
       Set<NodeId> confirmers = confirmations.get(part);
       if (confirmers != null && reply.round() == round) {

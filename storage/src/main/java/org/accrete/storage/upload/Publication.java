@@ -1,6 +1,6 @@
-package org.accrete.storage;
+package org.accrete.storage.upload;
 
-import static org.accrete.storage.Surroundings.SECOND;
+import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -16,6 +16,10 @@ import java.util.function.Consumer;
 import org.accrete.base.table.Part;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Decisions.Durable;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Frame;
+import org.accrete.storage.message.Message;
+import org.accrete.storage.message.Surroundings;
 
 /**
  * One new part on its way to its keepers.
@@ -23,7 +27,7 @@ import org.accrete.engine.port.Decisions.Durable;
  * <p>It succeeds only when the keepers of the current manifest have each said that they fsynced it,
  * and they span enough hosts. It ends only when no errand is reading the publisher's bytes.
  */
-final class Publication {
+public final class Publication {
   private static final long REPEAT_NANOS = SECOND / 2;
 
   /** Bytes in an offer pass no window, so only a part of this fraction of a chunk rides in one. */
@@ -45,7 +49,7 @@ final class Publication {
   private int readers;
   private boolean ending;
 
-  Publication(
+  public Publication(
       Surroundings world,
       ManifestView view,
       Part part,
@@ -66,12 +70,12 @@ final class Publication {
     return view.needsFsync(part);
   }
 
-  void storedAt(NodeId node) {
+  public void storedAt(NodeId node) {
     holders.add(node);
     refusals.remove(node);
   }
 
-  void refusedAt(NodeId node, String reason) {
+  public void refusedAt(NodeId node, String reason) {
     refusals.putIfAbsent(node, new Refusal(reason, world.nanos()));
     offeredNanos.put(node, world.nanos());
   }
