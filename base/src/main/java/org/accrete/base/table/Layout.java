@@ -14,23 +14,23 @@ final class Layout {
   Layout(
       List<Type> types,
       List<Integer> key,
-      List<Extent> extents,
+      List<Bounds> bounds,
       int rows,
       int groups,
       SymbolPlaces symbols) {
     size = Header.bytes(types.size(), key.size());
     int bucketBits = Key.bitsFor(groups / GROUPS_PER_BUCKET);
-    Field buckets = place((1 << bucketBits) + 1, List.of(Extent.upTo(groups))).getFirst();
+    Field buckets = place((1 << bucketBits) + 1, List.of(Bounds.upTo(groups))).getFirst();
 
     List<Integer> payload = Key.others(types.size(), key);
-    List<Extent> groupRecord = new ArrayList<>();
-    groupRecord.add(Extent.upTo(groups < rows ? rows : 0));
-    key.forEach(column -> groupRecord.add(extents.get(column)));
-    List<Extent> rowRecord = payload.stream().map(extents::get).toList();
+    List<Bounds> groupRecord = new ArrayList<>();
+    groupRecord.add(Bounds.upTo(groups < rows ? rows : 0));
+    key.forEach(column -> groupRecord.add(bounds.get(column)));
+    List<Bounds> rowRecord = payload.stream().map(bounds::get).toList();
     List<Field> fields = new ArrayList<>();
     if (key.isEmpty()) {
       fields.addAll(place(groups + 1, groupRecord));
-      rowRecord.forEach(extent -> fields.addAll(place(rows, List.of(extent))));
+      rowRecord.forEach(range -> fields.addAll(place(rows, List.of(range))));
     } else if (groups == rows) {
       groupRecord.addAll(rowRecord);
       fields.addAll(place(groups + 1, groupRecord));
@@ -43,7 +43,7 @@ final class Layout {
     key.forEach(column -> columns[column] = fields.removeFirst());
     payload.forEach(column -> columns[column] = fields.removeFirst());
 
-    Field symbolStarts = place(symbols.size() + 1, List.of(Extent.upTo(Long.MAX_VALUE))).getFirst();
+    Field symbolStarts = place(symbols.size() + 1, List.of(Bounds.upTo(Long.MAX_VALUE))).getFirst();
     size += symbols.textBytes();
     header =
         new Header(
@@ -56,13 +56,13 @@ final class Layout {
   }
 
   /** Appends {@code count} records to the file, and returns their fields. */
-  private List<Field> place(int count, List<Extent> record) {
-    int stride = record.stream().mapToInt(Extent::width).sum();
+  private List<Field> place(int count, List<Bounds> record) {
+    int stride = record.stream().mapToInt(Bounds::width).sum();
     List<Field> fields = new ArrayList<>();
     long offset = size;
-    for (Extent extent : record) {
-      fields.add(extent.field(offset, stride, count));
-      offset += extent.width();
+    for (Bounds range : record) {
+      fields.add(range.field(offset, stride, count));
+      offset += range.width();
     }
     size += (long) stride * count;
     return fields;

@@ -27,7 +27,7 @@ public final class Pile implements RowList, AutoCloseable {
   private final Memory memory;
   private final List<Run> runs = new ArrayList<>();
   private final Tray loose;
-  private List<Extent> extents = List.of();
+  private List<Bounds> bounds = List.of();
   private long[] bins = new long[0];
   private int settled;
   private long runBytes;
@@ -69,14 +69,14 @@ public final class Pile implements RowList, AutoCloseable {
     for (int done = 0, part; done < count; done += part) {
       if (loose.size() == 0) {
         loose.clear(1 << Run.BIN_BITS);
-        extents = Stream.generate(Extent::new).limit(width).toList();
+        bounds = Stream.generate(Bounds::new).limit(width).toList();
       }
       part = Math.min(count - done, runRows - loose.size());
       loose.reserve(1 << Key.bitsFor(loose.size() + part));
       loose.add(columns, done, part);
       loose.assign(bins, done, part);
       for (int column = 0; column < width; column++) {
-        extents.get(column).widen(columns[column], done, part);
+        bounds.get(column).widen(columns[column], done, part);
       }
       if (loose.size() == runRows) {
         settle();
@@ -96,7 +96,7 @@ public final class Pile implements RowList, AutoCloseable {
   void settle() {
     if (loose.size() > 0) {
       loose.sort();
-      runs.add(new Run(loose, extents, memory));
+      runs.add(new Run(loose, bounds, memory));
       runBytes += runs.getLast().bytes.byteSize();
       settled += loose.size();
       loose.clear(0);

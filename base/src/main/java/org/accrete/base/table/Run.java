@@ -17,17 +17,17 @@ final class Run {
   private final char[] starts = new char[(1 << BIN_BITS) + 1];
 
   /** Packs a tray whose buckets are bins, and which has been sorted. */
-  Run(Tray tray, List<Extent> extents, Memory memory) {
+  Run(Tray tray, List<Bounds> bounds, Memory memory) {
     int rows = tray.size();
-    long rowBytes = extents.stream().mapToInt(Extent::width).sum();
+    long rowBytes = bounds.stream().mapToInt(Bounds::width).sum();
     bytes = memory.allocate(rows * Math.max(LEAST_ROW_BYTES, rowBytes) + Long.BYTES);
-    columns = new Field.Placed[extents.size()];
+    columns = new Field.Placed[bounds.size()];
     long[] values = new long[RowList.BLOCK_ROWS];
     long offset = 0;
     for (int column = 0; column < columns.length; column++) {
-      int width = extents.get(column).width();
+      int width = bounds.get(column).width();
       columns[column] =
-          new Field.Placed(extents.get(column).field(offset, width, rows), bytes.address());
+          new Field.Placed(bounds.get(column).field(offset, width, rows), bytes.address());
       offset += (long) width * rows;
       tray.prefetch(column);
       for (int first = 0; first < rows; first += values.length) {

@@ -26,7 +26,7 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
   private final Memory memory;
   private final SymbolPlaces symbolPlaces;
   private final Survey survey;
-  private final List<Extent> extents;
+  private final List<Bounds> bounds;
 
   /** Each group's key, and then its first row. */
   private final Rows groups;
@@ -49,7 +49,7 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
     int blockRows = Math.min(RowList.BLOCK_ROWS, mostRows);
     symbolPlaces = new SymbolPlaces(symbols);
     survey = new Survey(types.size(), blockRows);
-    extents = Stream.generate(Extent::new).limit(types.size()).toList();
+    bounds = Stream.generate(Bounds::new).limit(types.size()).toList();
     groups = new Rows(memory, key.size() + 1);
     payloads = new Rows(memory, payload.size());
     groupBlock = new long[groups.width()][blockRows];
@@ -93,14 +93,14 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
     int found = findLeaders(columns, count);
     for (int i = 0; i < key.size(); i++) {
       Selection.gather(columns[key.get(i)], leaders, found, groupBlock[i]);
-      extents.get(key.get(i)).widen(stored(key.get(i), groupBlock[i], found), 0, found);
+      bounds.get(key.get(i)).widen(stored(key.get(i), groupBlock[i], found), 0, found);
     }
     for (int i = 0; i < found; i++) {
       groupBlock[key.size()][i] = (long) rows + leaders[i];
     }
     groups.append(groupBlock, found);
     for (int column : payload) {
-      extents.get(column).widen(stored(column, columns[column], count), 0, count);
+      bounds.get(column).widen(stored(column, columns[column], count), 0, count);
     }
     rows += count;
   }
@@ -124,7 +124,7 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
   }
 
   private TableImage image(RowList payloadRows) {
-    Layout layout = new Layout(types, key, extents, rows, groups.size(), symbolPlaces);
+    Layout layout = new Layout(types, key, bounds, rows, groups.size(), symbolPlaces);
     MemorySegment file = memory.allocate(layout.bytes());
     layout.header.write(file);
     writeGroups(layout.header, file.address());

@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  * One direction of one lane to one peer, through any number of connections.
  *
  * <p>Invariant: every frame but a shed one of a part or a checkpoint is either delivered once or
- * followed by {@link LinkWatcher#linkBroken}. Frames are lost only when the backlog refuses them or
- * a connection ends, and both report afterwards. Apart from {@link #send}, everything runs on the
+ * followed by {@link LinkWatcher#linkBroken}. Frames are lost only when the queue refuses them or a
+ * connection ends, and both report afterwards. Apart from {@link #send}, everything runs on the
  * link's event loop.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
@@ -48,7 +48,7 @@ final class Link {
       Sockets sockets,
       Hello hello,
       LinkWatcher watcher,
-      AtomicLong backlogBytes,
+      AtomicLong queuedBytes,
       LongAdder bytesSent,
       Duration longestIdle) {}
 
@@ -56,7 +56,7 @@ final class Link {
   private final NodeId peer;
   private final Lane lane;
   private final EventLoop loop;
-  private final Backlog backlog;
+  private final SendQueue queue;
   private final Rest rest;
   private final AtomicBoolean turnQueued = new AtomicBoolean();
   private final AtomicBoolean overflowed = new AtomicBoolean();
@@ -72,17 +72,17 @@ final class Link {
     this.peer = peer;
     this.lane = lane;
     this.loop = shared.sockets().loopFor(lane);
-    this.backlog = new Backlog(shared.backlogBytes());
+    this.queue = new SendQueue(shared.queuedBytes());
     this.rest = new Rest(loop, () -> onLoop(this::turn));
   }
 
   void send(Traffic traffic, byte[] frame) {
 
-    if (!backlog.offer(traffic, frame) && !Backlog.isSheddable(traffic)) {
+    if (!queue.offer(traffic, frame) && !SendQueue.isSheddable(traffic)) {
       overflowed.set(true);
     }
     queueTurn();
-    if (!backlog.isSmall()) {
+    if (!queue.isSmall()) {
       rest.end();
     }
   }
@@ -99,7 +99,7 @@ final class Link {
   }
 
   private void turn() {
-    if (backlog.isSmall() && !backlog.isEmpty() && rest.holds()) {
+    if (queue.isSmall() && !queue.isEmpty() && rest.holds()) {
       return;
     }
     turnQueued.set(false);
@@ -109,7 +109,7 @@ final class Link {
     }
     if (channel != null) {
       write(channel);
-    } else if (!dialling && (!backlog.isEmpty() || probesLeft > 0)) {
+    } else if (!dialling && (!queue.isEmpty() || probesLeft > 0)) {
       dialling = true;
       probesLeft = Math.max(0, probesLeft - 1);
       Thread.startVirtualThread(this::resolveAndDial);
@@ -124,8 +124,8 @@ final class Link {
   }
 
   private void write(Channel open) {
-    for (int i = 0; i < WRITES_PER_TURN && open.isWritable() && !backlog.isEmpty(); i++) {
-      ByteBuf bytes = backlog.take(open.alloc());
+    for (int i = 0; i < WRITES_PER_TURN && open.isWritable() && !queue.isEmpty(); i++) {
+      ByteBuf bytes = queue.take(open.alloc());
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
       rest.wrote(
@@ -133,7 +133,7 @@ final class Link {
       shared.bytesSent().add(bytes.readableBytes());
       open.writeAndFlush(bytes, open.voidPromise());
     }
-    if (open.isWritable() && !backlog.isEmpty()) {
+    if (open.isWritable() && !queue.isEmpty()) {
       queueTurn();
     }
   }
@@ -190,7 +190,7 @@ final class Link {
    */
   private void retireIfIdle(Channel open) {
     if (open.equals(channel)
-        && backlog.isEmpty()
+        && queue.isEmpty()
         && System.nanoTime() - wroteAtNanos > lane.idleNanos(shared.longestIdle())
         && !shared.watcher().isNeighbour(peer)) {
       channel = null;
@@ -205,7 +205,7 @@ final class Link {
       return;
     }
     probesLeft = carriedFrames ? PROBES : probesLeft;
-    boolean lostFrames = backlog.clear() || carriedFrames;
+    boolean lostFrames = queue.clear() || carriedFrames;
     channel = null;
     carriedFrames = false;
     dialling = true;

@@ -13,7 +13,7 @@ import org.accrete.base.world.Network.Traffic;
  * <p>Senders bound what they have in flight, so the limits here are reached only when a peer has
  * gone silent. Then new frames are refused, those that can be shed first.
  */
-final class Backlog {
+final class SendQueue {
   private static final int WRITE_BYTES = 128 << 10;
   private static final int OVERHEAD_BYTES = 64;
   private static final long NODE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 2;
@@ -33,7 +33,7 @@ final class Backlog {
   private int taken = -1;
 
   /** Counts what it holds in {@code nodeBytes} too, which a node's links share. */
-  Backlog(AtomicLong nodeBytes) {
+  SendQueue(AtomicLong nodeBytes) {
     this.nodeBytes = nodeBytes;
   }
 

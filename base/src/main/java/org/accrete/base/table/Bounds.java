@@ -3,15 +3,15 @@ package org.accrete.base.table;
 import org.accrete.base.columns.Packing;
 
 /** The least and greatest of some values, until they need a whole word anyway. */
-final class Extent {
+final class Bounds {
   private long least = Long.MAX_VALUE;
   private long greatest = Long.MIN_VALUE;
 
-  static Extent upTo(long greatest) {
-    Extent extent = new Extent();
-    extent.least = 0;
-    extent.greatest = greatest;
-    return extent;
+  static Bounds upTo(long greatest) {
+    Bounds range = new Bounds();
+    range.least = 0;
+    range.greatest = greatest;
+    return range;
   }
 
   void widen(long[] values, int from, int count) {
