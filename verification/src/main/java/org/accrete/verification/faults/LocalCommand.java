@@ -22,6 +22,7 @@ import org.accrete.cluster.security.Tls;
 import org.accrete.verification.faults.clients.Crowd;
 import org.accrete.verification.faults.clients.Target;
 import org.accrete.verification.faults.history.Recorder;
+import org.accrete.verification.faults.local.Scales;
 import org.accrete.verification.faults.local.Vandal;
 import org.accrete.verification.programs.Dice;
 import picocli.CommandLine.Command;
@@ -64,7 +65,7 @@ final class LocalCommand implements Callable<Integer> {
       LocalCluster cluster = temporary.processes();
       Vandal vandal = new Vandal(cluster, temporary.scratch(), new Dice(~workload.seed), terminal);
       Crowd crowd = workload.start(target(cluster.folder()), recorder);
-      try {
+      try (Scales _ = new Scales(recorder, bytes)) {
         for (int count = 0; count < faults; count++) {
           String fault = vandal.strike().line();
           done.println(fault);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
 import org.accrete.base.query.QueryState;
@@ -12,6 +13,7 @@ import org.accrete.cluster.api.QueryStatus;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Loaded;
 import org.accrete.verification.faults.history.Event.Read;
+import org.accrete.verification.faults.history.Event.Weighed;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Life;
@@ -48,6 +50,13 @@ final class Verdict {
     out.println("seconds that a query lost to a crash: " + spread(Costs.reported(history)));
     out.println("seconds from a crash to a new answer: " + spread(Costs.felt(history)));
     out.println("seconds seen recovering: " + spread(Costs.watched(history)));
+    out.println(
+        "most MiB that a node held, by its --memory: "
+            + history
+                .all(Weighed.class)
+                .collect(
+                    Collectors.toMap(
+                        each -> each.allowed() >> 20, each -> each.bytes() >> 20, Math::max)));
     boolean kept = true;
     for (Promise promise : Promise.all()) {
       List<String> breaches = promise.breaches(history).toList();

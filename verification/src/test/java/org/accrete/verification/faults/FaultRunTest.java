@@ -8,6 +8,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import org.accrete.verification.faults.history.Event.Read;
+import org.accrete.verification.faults.history.Event.Weighed;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Recorder;
 import org.junit.jupiter.api.Test;
@@ -28,6 +29,7 @@ class FaultRunTest {
             .flatMap(life -> life.statuses().stream())
             .anyMatch(seen -> !seen.value().recoveries().isEmpty()),
         "no fault fell in the middle of a query");
+    assertTrue(history.all(Weighed.class).findAny().isPresent(), "no node's memory was measured");
     assertTrue(
         history.all(Read.class).anyMatch(read -> !read.complete()),
         "no snapshot was taken in the middle of a query");

@@ -66,6 +66,14 @@ public sealed interface Event {
     DROP
   }
 
+  /**
+   * A node's process was measured from outside.
+   *
+   * @param bytes its resident memory that no file backs
+   * @param allowed its {@code --memory}
+   */
+  record Weighed(long at, String node, long bytes, long allowed) implements Event {}
+
   /** The run is over. Clients that had not finished their work by then are named. */
   record Finished(long at, List<String> unfinished) implements Event {}
 }

@@ -21,7 +21,11 @@ public record Fault(long begun, long ended, Kind kind, List<String> nodes, Strin
     /** Several machines are out at once, but no data is lost for good. Work may stall. */
     OUTAGE,
     /** Work that meets the full disk may fail. */
-    FULL_DISK
+    FULL_DISK,
+    /** A node is added, or its drain taken back, and is given this long. It excuses nothing. */
+    ADDITION,
+    /** A node is drained, and is given this long. It excuses nothing. */
+    DRAIN
   }
 
   /** Reads {@code BEGUN ENDED KIND NODE,NODE,... WHAT}, with the times in Unix seconds. */
@@ -49,6 +53,11 @@ public record Fault(long begun, long ended, Kind kind, List<String> nodes, Strin
         label,
         String.join(",", nodes),
         what);
+  }
+
+  /** Whether this is an operator's work, and no harm. */
+  public boolean isUpkeep() {
+    return kind == Kind.ADDITION || kind == Kind.DRAIN;
   }
 
   public boolean overlaps(long from, long to) {

@@ -37,6 +37,8 @@ final class NodesDieOnlyWhenKilled implements Promise {
   }
 
   private static boolean wasHit(History history, String node, long from, long to) {
-    return history.faults().stream().anyMatch(fault -> fault.hit(node) && fault.overlaps(from, to));
+    return history.faults().stream()
+        .filter(fault -> !fault.isUpkeep())
+        .anyMatch(fault -> fault.hit(node) && fault.overlaps(from, to));
   }
 }

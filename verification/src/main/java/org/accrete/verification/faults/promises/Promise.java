@@ -32,6 +32,8 @@ public interface Promise {
         new TokensAreRequired(),
         new FinishesOnceFaultsStop(),
         new RedundancyReturns(),
+        new MachinesComeAndGo(),
+        new MemoryIsBounded(),
         new NodesDieOnlyWhenKilled());
   }
 }

@@ -21,6 +21,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Each checker passes an honest record, and objects to one that is doctored to break it. */
 class CheckersTest {
   private static final String CRASH = "3 4 crash b:1 kill";
+  private static final String UPKEEP = "7 8 addition b:1 added\n8.4 8.7 drain b:1 drained";
 
   /** A load, then a query that is snapshot twice and lives through a crash. */
   private static final String HONEST =
@@ -43,6 +44,9 @@ class CheckersTest {
       6100 POST queries {status id=2 name=p.dl state=complete}
       7000 GET datasets {datasets rows=10}
       8000 GET cluster {cluster pid=8 copies=0 state=up}
+      8600 GET cluster {cluster pid=8 partitions=0 held=0 state=up}
+      8800 GET cluster {cluster pid=8 copies=0 state=up}
+      Weighed {'at':8900,'node':'b:1','bytes':512,'allowed':512}
       Finished {'at':9000,'unfinished':[]}
       """;
 
@@ -99,6 +103,9 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
           added(WorkIsItsOwners.class, answered("stranger", "DELETE", "datasets/d", 200)),
           new Forgery(FinishesOnceFaultsStop.class, LAST_STATUS, "state=running stages=1"),
           new Forgery(FinishesOnceFaultsStop.class, "'unfinished':[]", "'unfinished':['vera']"),
+          new Forgery(MachinesComeAndGo.class, "held=0", "held=1"),
+          new Forgery(MachinesComeAndGo.class, "pid=8 copies=0", "pid=8 partitions=0"),
+          new Forgery(MemoryIsBounded.class, "'bytes':512", "'bytes':513"),
           new Forgery(RedundancyReturns.class, "pid=8 copies=0", "pid=8 copies=1"),
           new Forgery(RedundancyReturns.class, "8 copies=0 state=up", "8 copies=0 state=down"),
           added(
@@ -148,7 +155,8 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
 
   private Set<Class<?>> broken(String shorthand, String fault) throws IOException {
     Path record = Files.write(folder.resolve("record"), Shorthand.expand(shorthand));
-    History history = new History(Recorder.read(record), List.of(Fault.parse(fault)));
+    List<Fault> faults = (fault + "\n" + UPKEEP).lines().map(Fault::parse).toList();
+    History history = new History(Recorder.read(record), faults);
     return Promise.all().stream()
         .filter(promise -> promise.breaches(history).findAny().isPresent())
         .map(Object::getClass)
