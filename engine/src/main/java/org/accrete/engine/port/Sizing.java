@@ -4,7 +4,7 @@ package org.accrete.engine.port;
  * The engine's sizes and intervals, the same on every node. None of them can change an answer; a
  * simulator shrinks them so that small inputs meet every boundary.
  *
- * @param vectorRows the most rows in a batch, and in a pipeline at once
+ * @param vectorRows the most rows in a batch, and in a pipeline at once; at least 2
  * @param stepRows about how many rows a worker handles before it looks for other duties
  * @param creditBytes what a worker may have unmerged at all nodes together, for each credit level
  * @param cacheAfterRows a worker remembers what it sends to a store once it has sent this many

@@ -96,7 +96,7 @@ public final class Forest implements Feed, AutoCloseable {
     int tail = ends.getFirst().column();
     int head = ends.getLast().column();
     long[][] columns = scratch.columns(Math.max(tail, head) + 1);
-    int limit = (int) Math.min(scratch.vectorRows, plotEnd() / 2 - nextLink);
+    int limit = (int) Math.min(scratch.vectorRows / 2, plotEnd() / 2 - nextLink);
     int count = links.get(feed).read(from, limit, columns);
     into.unite(columns[tail], columns[head], count);
     nextLink += count;

@@ -26,8 +26,10 @@ final class Plot implements AutoCloseable {
   /** By the number of a tree's root, its best vertex. */
   private final Span names;
 
-  private final int[] tails;
-  private final int[] heads;
+  /** For the links being united, tail and head in turn: the vertices, and their numbers. */
+  private final long[][] endValues;
+
+  private final int[] ends;
   private int named;
 
   Plot(Type type, Store.Merge order, int links, Scratch scratch) {
@@ -39,8 +41,8 @@ final class Plot implements AutoCloseable {
     index = new KeyIndex(vertices, Key.leading(List.of(type), 1), scratch);
     parents = new Span(scratch.memory);
     names = new Span(scratch.memory);
-    tails = new int[scratch.vectorRows];
-    heads = new int[scratch.vectorRows];
+    endValues = new long[1][scratch.vectorRows];
+    ends = new int[scratch.vectorRows];
     try {
       index.reserve(links);
       parents.reserveInts(links);
@@ -54,10 +56,18 @@ final class Plot implements AutoCloseable {
     return vertices.size();
   }
 
+  /**
+   * Takes at most half a vector of links. Both ends of each are numbered before the next one's, so
+   * the numbers do not depend on how the links are cut into calls.
+   */
   void unite(long[] from, long[] to, int count) {
     int known = size();
-    index.findOrAdd(new long[][] {from}, count, tails);
-    index.findOrAdd(new long[][] {to}, count, heads);
+    long[] inOrder = endValues[0];
+    for (int i = 0; i < count; i++) {
+      inOrder[2 * i] = from[i];
+      inOrder[2 * i + 1] = to[i];
+    }
+    index.findOrAdd(endValues, 2 * count, ends);
     parents.reserveInts(size());
     for (int vertex = known; vertex < size(); vertex++) {
       parents.setInt(vertex, vertex);
@@ -65,12 +75,12 @@ final class Plot implements AutoCloseable {
     // This pass has no branches, so its cache misses overlap.
     long[] apart = scratch.doubts;
     for (int i = 0; i < count; i++) {
-      apart[i] = parents.getInt(tails[i]) ^ parents.getInt(heads[i]);
+      apart[i] = parents.getInt(ends[2 * i]) ^ parents.getInt(ends[2 * i + 1]);
     }
     int[] chosen = scratch.chosen;
     int uniting = Selection.nonZero(apart, count, chosen);
     for (int i = 0; i < uniting; i++) {
-      unite(tails[chosen[i]], heads[chosen[i]]);
+      unite(ends[2 * chosen[i]], ends[2 * chosen[i] + 1]);
     }
   }
 

@@ -62,6 +62,16 @@ class LinkingTest {
   }
 
   @Test
+  void aForestHasTheSameRowsInTheSameOrderWhateverTheVectorSize() {
+    List<Link> links = links(400);
+    List<Link> usual = fire(forest(links, 70), Integer.MAX_VALUE, 1);
+    for (int vectorRows : List.of(2, 3, 7, 1024)) {
+      Scratch other = new Scratch(new NativeMemory(), new Symbols(), vectorRows);
+      assertEquals(usual, fire(forest(links, 70, other), Integer.MAX_VALUE, 1));
+    }
+  }
+
+  @Test
   void aCutConnectsAllThatWasMergedBeforeItThoughParentsChangeMeanwhile() {
     StoreState store = StoreState.of(Merge.LINK, TYPES, true, scratch);
     StoreState backup = StoreState.of(Merge.LINK, TYPES, true, scratch);
@@ -136,6 +146,10 @@ class LinkingTest {
   }
 
   private Cursor forest(List<Link> links, int plotLinks) {
+    return forest(links, plotLinks, scratch);
+  }
+
+  private static Cursor forest(List<Link> links, int plotLinks, Scratch scratch) {
     RowStore rows = new RowStore(TYPES, Merge.COLLECT, scratch);
     links.forEach(link -> merge(rows, link));
     List<Binding> ends = List.of(new Binding(0, 0), new Binding(1, 1));
