@@ -7,11 +7,13 @@ public final class Hashing {
   /** The hash of a key with no columns. */
   public static final long SEED = 0x243F6A8885A308D3L;
 
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
   private Hashing() {}
 
   /** Extends a key's hash by one column's {@linkplain Type#portableBits portable bits}. */
   public static long extend(long hash, long bits) {
-    long x = (hash ^ bits) * 0x9E3779B97F4A7C15L;
+    long x = (hash ^ bits) * GOLDEN_RATIO;
     x = (x ^ (x >>> 32)) * 0xD6E8FEB86659FD93L;
     return x ^ (x >>> 32);
   }
@@ -35,6 +37,13 @@ public final class Hashing {
   /** Uses the high half of the hash, which leaves the low half to tables inside a partition. */
   public static int partition(long hash, int partitions) {
     return (int) (((hash >>> 32) * partitions) >>> 32);
+  }
+
+  /**
+   * A number of {@code bits} bits, for a table in memory that can afford only one multiplication.
+   */
+  public static int slot(long value, int bits) {
+    return (int) ((value * GOLDEN_RATIO) >>> (Long.SIZE - bits));
   }
 
   /** Hashes a symbol's bytes. */

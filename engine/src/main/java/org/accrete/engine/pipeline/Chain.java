@@ -2,7 +2,6 @@ package org.accrete.engine.pipeline;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
@@ -158,14 +157,12 @@ public final class Chain {
     Blueprint.writes(step).forEach(carried::remove);
     return switch (step) {
       case Step.Probe probe -> {
-        List<Binding> needed = new ArrayList<>(probe.bindings());
-        needed.removeIf(binding -> !liveAfter.contains(binding.register()));
+        List<Binding> needed = live(probe.bindings(), liveAfter);
         TableSearch search = new TableSearch(probe.table(), probe.key(), types, input);
         yield new TableProbe(input, output, carried, search, needed);
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) -> {
-        List<Binding> needed = new ArrayList<>(bindings);
-        needed.removeIf(binding -> !liveAfter.contains(binding.register()));
+        List<Binding> needed = live(bindings, liveAfter);
         TableSearch search = new TableSearch(table, key, types, input);
         yield new GroupSeek(input, output, carried, search, equal, needed, true);
       }
@@ -191,6 +188,10 @@ public final class Chain {
       case Step.Exchange _ -> send(segment.exit(), input, input.select(liveAfter));
       case Step.Emit emit -> send(emit.store(), input, input.select(emit.registers()));
     };
+  }
+
+  private static List<Binding> live(List<Binding> bindings, NavigableSet<Integer> registers) {
+    return bindings.stream().filter(binding -> registers.contains(binding.register())).toList();
   }
 
   private Operator calculation(

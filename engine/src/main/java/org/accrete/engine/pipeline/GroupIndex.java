@@ -1,5 +1,6 @@
 package org.accrete.engine.pipeline;
 
+import org.accrete.base.columns.Hashing;
 import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
 import org.accrete.base.table.TableFile;
@@ -13,7 +14,6 @@ final class GroupIndex {
   /** Ends the rows that have a value. */
   static final int NONE = -1;
 
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
   private static final int MOST_SLOT_BITS = 30;
 
   private final TableFile file;
@@ -126,7 +126,7 @@ final class GroupIndex {
   }
 
   private int slotOf(long value) {
-    int slot = (int) ((value * GOLDEN_RATIO) >>> (Long.SIZE - slotBits));
+    int slot = Hashing.slot(value, slotBits);
     for (int entry; (entry = slots.getInt(slot)) != 0 && values.get(entry - 1) != value; ) {
       slot = (slot + 1) & ((1 << slotBits) - 1);
     }

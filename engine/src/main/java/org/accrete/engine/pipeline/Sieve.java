@@ -1,5 +1,6 @@
 package org.accrete.engine.pipeline;
 
+import org.accrete.base.columns.Hashing;
 import org.accrete.base.memory.Span;
 import org.accrete.base.table.Key;
 import org.accrete.base.table.TableFile;
@@ -13,15 +14,14 @@ final class Sieve {
   static final int MOST_KEYS = 1 << 17;
 
   private static final int LOG_BITS_PER_KEY = 6;
-  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private final Span words;
-  private final int shift;
+  private final int logBits;
 
   /** The table must have one key column, and {@code block} is room to work in. */
   Sieve(TableFile file, long[] block, Site site) {
     int logWords = Key.bitsFor(file.groups());
-    shift = Long.SIZE - logWords - LOG_BITS_PER_KEY;
+    logBits = logWords + LOG_BITS_PER_KEY;
     words = site.newSpan();
     words.reserve(1 << logWords);
     int column = 0;
@@ -51,6 +51,6 @@ final class Sieve {
   }
 
   private int bit(long value) {
-    return (int) ((value * GOLDEN_RATIO) >>> shift);
+    return Hashing.slot(value, logBits);
   }
 }

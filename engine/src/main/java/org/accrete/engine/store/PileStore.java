@@ -18,13 +18,13 @@ final class PileStore implements StoreState {
   private final List<Type> types;
   private final Scratch scratch;
   private final Pile pile;
-  private int saved;
-  private int cutEnd;
+  private final UnsavedSuffix unsaved;
 
   PileStore(List<Type> types, List<Integer> key, Scratch scratch) {
     this.types = types;
     this.scratch = scratch;
     pile = new Pile(types, key, RUN_VECTORS * scratch.vectorRows, scratch.memory);
+    unsaved = new UnsavedSuffix(pile, types, scratch);
   }
 
   @Override
@@ -32,8 +32,7 @@ final class PileStore implements StoreState {
     int settled = pile.settled();
     pile.append(columns, count);
     if (pile.settled() > settled) {
-      saved = Math.min(saved, settled);
-      cutEnd = cutEnd > settled ? pile.settled() : cutEnd;
+      unsaved.reordered(settled, pile.settled());
     }
   }
 
@@ -49,19 +48,17 @@ final class PileStore implements StoreState {
 
   @Override
   public void beginCut() {
-    cutEnd = pile.size();
+    unsaved.beginCut();
   }
 
   @Override
   public boolean save(ByteSink out) {
-    int count = scratch.packRows(out, pile, types, saved, cutEnd);
-    saved += count;
-    return count > 0;
+    return unsaved.save(out);
   }
 
   @Override
   public void forgetSaved() {
-    saved = 0;
+    unsaved.includeAll();
   }
 
   @Override

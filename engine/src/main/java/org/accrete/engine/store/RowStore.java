@@ -20,8 +20,7 @@ final class RowStore implements StoreState, Feed {
 
   private final @Nullable KeyIndex index;
   private final Cursor cursor = new Cursor(this);
-  private int saved;
-  private int cutEnd;
+  private final UnsavedSuffix unsaved;
 
   RowStore(List<Type> types, Store.Merge merge, Scratch scratch) {
     this.types = types;
@@ -32,6 +31,7 @@ final class RowStore implements StoreState, Feed {
         merge == Store.Merge.COLLECT
             ? null
             : new KeyIndex(rows, Key.leading(types, types.size()), scratch);
+    unsaved = new UnsavedSuffix(rows, types, scratch);
   }
 
   @Override
@@ -69,19 +69,17 @@ final class RowStore implements StoreState, Feed {
 
   @Override
   public void beginCut() {
-    cutEnd = rows.size();
+    unsaved.beginCut();
   }
 
   @Override
   public boolean save(ByteSink out) {
-    int count = scratch.packRows(out, rows, types, saved, cutEnd);
-    saved += count;
-    return count > 0;
+    return unsaved.save(out);
   }
 
   @Override
   public void forgetSaved() {
-    saved = 0;
+    unsaved.includeAll();
   }
 
   @Override

@@ -7,7 +7,6 @@ import org.accrete.base.columns.Packing;
 import org.accrete.base.columns.Symbols;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
-import org.accrete.base.memory.RowList;
 
 /**
  * What the stores of one worker and stage share: memory, symbols, and working arrays whose contents
@@ -66,19 +65,6 @@ public final class Scratch {
       Packing.read(in, types.get(column), into[column], count, symbols);
     }
     return into;
-  }
-
-  /** Appends a count and that many rows, at most a vector, unless there are none; says how many. */
-  int packRows(ByteSink out, RowList from, List<Type> types, int firstRow, int endRow) {
-    int count = Math.min(vectorRows, endRow - firstRow);
-    if (count > 0) {
-      out.putInt(count);
-      for (int column = 0; column < from.width(); column++) {
-        from.read(column, firstRow, count, values);
-        packValues(out, types.get(column), count);
-      }
-    }
-    return count;
   }
 
   /** Appends {@link #values} as one packed column. */
