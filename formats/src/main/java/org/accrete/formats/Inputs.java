@@ -57,7 +57,7 @@ public final class Inputs {
     return usual.filter(Files::exists).limit(1).toList();
   }
 
-  private static long size(Path file) {
+  public static long size(Path file) {
     if (Files.exists(file) && !Files.isRegularFile(file)) {
       throw new InputError(
           file.toString(),

@@ -30,7 +30,7 @@ final class LoadRoutes {
   LoadRoutes(Service service, ClusterRoutes cluster, Site site) {
     this.service = service;
     this.cluster = cluster;
-    sources = new Sources(site.allowedFolders());
+    sources = new Sources(site.self(), site.allowedFolders());
     slots = new Slots(site.blocksAtOnce());
   }
 

@@ -16,6 +16,7 @@ import org.accrete.base.rows.Heading;
 import org.accrete.base.rows.RowSource;
 import org.accrete.base.wire.Codec;
 import org.accrete.base.wire.MalformedMessage;
+import org.accrete.base.world.NodeId;
 import org.accrete.cluster.api.Load;
 import org.accrete.cluster.api.Schema;
 import org.accrete.cluster.security.AllowedFolders;
@@ -45,8 +46,12 @@ final class Sources {
   record Input(String folder, Heading heading, Map<String, String> options, String opening)
       implements Origin {}
 
-  /** What a task says: split {@code index} of {@code splits}, and its number in its relation. */
-  record Ticket(Origin origin, int index, int splits, int number) {}
+  /**
+   * What a task says: which split of an origin to read, and its number in its relation.
+   *
+   * @param files as they were seen by {@code cutter}, the node that gave out the task
+   */
+  record Ticket(Origin origin, NodeId cutter, Fingerprint files, int index, int number) {}
 
   /** A task that is ready to be read. */
   record Split(RowSource source, int index, int number) {
@@ -63,12 +68,14 @@ final class Sources {
     }
   }
 
-  private record Opened(Optional<RowSource> source, List<Path> files) {}
+  private record Opened(Optional<RowSource> source, List<Path> files, Fingerprint fingerprint) {}
 
+  private final NodeId self;
   private final AllowedFolders allowed;
   private final Recent<Origin, Opened> opened = new Recent<>();
 
-  Sources(AllowedFolders allowed) {
+  Sources(NodeId self, AllowedFolders allowed) {
+    this.self = self;
     this.allowed = allowed;
   }
 
@@ -100,7 +107,8 @@ final class Sources {
     Map<Heading, Integer> numbered = new LinkedHashMap<>();
     List<Load.Task> tasks = new ArrayList<>();
     for (Origin origin : origins) {
-      RowSource source = open(origin).orElse(null);
+      Opened found = open(origin);
+      RowSource source = found.source().orElse(null);
       if (source != null) {
         int splits = source.splits();
         int first = numbered.merge(source.heading(), splits, Integer::sum) - splits;
@@ -109,7 +117,9 @@ final class Sources {
         }
         for (int index = 0; index < splits; index++) {
           byte[] ticket =
-              Codec.encode(Ticket.class, new Ticket(origin, index, splits, first + index));
+              Codec.encode(
+                  Ticket.class,
+                  new Ticket(origin, self, found.fingerprint(), index, first + index));
           tasks.add(new Load.Task(Base64.getEncoder().encodeToString(ticket)));
         }
       }
@@ -119,29 +129,44 @@ final class Sources {
 
   Split open(Load.Task task) {
     Ticket ticket = ticket(task);
+    Opened found = open(ticket.origin());
+    Optional<String> difference = found.fingerprint().differenceFrom(ticket.files());
+    if (ticket.origin() instanceof Input input && difference.isPresent()) {
+      throw Refusal.failed(
+          ("the files of %s in %s differ in %s between nodes %s and %s, so nothing was loaded. Use"
+                  + " a folder that all machines share, or copy the files again with their times"
+                  + " (rsync -a), and leave them unchanged during the load.")
+              .formatted(
+                  input.heading().relation(),
+                  input.folder(),
+                  difference.get(),
+                  self,
+                  ticket.cutter()));
+    }
     RowSource source =
-        open(ticket.origin())
-            .filter(found -> found.splits() == ticket.splits())
-            .orElseThrow(() ->
-                Refusal.failed(
-                    "the files changed during the load, or differ between nodes; load from a"
-                        + " folder that all nodes share"));
+        found
+            .source()
+            .filter(rows -> ticket.index() >= 0 && ticket.index() < rows.splits())
+            .orElseThrow(Sources::notATask);
     return new Split(source, ticket.index(), ticket.number());
   }
 
-  private Optional<RowSource> open(Origin origin) {
+  private Opened open(Origin origin) {
     Opened found =
         opened.get(
             origin,
             () ->
                 switch (origin) {
                   case Generator(Recipe recipe, int relation) ->
-                      new Opened(recipe.sources().stream().skip(relation).findFirst(), List.of());
+                      new Opened(
+                          recipe.sources().stream().skip(relation).findFirst(),
+                          List.of(),
+                          Fingerprint.OF_NO_FILES);
                   case Input input -> openFiles(input);
                 });
     // A file may have been swapped for a link since it was listed.
     found.files().forEach(allowed::check);
-    return found.source();
+    return found;
   }
 
   private Opened openFiles(Input input) {
@@ -155,17 +180,22 @@ final class Sources {
         files.isEmpty()
             ? Optional.empty()
             : Optional.of(Inputs.open(files, input.heading(), input.options())),
-        files);
+        files,
+        Fingerprint.of(files));
   }
 
   private static Ticket ticket(Load.Task task) {
     try {
       Ticket ticket = Codec.decode(Ticket.class, Base64.getDecoder().decode(task.task()));
-      Objects.checkIndex(ticket.index(), ticket.splits());
+
       Objects.checkIndex(ticket.number(), MAX_SPLITS);
       return ticket;
     } catch (MalformedMessage | IndexOutOfBoundsException e) {
-      throw Refusal.badRequest("that is not a task that /api/v1/sources gave out");
+      throw notATask();
     }
+  }
+
+  private static Refusal notATask() {
+    return Refusal.badRequest("that is not a task that /api/v1/sources gave out");
   }
 }

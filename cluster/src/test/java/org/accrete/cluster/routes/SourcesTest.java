@@ -1,0 +1,114 @@
+package org.accrete.cluster.routes;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.base.world.NodeId;
+import org.accrete.cluster.api.Load;
+import org.accrete.cluster.api.ProgramText;
+import org.accrete.cluster.security.AllowedFolders;
+import org.accrete.control.api.Refusal;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node cuts files into tasks. Another, for which the files are rewritten, runs them. */
+class SourcesTest {
+  private static final String ROW = "1000001\n";
+  private static final String OTHER_ROW = "2000002\n";
+
+  /** Two files of this many rows are as much as is compared whole. */
+  private static final int SMALL = 1 << 20;
+
+  private static final int LARGE = 3 * SMALL;
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 32_767, 32_768, 777_777, SMALL - 1})
+  void anyOneRowOfASmallInputIsCompared(int row) throws IOException {
+    write("a", ROW.repeat(SMALL - 5), 0);
+    write("b", ROW.repeat(SMALL), 0);
+    List<Load.Task> tasks = cut();
+    write("b", ROW.repeat(row) + OTHER_ROW + ROW.repeat(SMALL - row - 1), 0);
+    assertRefused(tasks, "differ in content between nodes second:1 and first:1");
+  }
+
+  @Test
+  void equalCopiesOfASmallInputMayHaveAnyTimes() throws IOException {
+    write("a", ROW.repeat(SMALL), 0);
+    List<Load.Task> tasks = cut();
+    write("a", ROW.repeat(SMALL), 60);
+    assertEquals(SMALL, run(tasks));
+  }
+
+  @Test
+  void aLargeInputIsComparedByItsTimes() throws IOException {
+    write("a", ROW.repeat(LARGE), 0);
+    List<Load.Task> tasks = cut();
+    write("a", ROW.repeat(LARGE), 0);
+    assertEquals(LARGE, run(tasks));
+    write("a", ROW.repeat(LARGE - 1) + OTHER_ROW, 1);
+    assertRefused(tasks, "differ in time of last change");
+  }
+
+  @Test
+  void aSixtyFourthOfALargeInputIsSampledWhereverItLies() throws IOException {
+    write("a", ROW.repeat(LARGE), 0);
+    List<Load.Task> tasks = cut();
+    int changed = LARGE / 64 + 1;
+    for (int row : List.of(0, 1_234_567, LARGE - changed)) {
+      write(
+          "a", ROW.repeat(row) + OTHER_ROW.repeat(changed) + ROW.repeat(LARGE - row - changed), 0);
+      assertRefused(tasks, "differ in content");
+    }
+  }
+
+  @Test
+  void aMissingFileIsNoticed() throws IOException {
+    write("a", ROW, 0);
+    List<Load.Task> tasks = cut();
+    Files.delete(folder.resolve("a.facts"));
+    assertRefused(tasks, "differ in number or size");
+  }
+
+  private void write(String name, String text, long second) throws IOException {
+    Path file = Files.writeString(folder.resolve(name + ".facts"), text);
+    Files.setLastModifiedTime(file, FileTime.from(Instant.ofEpochSecond(second)));
+  }
+
+  private List<Load.Task> cut() throws IOException {
+    ProgramText schema =
+        new ProgramText("r.dl", ".decl r(x: number)\n.input r(filename=\"*.facts\")");
+    return node("first:1").cut(new Load.ServerFiles(schema, folder.toString())).tasks();
+  }
+
+  private long run(List<Load.Task> tasks) throws IOException {
+    Sources second = node("second:1");
+    AtomicLong rows = new AtomicLong();
+    tasks.forEach(task -> second.open(task).read(block -> rows.addAndGet(block.rows())));
+    return rows.get();
+  }
+
+  private void assertRefused(List<Load.Task> tasks, String words) throws IOException {
+    Sources second = node("second:1");
+    for (Load.Task task : tasks) {
+      Refusal refusal = assertThrows(Refusal.class, () -> second.open(task));
+      assertEquals(Refusal.Kind.FAILED, refusal.kind());
+      assertTrue(refusal.toString().contains(words), refusal::toString);
+    }
+  }
+
+  private Sources node(String address) throws IOException {
+    return new Sources(new NodeId(address), AllowedFolders.of(List.of(folder)));
+  }
+}
