@@ -8,13 +8,24 @@ package org.accrete.language.planner;
  * @param hubRows the fewest rows for which a key is sliced
  * @param wholeRows an aggregate over no more rows than this is reduced whole, however skewed
  * @param propagatedEdges labels are propagated over this many edges without contracting them
- * @param hoistedRows a stored relation larger than this is worth extra planning, such as a join
- *     index
+ * @param largeRows a stored relation larger than this is worth extra planning, such as a join index
+ * @param mostDemanded caps the small numbers that single rewrites demand of the data, such as rows
+ *     for each key; by default it caps none
  */
 public record Thresholds(
-    long copiedRows, long hubRows, long wholeRows, long propagatedEdges, long hoistedRows) {
+    long copiedRows,
+    long hubRows,
+    long wholeRows,
+    long propagatedEdges,
+    long largeRows,
+    long mostDemanded) {
   public static final Thresholds DEFAULT =
-      new Thresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20);
+      new Thresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20, Long.MAX_VALUE);
+
+  /** What a rewrite that usually demands this much of the data demands here. */
+  public long demand(long usual) {
+    return Math.min(usual, mostDemanded);
+  }
 
   /**
    * The least work under one key for which a running stage is given up: as much as it takes to join

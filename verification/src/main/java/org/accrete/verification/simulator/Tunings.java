@@ -15,13 +15,13 @@ final class Tunings {
   static Tuning draw(Dice dice, Layout layout, Setup setup) {
     boolean hurried = setup.isStorm() || setup.isRace();
     Timings usual = Timings.DEFAULT;
+    long copiedRows = hurried ? 0 : dice.oneOf(0, 0, 30, 300, 100_000);
+    long hubRows = dice.oneOf(2, 5, 20, 2_000);
+    long wholeRows = dice.oneOf(0, 20, 100_000);
+    long propagatedEdges = setup.isAmbush() ? 0 : dice.oneOf(0, 100_000);
+    long largeRows = setup.isRace() ? 100_000 : dice.oneOf(0, 100_000);
     Thresholds thresholds =
-        new Thresholds(
-            hurried ? 0 : dice.oneOf(0, 0, 30, 300, 100_000),
-            dice.oneOf(2, 5, 20, 2_000),
-            dice.oneOf(0, 20, 100_000),
-            setup.isAmbush() ? 0 : dice.oneOf(0, 100_000),
-            setup.isRace() ? 100_000 : dice.oneOf(0, 100_000));
+        new Thresholds(copiedRows, hubRows, wholeRows, propagatedEdges, largeRows, largeRows);
     boolean small = !layout.isLarge();
     int scale = setup.isBulky() ? 100 : 1;
     return new Tuning(

@@ -258,7 +258,7 @@ class PlannedIndexesTest {
   }
 
   private static InterpretedQuery emptyCluster() {
-    return new InterpretedQuery(3, new Thresholds(0, 1 << 20, 0, 0, 10), new Random(1));
+    return new InterpretedQuery(3, new Thresholds(0, 1 << 20, 0, 0, 10, 10), new Random(1));
   }
 
   private long joinedFor(String readers) {

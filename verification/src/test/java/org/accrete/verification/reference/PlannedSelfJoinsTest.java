@@ -54,7 +54,7 @@ class PlannedSelfJoinsTest {
       InterpretedQuery query =
           new InterpretedQuery(
               1 + random.nextInt(3),
-              new Thresholds(0, pick(3, 999), pick(0, 999), 0, pick(0, 2)),
+              new Thresholds(0, pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
               random);
       inputs.put("member", members());
       query.load("member", Collections.nCopies(3, Type.NUMBER), inputs.get("member"));

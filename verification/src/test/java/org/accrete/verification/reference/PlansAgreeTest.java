@@ -67,7 +67,13 @@ class PlansAgreeTest {
   static void check(Example example, long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
     Thresholds thresholds =
-        new Thresholds(limit(random), limit(random), limit(random), limit(random), limit(random));
+        new Thresholds(
+            limit(random),
+            limit(random),
+            limit(random),
+            limit(random),
+            limit(random),
+            limit(random));
     InterpretedQuery query = new InterpretedQuery(1 + random.nextInt(5), thresholds, random);
     example.inputs().forEach((name, rows) -> give(query, example, name, rows, random));
     try {

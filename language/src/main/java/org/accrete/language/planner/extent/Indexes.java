@@ -10,16 +10,19 @@ import java.util.Map;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Table;
 import org.accrete.language.planner.Situation;
+import org.accrete.language.planner.Thresholds;
 import org.accrete.language.planner.clause.Lists;
 
 /** The indexes that exist, those that the stage being planned will build, and those it could. */
 public final class Indexes {
   private final Situation situation;
+  private final long derivedRows;
   private final Map<String, List<Index>> existing = new HashMap<>();
   private final Map<String, Index> requested = new LinkedHashMap<>();
 
   public Indexes(Situation situation) {
     this.situation = situation;
+    derivedRows = derivedRows(situation);
   }
 
   /** Those that are built or already requested, so cost nothing more. */
@@ -34,13 +37,21 @@ public final class Indexes {
     }
   }
 
+  public Thresholds thresholds() {
+    return situation.thresholds();
+  }
+
   /** From this size, building an index takes long enough to be worth avoiding. */
   public long largeRows() {
-    return situation.thresholds().hoistedRows();
+    return situation.thresholds().largeRows();
   }
 
   /** The most rows that the query has derived for any one relation, if that is many. */
   public long derivedRows() {
+    return derivedRows;
+  }
+
+  private static long derivedRows(Situation situation) {
     return situation.sealed().entrySet().stream()
         .filter(table -> !table.getKey().startsWith(Extent.KEPT))
         .mapToLong(table -> table.getValue().statistics().rows())

@@ -13,6 +13,7 @@ import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
 import org.accrete.language.planner.clause.Lists;
+import org.accrete.language.planner.stage.Estimate;
 import org.accrete.language.planner.worklist.Worklist;
 
 /**
@@ -70,12 +71,13 @@ public record Reducing(Definition rows, int groupColumns, Worklist worklist) {
     long largest = 0;
     for (Clause clause : rows.clauses()) {
       long read = worklist.largest(clause.relationsRead());
-      if (worklist.estimate(clause).orElse(Double.POSITIVE_INFINITY) > 2.0 * read + 1) {
+      if (worklist.estimate(clause).map(Estimate::rows).orElse(Double.POSITIVE_INFINITY)
+          > 2.0 * read + 1) {
         return false;
       }
       largest = Math.max(largest, read);
     }
-    return largest > worklist.situation().thresholds().hoistedRows();
+    return largest > worklist.situation().thresholds().largeRows();
   }
 
   private boolean fitsWhole() {

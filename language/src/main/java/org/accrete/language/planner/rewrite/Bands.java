@@ -107,7 +107,7 @@ public final class Bands {
             .flatMap(each -> each.variables().stream())
             .toList();
     List<Integer> key = atom.only(elsewhere::contains).columns();
-    long gain = Math.min(GAIN * width, worklist.situation().thresholds().hoistedRows());
+    long gain = worklist.situation().thresholds().demand(GAIN * width);
     return elsewhere.contains(low.base())
         && worklist
             .known(atom.relation())

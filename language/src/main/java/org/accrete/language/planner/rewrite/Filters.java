@@ -19,7 +19,9 @@ import org.accrete.language.planner.worklist.Worklist;
  * deriving them first would scan everything for each query.
  */
 public record Filters(Worklist worklist, Map<String, List<Clause>> clauses) {
+  /** A filtered relation must be this many times as large as what the stratum starts from. */
   private static final int SELECTIVE = 4096;
+
   private static final int MOST_CLAUSES = 16;
 
   /**
@@ -62,14 +64,14 @@ public record Filters(Worklist worklist, Map<String, List<Clause>> clauses) {
             .mapToLong(name -> worklist.known(name).orElseThrow().rows())
             .min()
             .orElse(Integer.MAX_VALUE);
-    long large = Math.min(SELECTIVE, worklist.situation().thresholds().hoistedRows());
+    long times = worklist.situation().thresholds().demand(SELECTIVE);
     Map<String, List<Clause>> chosen = new LinkedHashMap<>(clauses);
     chosen
         .keySet()
         .removeIf(name ->
             !filtered(name).stream()
                 .map(each -> worklist.known(each).orElseThrow())
-                .allMatch(extent -> extent.isShared() && extent.rows() > fewest * large));
+                .allMatch(extent -> extent.isShared() && extent.rows() > fewest * times));
     return new Filters(worklist, chosen);
   }
 

@@ -92,7 +92,7 @@ public final class Inversion {
     Extent rows = worklist.known(atom.relation()).orElse(null);
     if (rows == null
         || !rows.isShared()
-        || rows.rows() <= worklist.situation().thresholds().hoistedRows()) {
+        || rows.rows() <= worklist.situation().thresholds().largeRows()) {
       return false;
     }
     Expression sum = Expressions.rename(shift.value(), each -> new Register(0, each.type()));

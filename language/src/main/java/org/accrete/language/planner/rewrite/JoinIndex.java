@@ -66,7 +66,7 @@ final class JoinIndex {
     this.fired = fired;
     this.worklist = worklist;
     this.clause = clause;
-    long large = worklist.situation().thresholds().hoistedRows();
+    long large = worklist.situation().thresholds().largeRows();
     for (String name : clause.relationsRead()) {
       worklist
           .known(name)
@@ -120,7 +120,7 @@ final class JoinIndex {
     Demand demand =
         new Demand(worklist.situation(), row.relation(), first.distinct(entry.columnsOf(key)));
     boolean tried = worklist.situation().sealed().containsKey(row.relation() + TRIAL);
-    long fewSeeds = Math.min(FEW_SEEDS, worklist.situation().thresholds().hoistedRows());
+    long fewSeeds = worklist.situation().thresholds().demand(FEW_SEEDS);
     if (!(tried || demand.isHeavy() || (seeds > fewSeeds && lacksIndexes()))) {
       demand.sampling(clause, fired, key, seeds).ifPresent(sampler);
       return Verdict.LEAVE;
@@ -171,7 +171,7 @@ final class JoinIndex {
     return !key.isEmpty()
         && atom.variables().containsAll(key)
         && extent.distinct(atom.columns())
-            >= Math.min(FEWEST_ROWS_A_FACT, worklist.situation().thresholds().hoistedRows())
+            >= worklist.situation().thresholds().demand(FEWEST_ROWS_A_FACT)
                 * extent.distinct(atom.columnsOf(key));
   }
 
@@ -204,7 +204,7 @@ final class JoinIndex {
     Situation bare = Situation.withoutData(situation.partitions(), situation.nodes());
     Clause join = Simplifier.withoutUnusedColumns(clause.with(row, joined));
     return Simplifier.simplify(join, extents)
-        .map(each -> new Moves(extents, new Indexes(bare), bare.partitions()).rows(each))
+        .map(each -> new Moves(extents, new Indexes(bare), bare.partitions()).estimate(each).rows())
         .orElse(Double.POSITIVE_INFINITY);
   }
 

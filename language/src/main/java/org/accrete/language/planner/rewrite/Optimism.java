@@ -2,13 +2,12 @@ package org.accrete.language.planner.rewrite;
 
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Store.Merge;
+import org.accrete.language.planner.Thresholds;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Definition;
@@ -16,7 +15,6 @@ import org.accrete.language.planner.clause.Goal;
 import org.accrete.language.planner.clause.Lists;
 import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Indexes;
-import org.accrete.language.planner.stage.Moves;
 import org.accrete.language.planner.stage.StageBuilder;
 import org.accrete.language.planner.worklist.Simplifier;
 import org.accrete.language.planner.worklist.Worklist;
@@ -31,7 +29,7 @@ import org.accrete.language.planner.worklist.Worklist;
  * @param checks the goals that a candidate must pass
  */
 public record Optimism(Clause clause, List<Goal> asking, Goal.Match candidates, List<Goal> checks) {
-  private static final double FEWEST_CANDIDATES = 32;
+  private static final int FEWEST_CANDIDATES = 32;
 
   /** The rewritten clause must promise to be this many times cheaper. */
   private static final double GAIN = 2;
@@ -85,26 +83,25 @@ public record Optimism(Clause clause, List<Goal> asking, Goal.Match candidates, 
   }
 
   private boolean pays(Worklist worklist) {
-    Map<String, Extent> extents = new LinkedHashMap<>();
-    clause
-        .relationsRead()
-        .forEach(name -> worklist.known(name).ifPresent(extent -> extents.put(name, extent)));
-    Extent extent = extents.get(candidates.atom().relation());
-    if (extent == null || extents.size() < clause.relationsRead().size()) {
+    Extent extent = worklist.known(candidates.atom().relation()).orElse(null);
+    if (extent == null) {
       return false;
     }
-    Indexes indexes = new Indexes(worklist.situation());
+    Thresholds thresholds = worklist.situation().thresholds();
     List<Integer> link = candidates.atom().only(keyOf(clause)::contains).columns();
     double group = (double) extent.rows() / extent.distinct(link);
-    if (extent.rows() <= indexes.largeRows()
-        || group < Math.min(FEWEST_CANDIDATES, (double) indexes.largeRows())
-        || indexes.available(extent).stream().noneMatch(index -> index.key().equals(link))) {
+    if (extent.rows() <= thresholds.largeRows()
+        || group < thresholds.demand(FEWEST_CANDIDATES)
+        || new Indexes(worklist.situation())
+            .available(extent).stream().noneMatch(index -> index.key().equals(link))) {
       return false;
     }
-    Moves moves = new Moves(extents, indexes, worklist.situation().partitions());
     Clause keys = clause.with(Atom.of("", keyOf(clause)), asking);
-    return worklist.estimate(keys).orElseThrow() * group * GAIN
-        < Simplifier.simplify(clause, extents).map(moves::cost).orElse(0.0);
+    return worklist
+        .estimate(clause)
+        .filter(asWritten ->
+            worklist.estimate(keys).orElseThrow().rows() * group * GAIN < asWritten.cost())
+        .isPresent();
   }
 
   private List<Clause> rewrite(Merge merge, Worklist worklist) {

@@ -62,14 +62,10 @@ public final class Moves {
     return growingRows;
   }
 
-  /** About how many rows a clause of finished relations derives, with repeats. */
-  public double rows(Clause clause) {
-    return best(clause).flow().rows();
-  }
-
-  /** What deriving them costs, in units of reading one row. */
-  public double cost(Clause clause) {
-    return best(clause).flow().outlook();
+  /** For a clause of finished relations. */
+  public Estimate estimate(Clause clause) {
+    Flow flow = best(clause).flow();
+    return new Estimate(flow.rows(), flow.outlook());
   }
 
   /** Whether a recursive clause has to wait for an index of a large relation. */
@@ -190,7 +186,7 @@ public final class Moves {
         .filter(index -> index.extent().equals(extent))
         .distinct()
         .forEach(index ->
-            Seeks.seek(draft, goal, atom, index, partitions, indexes.largeRows())
+            Seeks.seek(draft, goal, atom, index, partitions, indexes.thresholds())
                 .ifPresent(drafts::add));
     List<Integer> located =
         draft

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.language.plan.Route;
+import org.accrete.language.planner.Thresholds;
 import org.accrete.language.planner.clause.Atom;
 import org.accrete.language.planner.clause.Clause;
 import org.accrete.language.planner.clause.Goal;
@@ -57,7 +58,7 @@ final class Seeks {
 
   /** Empty unless more of the atom is bound than the index's key, and its groups are large. */
   static Optional<Draft> seek(
-      Draft before, Goal goal, Atom atom, Index index, int partitions, long largeRows) {
+      Draft before, Goal goal, Atom atom, Index index, int partitions, Thresholds thresholds) {
     Extent extent = index.extent();
     List<Integer> key = index.key();
     List<Integer> bound = atom.only(before::isBound).columns();
@@ -68,7 +69,7 @@ final class Seeks {
         || (goal instanceof Goal.Absent && beyond.size() > 1)
         || !index.columns().containsAll(atom.columns())
         || !(index.table().route() instanceof Route.Hashed)
-        || index.rows() < Math.min(FEWEST_ROWS, largeRows) * index.keys()
+        || index.rows() < thresholds.demand(FEWEST_ROWS) * index.keys()
         || !extent.hubs(key).isEmpty()) {
       return Optional.empty();
     }

@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.OptionalDouble;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
@@ -26,6 +25,7 @@ import org.accrete.language.planner.extent.Extent;
 import org.accrete.language.planner.extent.Feed;
 import org.accrete.language.planner.extent.Index;
 import org.accrete.language.planner.extent.Indexes;
+import org.accrete.language.planner.stage.Estimate;
 import org.accrete.language.planner.stage.GroupPlan;
 import org.accrete.language.planner.stage.Moves;
 import org.accrete.language.planner.stage.StageBuilder;
@@ -147,18 +147,19 @@ public final class Worklist {
         .isPresent();
   }
 
-  /** About how many rows a clause derives, with repeats, if all that it reads is finished. */
-  public OptionalDouble estimate(Clause clause) {
+  /** Empty unless all that the clause reads is finished. */
+  public Optional<Estimate> estimate(Clause clause) {
     Map<String, Extent> inputs = new LinkedHashMap<>();
     for (String name : clause.relationsRead()) {
       Optional<Extent> extent = clause.projected().isPresent() ? need(name) : known(name);
       if (extent.isEmpty()) {
-        return OptionalDouble.empty();
+        return Optional.empty();
       }
       inputs.put(name, extent.get());
     }
     Moves moves = new Moves(inputs, new Indexes(situation), situation.partitions());
-    return OptionalDouble.of(Simplifier.simplify(clause, inputs).map(moves::rows).orElse(0.0));
+    return Optional.of(
+        Simplifier.simplify(clause, inputs).map(moves::estimate).orElse(Estimate.NOTHING));
   }
 
   /** The most rows that any of the relations is known to have. */
