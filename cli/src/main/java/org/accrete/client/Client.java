@@ -37,9 +37,6 @@ public final class Client {
   private static final Duration LONGEST_POLL = Duration.ofMillis(500);
   private static final int AGE_PER_POLL = 32;
 
-  /** A cluster that answers late is asked less often, and not twice at once. */
-  private static final int POLL_PER_LATENESS = 8;
-
   private final Connection connection;
 
   /**
@@ -112,12 +109,12 @@ public final class Client {
   /** Returns when the query has ended, and until then shows the watcher how it is doing. */
   public QueryStatus await(String query, Consumer<QueryStatus> watcher) {
     long startNanos = System.nanoTime();
-    long lateNanos = 0;
+
     int turn = 0;
     for (long polls = 0; ; polls++) {
-      long askedNanos = System.nanoTime();
+      // A cluster that answers late is asked less often.
       long fittingNanos =
-          Math.max((askedNanos - startNanos) / AGE_PER_POLL, POLL_PER_LATENESS * lateNanos);
+          Math.max((System.nanoTime() - startNanos) / AGE_PER_POLL, connection.slack().toNanos());
       Duration hold =
           Duration.ofNanos(Math.clamp(fittingNanos, FIRST_POLL.toNanos(), LONGEST_POLL.toNanos()));
       Request poll = Request.get(path(query) + "?wait=" + hold.toMillis() / 1000.0).heldFor(hold);
@@ -125,7 +122,7 @@ public final class Client {
       if (status.state().ended()) {
         return status;
       }
-      lateNanos = Math.max(lateNanos, System.nanoTime() - askedNanos - hold.toNanos());
+
       watcher.accept(status);
       if (polls == 0) {
         // The one node that the user named may be the one that is lost.

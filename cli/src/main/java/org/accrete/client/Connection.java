@@ -60,6 +60,11 @@ final class Connection {
     return body;
   }
 
+  /** How much longer than usual answers have lately been worth waiting for. */
+  Duration slack() {
+    return roster.slack();
+  }
+
   /** Asks for the cluster's status, and from then on uses every node that is up. */
   ClusterStatus survey() {
     ClusterStatus status = call(Request.get("cluster"), ClusterStatus.class);
