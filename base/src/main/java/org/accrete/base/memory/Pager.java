@@ -25,6 +25,9 @@ public interface Pager {
 
         @Override
         public void pageOut(MemorySegment block) {}
+
+        @Override
+        public void prefetch(MemorySegment block) {}
       };
 
   /** Whether the machine cannot cache what the node is using, so that random access is ruinous. */
@@ -42,4 +45,7 @@ public interface Pager {
 
   /** Moves a block to disk, if there is room. No other thread may write to it meanwhile. */
   void pageOut(MemorySegment block);
+
+  /** Says that a block is about to be read through, where it lies. */
+  void prefetch(MemorySegment block);
 }

@@ -1,43 +1,48 @@
 package org.accrete.engine.checkpoint;
 
 import java.nio.ByteBuffer;
+import java.util.List;
 import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Packing;
 import org.accrete.base.wire.Codec;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.partition.Standing;
-import org.accrete.engine.store.StoreState;
+import org.accrete.engine.store.Checkpointed;
 
 /**
  * A partition's changes since its last cut, written a piece at a time while the partition works on.
  *
  * <p>The standing is taken when the cut begins and written when it ends, after every change made up
  * to that beginning. So any prefix of a stream is a sound state that covers what its last standing
- * says.
+ * says. A store's share of the cut begins only when the backlogs' have ended.
  */
 final class Cut {
   private static final int STANDING = -1;
 
-  private final Partition partition;
+  private final List<Checkpointed> parts;
   private final Standing standing;
-  private int store;
+  private int part;
+  private boolean partBegun;
 
   Cut(Partition partition) {
-    this.partition = partition;
+    parts = partition.checkpointed();
     standing = partition.standing();
-    partition.stores().forEach(StoreState::beginCut);
   }
 
   /** Writes about {@code pieceBytes}, and says whether that closed the cut. */
   boolean writePiece(ByteSink out, int pieceBytes) {
-    while (store < partition.stores().size()) {
+    while (part < parts.size()) {
       if (out.size() >= pieceBytes) {
         return false;
+      } else if (!partBegun) {
+        parts.get(part).beginCut();
+        partBegun = true;
       }
       int start = out.size();
-      if (!partition.stores().get(store).save(out.putInt(store))) {
+      if (!parts.get(part).save(out.putInt(part))) {
         out.truncate(start);
-        store++;
+        part++;
+        partBegun = false;
       }
     }
     out.putInt(STANDING).put(Codec.encode(Standing.class, standing));
@@ -46,14 +51,15 @@ final class Cut {
 
   static void apply(byte[] piece, Partition partition) {
     ByteBuffer in = Packing.reader(piece);
+    List<Checkpointed> parts = partition.checkpointed();
     while (in.hasRemaining()) {
-      int store = in.getInt();
-      if (store == STANDING) {
+      int part = in.getInt();
+      if (part == STANDING) {
         byte[] rest = new byte[in.remaining()];
         in.get(rest);
         partition.restore(Codec.decode(Standing.class, rest));
       } else {
-        partition.stores().get(store).restore(in);
+        parts.get(part).restore(in);
       }
     }
   }

@@ -13,7 +13,7 @@ import org.accrete.engine.checkpoint.CheckpointMessage.Piece;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.port.Checkpoints.Stream;
 import org.accrete.engine.port.Rewind;
-import org.accrete.engine.store.StoreState;
+import org.accrete.engine.store.Checkpointed;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,13 +135,13 @@ public final class Streamer {
 
   private void beginCut(long nowNanos) {
     long allowance = MAX_STREAM_TO_STATE * partition.factBytes() + 64L * pieceBytes;
-    if (stream == null || streamBytes > allowance) {
+    if (stream == null || streamBytes > allowance || partition.hasOutlivedCheckpoint()) {
       lastStreamId = Math.max(lastStreamId + 1, epoch << STREAMS_PER_EPOCH_BITS);
       stream = new Stream(stage, partition.number(), lastStreamId);
       streamBytes = 0;
       pieces = 0;
       storedByFollower.replaceAll((_, _) -> 0);
-      partition.stores().forEach(StoreState::forgetSaved);
+      partition.checkpointed().forEach(Checkpointed::forgetSaved);
     }
     cut = new Cut(partition);
     cutCovers = partition.covers();

@@ -18,9 +18,4 @@ public record Batch(
     ByteBuffer columns,
     int member,
     int worker,
-    int bytes) {
-  /** A batch whose sender has had its credit back. */
-  static Batch paidFor(int partition, int channel, int generation, int rows, ByteBuffer columns) {
-    return new Batch(partition, channel, generation, rows, columns, 0, 0, 0);
-  }
-}
+    int bytes) {}

@@ -135,11 +135,7 @@ public final class Outbox implements AutoCloseable {
   /** Counts a batch as received, once all its consequences are merged or buffered here. */
   public void consumed(Batch batch) {
     ledger.received(batch.generation());
-    repay(batch);
-  }
 
-  /** Returns a batch's credit. By itself that leaves the batch in transit. */
-  public void repay(Batch batch) {
     int level = channels.get(batch.channel()).level();
     int due = credits.consume(batch, level);
     if (due > 0) {

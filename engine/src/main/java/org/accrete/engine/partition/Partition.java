@@ -6,17 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.Rows;
 import org.accrete.base.memory.Span;
 import org.accrete.base.table.TableFile;
+import org.accrete.engine.exchange.Batch;
+import org.accrete.engine.exchange.Channel;
 import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.pipeline.Site;
 import org.accrete.engine.port.Rewind;
+import org.accrete.engine.store.Backlog;
+import org.accrete.engine.store.Checkpointed;
 import org.accrete.engine.store.Cursor;
 import org.accrete.engine.store.Feed;
 import org.accrete.engine.store.Forest;
@@ -36,14 +40,19 @@ import org.jspecify.annotations.Nullable;
  * One partition of one stage: its facts, which of them are pending, and what it covers.
  *
  * <p>Invariant: if a fact anywhere is stamped no later than {@code covers}, then each of its
- * consequences that belongs here is here. It holds for any state that the partition was ever in,
- * live or restored, provided that a state which has missed some rewinds claims no more than the
- * earliest of their points. So an old or empty state costs time, and never an answer.
+ * consequences that belongs here is here, in a store or a {@link Backlog}. It holds for any state
+ * that the partition was ever in, live or restored, provided that a state which has missed some
+ * rewinds claims no more than the earliest of their points. So an old or empty state costs time,
+ * and never an answer.
  */
 public final class Partition implements Site, AutoCloseable {
   private final int number;
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
+
+  /** By channel: for the stores, and then for the exchanges and sidings. */
+  private final List<Backlog> backlogs = new ArrayList<>();
+
   private final List<List<Lookup>> lookups = new ArrayList<>();
   private final List<Optional<HubWatch>> watches = new ArrayList<>();
   private final List<Pending> origins = new ArrayList<>();
@@ -55,12 +64,13 @@ public final class Partition implements Site, AutoCloseable {
   private int attempt;
   private int covers = Rewind.NOTHING;
 
-  /** An empty partition, with all its input pending. */
+  /** An empty partition, with all its input pending. Its backlogs have a memory of their own. */
   public Partition(
       int number,
       Blueprint blueprint,
       Map<Long, List<TableFile>> inputs,
       Scratch scratch,
+      Memory backlogMemory,
       Symbols symbols) {
     this.number = number;
     this.inputs = inputs;
@@ -74,13 +84,12 @@ public final class Partition implements Site, AutoCloseable {
               .map(columns -> new Lookup((Rows) state.facts(), store.readTypes(), columns, scratch))
               .toList());
     }
-    while (stores.size() < blueprint.channels().size()) {
-      List<Type> types = blueprint.channels().get(stores.size()).types();
-      stores.add(StoreState.of(Store.Merge.COLLECT, types, true, scratch));
+    for (Channel channel : blueprint.channels()) {
+      backlogs.add(new Backlog(channel.types(), backlogMemory, scratch));
     }
     for (Blueprint.Origin origin : blueprint.origins()) {
       origins.add(
-          origin.source() instanceof Source.Fired fired
+          origin.source() instanceof Source.Fired fired && !blueprint.parksRows(fired.store())
               ? stores.get(fired.store()).pending()
               : new Cursor(feed(origin.source(), scratch, symbols)));
     }
@@ -98,7 +107,7 @@ public final class Partition implements Site, AutoCloseable {
         forests.add(new Forest(forest, links, scratch));
         yield forests.getLast();
       }
-      case Source.Fired _ -> throw new IllegalArgumentException("a store is not a feed");
+      case Source.Fired parked -> backlogs.get(parked.store());
     };
   }
 
@@ -107,20 +116,56 @@ public final class Partition implements Site, AutoCloseable {
     return number;
   }
 
-  /** By channel: the plan's stores, and then the parked rows of exchanges and sidings. */
   public List<StoreState> stores() {
     return stores;
   }
 
-  /** Merges rows into one of the plan's stores. */
+  /** Merges rows into a store, unless it has them all already. */
   public void merge(int store, long[][] columns, int count) {
-    watches.get(store).ifPresent(watch -> watch.merging(columns, count));
-    stores.get(store).merge(columns, count);
+    if (accepts(store)) {
+      watches.get(store).ifPresent(watch -> watch.merging(columns, count));
+      stores.get(store).merge(columns, count);
+    }
   }
 
   @Override
   public void park(int channel, long[][] columns, int count) {
-    stores.get(channel).merge(columns, count);
+    backlogs.get(channel).add(columns, count);
+  }
+
+  /** Keeps a batch as it is, to be merged or joined onward later. */
+  public void park(Batch batch) {
+    backlogs.get(batch.channel()).add(batch.rows(), batch.columns());
+  }
+
+  /** Merges about so many of the rows that wait for the stores, and says how many. */
+  public int mergeBacklog(int budgetRows) {
+    int rows = 0;
+    for (int number = 0; number < stores.size(); number++) {
+      int store = number;
+      while (rows < budgetRows && backlogs.get(store).waiting() > 0) {
+        rows += backlogs.get(store).take((columns, count) -> merge(store, columns, count));
+      }
+    }
+    return rows;
+  }
+
+  /** The rows that wait to be merged. */
+  public long unmerged() {
+    return sumOfStoreBacklogs(Backlog::waiting);
+  }
+
+  public long unmergedBytes() {
+    return sumOfStoreBacklogs(Backlog::bytes);
+  }
+
+  /** The facts that wait to be fired. */
+  public long pending() {
+    long pending = 0;
+    for (Pending origin : origins) {
+      pending += origin.count();
+    }
+    return pending;
   }
 
   /** What is pending at each of the blueprint's origins. */
@@ -230,12 +275,29 @@ public final class Partition implements Site, AutoCloseable {
         .orElse(Generation.EVERYTHING);
   }
 
+  /**
+   * All that a cut saves, in order. Backlogs come first, since a row that leaves one unsaved must
+   * be saved by its store.
+   */
+  public List<Checkpointed> checkpointed() {
+    return Stream.<Checkpointed>concat(backlogs.stream(), stores.stream()).toList();
+  }
+
+  /** Whether most of the rows in its checkpoint have been merged, and would be restored in vain. */
+  public boolean hasOutlivedCheckpoint() {
+    long kept =
+        stores.stream().mapToLong(store -> store.facts().size()).sum()
+            + backlogs.stream().mapToLong(Backlog::waiting).sum();
+    return sumOfStoreBacklogs(Backlog::savedAndTaken) > 2 * kept;
+  }
+
   public Standing standing() {
     return new Standing(
         attempt,
         covers,
         new LinkedHashSet<>(faults),
-        cursors().stream().map(Cursor::marks).toList());
+        cursors().stream().map(Cursor::marks).toList(),
+        backlogs.stream().limit(stores.size()).map(Backlog::savedAndTaken).toList());
   }
 
   public void restore(Standing standing) {
@@ -246,11 +308,23 @@ public final class Partition implements Site, AutoCloseable {
     for (int i = 0; i < cursors.size(); i++) {
       cursors.get(i).restore(standing.marks().get(i));
     }
+    for (int store = 0; store < stores.size(); store++) {
+      backlogs.get(store).discard(standing.merged().get(store));
+    }
   }
 
-  /** The size of the facts alone. */
+  /** The size of the facts and backlogs alone. */
   public long factBytes() {
-    return stores.stream().mapToLong(store -> store.facts().bytes()).sum();
+    return stores.stream().mapToLong(store -> store.facts().bytes()).sum()
+        + backlogs.stream().mapToLong(Backlog::bytes).sum();
+  }
+
+  private long sumOfStoreBacklogs(ToLongFunction<Backlog> measure) {
+    long sum = 0;
+    for (int store = 0; store < stores.size(); store++) {
+      sum += measure.applyAsLong(backlogs.get(store));
+    }
+    return sum;
   }
 
   private List<Cursor> cursors() {
@@ -269,6 +343,7 @@ public final class Partition implements Site, AutoCloseable {
   public void close() {
     spans.forEach(Span::close);
     stores.forEach(StoreState::close);
+    backlogs.forEach(Backlog::close);
     forests.forEach(Forest::close);
     lookups.forEach(each -> each.forEach(Lookup::close));
   }

@@ -12,5 +12,7 @@ import org.accrete.language.plan.Fault;
  * @param covers every consequence of a firing up to this generation that was meant for the
  *     partition is in it
  * @param marks of each origin that is fired by a cursor, in order
+ * @param merged for each store, how many of its backlog's rows in this stream no longer wait
  */
-public record Standing(int attempt, int covers, Set<Fault> faults, List<List<Cursor.Mark>> marks) {}
+public record Standing(
+    int attempt, int covers, Set<Fault> faults, List<List<Cursor.Mark>> marks, List<Long> merged) {}

@@ -26,6 +26,11 @@ public final class Stamps implements Pending, AutoCloseable {
   private int[] taken = new int[0];
   private int takenCount;
   private long pending;
+  private long firing;
+
+  /** No fact was fired later. After a restore it is unknown. */
+  private int latest;
+
   private long horizon = Long.MAX_VALUE;
   private long nearest = Long.MAX_VALUE;
   private long furthest = Long.MIN_VALUE;
@@ -81,9 +86,11 @@ public final class Stamps implements Pending, AutoCloseable {
 
   /** The fact is new, or has a better rank. */
   void improved(int fact) {
-    if (stamps.getInt(fact) != PENDING) {
+    int stamp = stamps.getInt(fact);
+    if (stamp != PENDING) {
       stamps.setInt(fact, PENDING);
       pending++;
+      firing -= stamp == FIRING ? 1 : 0;
     } else if (ranking == null) {
       return;
     }
@@ -100,6 +107,7 @@ public final class Stamps implements Pending, AutoCloseable {
   /** Sets a stamp from a checkpoint. A {@link #rewind} must follow before anything fires. */
   void restore(int fact, int stamp) {
     stamps.setInt(fact, stamp);
+    latest = PENDING;
   }
 
   @Override
@@ -131,6 +139,7 @@ public final class Stamps implements Pending, AutoCloseable {
       }
     }
     pending -= takenCount;
+    firing += takenCount;
     firedLately += takenCount;
     for (int column = 0; column < facts.width(); column++) {
       facts.gather(column, taken, takenCount, columns[column]);
@@ -167,12 +176,20 @@ public final class Stamps implements Pending, AutoCloseable {
       if (stamps.getInt(taken[i]) == FIRING) {
         stamps.setInt(taken[i], generation);
         unsaved.mark(taken[i]);
+        firing--;
       }
     }
+    latest = Math.max(latest, generation);
   }
 
+  /** Leaves the facts alone if none is concerned, since they may be on disk. */
   @Override
   public long rewind(int point, int ahead) {
+    if (latest <= point && firing == 0) {
+      return 0;
+    }
+    latest = point;
+    firing = 0;
     queue.close();
     pending = 0;
     long again = 0;

@@ -1,8 +1,6 @@
 package org.accrete.engine.store;
 
-import java.nio.ByteBuffer;
 import java.util.List;
-import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Type;
 import org.accrete.base.memory.RowList;
 import org.accrete.language.plan.Store;
@@ -11,7 +9,7 @@ import org.accrete.language.plan.Store;
  * One partition's share of a {@link Store}. Merging is idempotent and commutative, so a row may
  * arrive twice, late or out of order.
  */
-public sealed interface StoreState extends AutoCloseable
+public sealed interface StoreState extends Checkpointed, AutoCloseable
     permits RowStore, LinkStore, PileStore, ValueStore, DerivedCounts {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, Scratch scratch) {
@@ -39,18 +37,6 @@ public sealed interface StoreState extends AutoCloseable
   RowList facts();
 
   Pending pending();
-
-  /** Starts a cut: {@link #save} will now write at least every change made so far. */
-  void beginCut();
-
-  /** Writes one section of the cut, or returns false when there are no more. */
-  boolean save(ByteSink out);
-
-  /** Makes the next cut hold the whole store. */
-  void forgetSaved();
-
-  /** Applies a section. Sections must come in the order in which they were saved. */
-  void restore(ByteBuffer section);
 
   @Override
   void close();

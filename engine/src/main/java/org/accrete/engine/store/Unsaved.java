@@ -6,6 +6,7 @@ import org.accrete.base.memory.Span;
 /** A bit for each fact that has changed since the backup was last sent it. */
 final class Unsaved implements AutoCloseable {
   private final Span bits;
+  private boolean any;
   private int next;
   private int end;
 
@@ -19,6 +20,7 @@ final class Unsaved implements AutoCloseable {
 
   void mark(int fact) {
     bits.set(fact >>> 6, bits.get(fact >>> 6) | 1L << fact);
+    any = true;
   }
 
   void markAll(int facts) {
@@ -27,10 +29,11 @@ final class Unsaved implements AutoCloseable {
     }
   }
 
-  /** Starts one pass over the first {@code facts} facts. */
+  /** Starts one pass over the first {@code facts} facts, unless none has changed since the last. */
   void beginPass(int facts) {
     next = 0;
-    end = facts;
+    end = any ? facts : 0;
+    any = false;
   }
 
   /** Clears and gives the pass's next marked facts; none once it is over. */

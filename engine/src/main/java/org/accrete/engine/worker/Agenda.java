@@ -125,9 +125,7 @@ final class Agenda {
   long pending() {
     long pending = firing == null ? 0 : 1;
     for (Partition partition : partitions) {
-      for (Pending origin : partition.origins()) {
-        pending += origin.count();
-      }
+      pending += partition.pending();
     }
     for (Origin store : stores) {
       pending += store.settling == null ? 0 : store.settling.waiting();

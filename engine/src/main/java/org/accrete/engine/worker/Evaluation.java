@@ -1,10 +1,10 @@
 package org.accrete.engine.worker;
 
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import org.accrete.base.columns.Type;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.routing.Routing;
 import org.accrete.base.world.Network;
@@ -46,8 +46,7 @@ final class Evaluation implements AutoCloseable {
   /** A generation that takes this many of the shortest to drain is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
 
-  /** When partitions take turns, no generation drains before all have had one. */
-  private static final int ROTATING_ALLOWANCE = 10;
+  private static final int ROWS_COPIED_PER_ROW_MERGED = 16;
 
   /** An exchange's channel, and the batch that is passing through its segment. */
   private static final class Passage {
@@ -62,6 +61,7 @@ final class Evaluation implements AutoCloseable {
   }
 
   private final List<Channel> channels;
+  private final List<Partition> partitions;
   private final Partition[] byNumber;
   private final Inbox inbox;
   private final Outbox outbox;
@@ -90,7 +90,7 @@ final class Evaluation implements AutoCloseable {
       Meter meter) {
     this.scratch = scratch;
     this.meter = meter;
-    List<Partition> partitions = holdings.stream().map(holding -> holding.partition).toList();
+    partitions = holdings.stream().map(holding -> holding.partition).toList();
     Sizing sizing =
         assignment.blueprint.firesBestFirst()
             ? around.sizing().forBestFirst(assignment.orders.members().size())
@@ -109,7 +109,7 @@ final class Evaluation implements AutoCloseable {
             sizing,
             memory,
             assignment.symbols);
-    rotation = new Rotation(around, assignment.blueprint, holdings, inbox, outbox, memory, meter);
+    rotation = new Rotation(around, assignment.blueprint, holdings, outbox, meter);
     Function<Segment, Chain> chains =
         segment ->
             new Chain(
@@ -171,6 +171,9 @@ final class Evaluation implements AutoCloseable {
     outbox.collectCredit(inbox);
     int paging = rotation.step(mayFire);
     int work = merge(budgetRows);
+    for (Partition partition : rotation.active()) {
+      work += mergeBacklog(partition, budgetRows - work / 2);
+    }
     work += relay(budgetRows - work);
     work += joinOnward(budgetRows - work);
     work += mayFire ? agenda.fireBest(budgetRows - work, rotation.active()) : 0;
@@ -187,16 +190,34 @@ final class Evaluation implements AutoCloseable {
 
   private int merge(int budgetRows) {
     int work = 0;
-    for (Batch batch; work < budgetRows && (batch = rotation.poll(Inbox.STORES)) != null; ) {
-      Partition partition = byNumber[batch.partition()];
-      if (partition.accepts(batch.channel())) {
-        partition.merge(batch.channel(), unpack(batch), batch.rows());
+    boolean full = rotation.isFull();
+    for (Batch batch; work < budgetRows && !full && (batch = inbox.poll(Inbox.STORES)) != null; ) {
+      Partition partition = destination(batch);
+      if (rotation.isAway(partition)) {
+        work += putBy(batch);
+      } else {
+        if (partition.accepts(batch.channel())) {
+          partition.merge(batch.channel(), unpack(batch), batch.rows());
+        }
+        outbox.consumed(batch);
+        meter.merged += batch.rows();
+        work += batch.rows();
       }
-      outbox.consumed(batch);
-      meter.merged += batch.rows();
-      work += batch.rows();
     }
     return work;
+  }
+
+  private int mergeBacklog(Partition partition, int budgetRows) {
+    int rows = partition.mergeBacklog(budgetRows);
+    meter.merged += rows;
+    return rows;
+  }
+
+  /** Returns the work, which is only a copy. */
+  private int putBy(Batch batch) {
+    destination(batch).park(batch);
+    outbox.consumed(batch);
+    return 1 + batch.rows() / ROWS_COPIED_PER_ROW_MERGED;
   }
 
   private int relay(int budgetRows) {
@@ -213,14 +234,19 @@ final class Evaluation implements AutoCloseable {
     int work = 0;
     for (Passage passage : passages) {
       while (work < budgetRows) {
-        Batch batch = passage.batch == null ? admit(passage) : passage.batch;
+        Batch batch = passage.batch == null ? inbox.poll(passage.channel) : passage.batch;
         if (batch == null) {
           break;
         }
-        work +=
-            overdue && !byNumber[batch.partition()].isFinished()
-                ? park(batch, passage.chain)
-                : passage.chain.run(batch.generation(), budgetRows - work);
+        Partition partition = destination(batch);
+        if (rotation.isAway(partition) || (overdue && !partition.isFinished())) {
+          work += park(passage, batch);
+          continue;
+        } else if (passage.batch == null) {
+          passage.batch = batch;
+          passage.chain.start(unpack(batch), batch.rows(), partition);
+        }
+        work += passage.chain.run(batch.generation(), budgetRows - work);
         if (!passage.chain.isDone()) {
           break;
         }
@@ -234,35 +260,30 @@ final class Evaluation implements AutoCloseable {
 
   /**
    * Credit bounds the rows that wait in an exchange, but not the work that they lead to. When that
-   * holds a generation open, the rows become facts of this partition, which are checkpointed, fired
-   * a few at a time and stamped like any others. Whatever the batch had already led to is done
-   * twice.
+   * holds a generation open, or they must wait for their partition's turn, the rows become facts of
+   * this partition, which are checkpointed, fired a few at a time and stamped like any others.
+   * Whatever the batch had already led to is done twice.
    */
-  private int park(Batch batch, Chain chain) {
-    chain.abandon();
-    batch.columns().reset();
-    byNumber[batch.partition()].park(batch.channel(), unpack(batch), batch.rows());
-    return batch.rows();
+  private int park(Passage passage, Batch batch) {
+    passage.chain.abandon();
+    passage.batch = null;
+    return putBy(batch);
   }
 
-  private @Nullable Batch admit(Passage passage) {
-    Batch batch = rotation.poll(passage.channel);
-    if (batch != null) {
-      batch.columns().mark();
-      passage.chain.start(unpack(batch), batch.rows(), byNumber[batch.partition()]);
-    }
-    passage.batch = batch;
-    return batch;
-  }
-
-  private long[][] unpack(Batch batch) {
+  private Partition destination(Batch batch) {
     Partition partition = byNumber[batch.partition()];
     if (batch.generation() <= partition.covers() && !partition.isFinished()) {
       // Only a crash at the wrong moment would show this otherwise, as a wrong answer.
       throw new IllegalStateException("a batch arrived after its generation had drained");
     }
-    List<Type> types = outbox.channelOf(batch).types();
-    return scratch.unpack(batch.columns(), types, batch.rows());
+    return partition;
+  }
+
+  /** Leaves the batch as it was, so that it can still be parked. */
+  private long[][] unpack(Batch batch) {
+    ByteBuffer columns = batch.columns();
+    return scratch.unpack(
+        columns.duplicate().order(columns.order()), outbox.channelOf(batch).types(), batch.rows());
   }
 
   /** Moves on to a wave's generation, and answers the wave. */
@@ -271,11 +292,11 @@ final class Evaluation implements AutoCloseable {
       draining = generation - 1;
       drainingSinceNanos = nowNanos;
     }
-    long allowedNanos = overdueNanos * (rotation.hasBegun() ? ROTATING_ALLOWANCE : 1);
-    overdue = drained < draining && nowNanos - drainingSinceNanos > allowedNanos;
+
+    overdue = drained < draining && nowNanos - drainingSinceNanos > overdueNanos;
     outbox.enter(generation);
     Ledger ledger = outbox.settledLedger();
-    return new Activity(agenda.pending() == 0, ledger.all(), ledger.before(generation));
+    return new Activity(pending() == 0, ledger.all(), ledger.before(generation));
   }
 
   /** Whether memory is so short that the partitions must be sealed one after another. */
@@ -289,8 +310,9 @@ final class Evaluation implements AutoCloseable {
     return rotation.hasBegun() ? Front.NONE : front;
   }
 
+  /** The facts that wait to be fired, and the rows that wait to be merged. */
   long pending() {
-    return agenda.pending();
+    return agenda.pending() + partitions.stream().mapToLong(Partition::unmerged).sum();
   }
 
   /** Whether the worker has yet to fire as many facts as the rewind gave back to it. */

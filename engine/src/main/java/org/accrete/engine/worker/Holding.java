@@ -93,7 +93,7 @@ final class Holding implements AutoCloseable {
     Scratch scratch = new Scratch(shared, footprint);
     return openAll(around, assignment, assignment.order.inputs(), number, inputs::add)
         .map(files ->
-            new Partition(number, assignment.blueprint, files, scratch, assignment.symbols))
+            new Partition(number, assignment.blueprint, files, scratch, memory, assignment.symbols))
         .map(partition -> new Holding(around, assignment, partition, inputs, footprint));
   }
 
@@ -146,6 +146,11 @@ final class Holding implements AutoCloseable {
       restorer = null;
     }
     return restorer != null;
+  }
+
+  /** The rows that a visit could deal with. */
+  long waiting(boolean mayFire) {
+    return partition.unmerged() + (mayFire ? partition.pending() : 0);
   }
 
   boolean pageIn() {

@@ -23,28 +23,25 @@ final class Visit implements AutoCloseable {
     OVER
   }
 
-  final Waiting waiting;
+  final Holding holding;
   private final Surroundings around;
-  private final Holding holding;
   private final List<Holding> others;
   private final boolean inPlace;
   private Phase phase;
   private long sinceNanos;
   private long lengthNanos;
 
-  Visit(Surroundings around, Waiting waiting, Collection<Waiting> all) {
+  Visit(Surroundings around, Holding holding, Collection<Holding> all) {
     this.around = around;
-    this.waiting = waiting;
-    holding = waiting.holding;
-    others = all.stream().filter(each -> each != waiting).map(each -> each.holding).toList();
+    this.holding = holding;
+    others = all.stream().filter(each -> each != holding).toList();
     inPlace =
         !holding.awaitsSealing()
-            && waiting.rows() * (around.sizing().pieceBytes() / ROWS_PER_PIECE)
+            && holding.waiting(true) * (around.sizing().pieceBytes() / ROWS_PER_PIECE)
                 < holding.footprint.bytes();
     phase = inPlace ? Phase.WORKING : Phase.CLEARING;
     sinceNanos = around.scheduler().nanos();
     lengthNanos = inPlace ? 0 : 2 * around.sizing().generationNanos();
-    waiting.noteArrears();
   }
 
   boolean needsRoom() {
@@ -86,9 +83,9 @@ final class Visit implements AutoCloseable {
         if (!inPlace) {
           holding.beginSealing();
         }
-        if (waiting.hasArrears() || (!inPlace && holding.isBeingSealed())) {
+        if (holding.partition.unmerged() > 0 || (!inPlace && holding.isBeingSealed())) {
           sinceNanos = nowNanos;
-        } else if (waiting.rows() == 0 || nowNanos - sinceNanos >= lengthNanos) {
+        } else if (holding.waiting(true) == 0 || nowNanos - sinceNanos >= lengthNanos) {
           phase = inPlace ? Phase.OVER : Phase.PAGING_OUT;
         }
       }

@@ -31,7 +31,13 @@ class StreamerTest {
     Symbols symbols = new Symbols();
     Blueprint empty = new Blueprint(new StagePlan("empty", List.of(), List.of(), List.of()));
     Partition partition =
-        new Partition(0, empty, Map.of(), new Scratch(new NativeMemory(), symbols, 16), symbols);
+        new Partition(
+            0,
+            empty,
+            Map.of(),
+            new Scratch(new NativeMemory(), symbols, 16),
+            new NativeMemory(),
+            symbols);
     partition.drained(1);
     streamer = new Streamer(1, partition, 1024, nowNanos, (_, message) -> sent.add(message));
     streamer.follow(1, List.of(FOLLOWER));

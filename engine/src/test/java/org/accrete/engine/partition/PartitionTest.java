@@ -58,6 +58,11 @@ class PartitionTest {
     Blueprint blueprint = new Blueprint(new StagePlan("stage", List.of(), stores, List.of()));
     Symbols symbols = new Symbols();
     return new Partition(
-        0, blueprint, Map.of(), new Scratch(new NativeMemory(), symbols, 8), symbols);
+        0,
+        blueprint,
+        Map.of(),
+        new Scratch(new NativeMemory(), symbols, 8),
+        new NativeMemory(),
+        symbols);
   }
 }

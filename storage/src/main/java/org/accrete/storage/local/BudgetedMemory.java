@@ -99,6 +99,13 @@ public final class BudgetedMemory implements Memory, Pager {
     }
   }
 
+  @Override
+  public void prefetch(MemorySegment block) {
+    if (region.holds(block) && region.isFiled(block)) {
+      Libc.readAhead(block.address(), block.byteSize());
+    }
+  }
+
   private long fromLibrary(long bytes) {
     long address = Libc.calloc(Math.max(1, bytes));
     if (address == 0) {

@@ -28,7 +28,12 @@ final class Libc {
   private static final int FIXED = 0x10;
   private static final int PRIVATE_ANONYMOUS_UNRESERVED = LINUX ? 0x4022 : 0x1002;
   private static final int ADVISE_RANDOM = 1;
+  private static final int ADVISE_NEEDED = 3;
   private static final int ADVISE_HUGE_PAGES = 14;
+
+  /** Systems read no further ahead than about this, however much they are asked to. */
+  private static final long READ_AHEAD_BYTES = 128 << 10;
+
   private static final int OPEN_READ_WRITE = 0x2;
   private static final int PUNCH_HOLE = 0x3;
   private static final long MAP_FAILED = -1;
@@ -95,6 +100,15 @@ final class Libc {
     MethodHandle fallocate = FALLOCATE;
     if (fallocate != null) {
       call(() -> (int) fallocate.invokeExact(descriptor, PUNCH_HOLE, offset, bytes));
+    }
+  }
+
+  /** Starts to read the file behind these addresses into the system's cache. */
+  static void readAhead(long address, long bytes) {
+    for (long done = 0; done < bytes; done += READ_AHEAD_BYTES) {
+      long from = address + done;
+      long length = Math.min(READ_AHEAD_BYTES, bytes - done);
+      call(() -> (int) MADVISE.invokeExact(from, length, ADVISE_NEEDED));
     }
   }
 

@@ -60,6 +60,10 @@ final class Region {
     return block.address() >= base && block.address() - base < units * UNIT_BYTES;
   }
 
+  synchronized boolean isFiled(MemorySegment block) {
+    return backing.isFiled(firstUnit(block));
+  }
+
   /** The address of zeroed memory, or 0 if that would keep more than the limit resident. */
   long allocate(long bytes, long limitBytes) {
     BitSet dirtyPages = new BitSet();

@@ -81,6 +81,11 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
     page(block, "blocks paged out");
   }
 
+  @Override
+  public void prefetch(MemorySegment block) {
+    page(block, "blocks prefetched");
+  }
+
   private void page(MemorySegment block, String what) {
     if (!allocations.containsKey(block.address()) || !block.scope().isAlive()) {
       throw new AssertionError("paged " + block.byteSize() + " bytes that were not allocated");

@@ -53,8 +53,8 @@ enum Flaw {
       engine("exchange/Outbox", "flush(); return ledger;", "return ledger;"),
       engine(
           "worker/Evaluation",
-          "new Activity(agenda.pending() == 0,",
-          "new Activity(agenda.pending() == 0 && budgetSinceFlush == 0,")),
+          "new Activity(pending() == 0,",
+          "new Activity(pending() == 0 && budgetSinceFlush == 0,")),
 
   /** Harmless alone, since the engine drains one generation at a time; so that goes too. */
   EARLIER_GENERATIONS_NOT_COUNTED(
