@@ -92,6 +92,14 @@ enum Flaw {
   ROWS_PAST_A_SIDING_ARE_DROPPED(
       engine("pipeline/Chain", "depth = parkBefore - 1; park();", "depth = parkBefore - 1;")),
 
+  BACKLOGS_ARE_NOT_CHECKPOINTED(engine("store/Backlog", "cutEnd = size;", "")),
+
+  A_WORKER_WITH_A_BACKLOG_IS_IDLE(
+      engine(
+          "worker/Evaluation",
+          "new Activity(pending() == 0,",
+          "new Activity(agenda.pending() == 0,")),
+
   /** This one was made: it takes the fixpoint that links have reached to be the only one. */
   LINKS_STOP_AT_THE_SEAL(
       engine("partition/Partition", "if (linking.isEmpty()) {", "if (true) {"),
@@ -138,6 +146,8 @@ enum Flaw {
           NARROWED_ROWS_REMEMBERED_AS_SENT ->
           Setup.withFaults(4 * n);
       case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Setup.withFaults(8 * n + 2);
+      case BACKLOGS_ARE_NOT_CHECKPOINTED, A_WORKER_WITH_A_BACKLOG_IS_IDLE ->
+          Setup.withFaults(28 * n + 24);
       case LINKS_STOP_AT_THE_SEAL -> Setup.ambush(n);
       default -> Setup.withFaults(n);
     };
