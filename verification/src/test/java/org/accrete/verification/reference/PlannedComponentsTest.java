@@ -60,6 +60,9 @@ class PlannedComponentsTest {
               + OVER_GOOD_ROADS
               + "road(x, y, x) :- edge(x, y). road(y, x, g) :- road(x, y, g).",
           OWN_IDS + OVER_GOOD_ROADS + "road(x, y, g), road(y, x, g) :- edge(x, y), edge(g, x).",
+          SEEDS
+              + "road(x, x, y), road(x, y, x) :- edge(x, y). road(g, y, x) :- road(g, x, y).\n"
+              + "cc(y, c) :- cc(x, c), road(_, x, y), !seed(y, _).",
           OWN_IDS
               + "link(x, y), link(y, x) :- edge(x, y). cc(y, c) :- cc(x, c), link(x, y), x != y.",
           "cc(x, y) :- edge(x, y).\n" + BOTH_WAYS,

@@ -98,6 +98,22 @@ class PlannedIndexesTest {
   }
 
   @ParameterizedTest
+  @ValueSource(strings = {"min", "max"})
+  void twoHeadsOfOneRuleHaveCandidatesOfTheirOwn(String mark) {
+    String text =
+        LINEAGE
+            + """
+            .decl arrival(p: number, q: number, %s s: number) .output arrival
+            .decl asked(p: number, q: number)
+            asked(p, p + 1000) :- start(h), member(p, _, h), p < 30.
+            arrival(p, q, s), arrival(q, p, s) :- asked(p, q), member(p, s, a), traced(a), !start(a).
+            """
+                .formatted(mark);
+    run(given(text, "member", members(), LongStream.range(900, 912).toArray()), 2);
+    assertTrue(query.stages.stream().anyMatch(stage -> stage.title().contains("arrival.passed")));
+  }
+
+  @ParameterizedTest
   @ValueSource(
       strings = {
         "t < s, t >= s - 2",

@@ -83,9 +83,7 @@ final class Symmetry {
               .apply(atom.relation())
               .filter(all -> isReversible(all, atom.columnsOf(ends)))
               .isPresent()) {
-        body.add(
-            Goal.match(
-                atom.relation(), swapped(atom, atom.columnsOf(ends)).toArray(Register[]::new)));
+        body.add(new Goal.Match(swapped(atom, atom.columnsOf(ends))));
       } else {
         body.add(goal);
       }
@@ -97,12 +95,8 @@ final class Symmetry {
   private static boolean isReversible(List<Clause> clauses, List<Integer> ends) {
     return mirrorEachOther(clauses, ends)
         || clauses.stream()
-            .anyMatch(clause ->
-                clause
-                    .projected()
-                    .equals(
-                        Optional.of(
-                            Atom.of(clause.head().relation(), swapped(clause.head(), ends)))));
+            .anyMatch(
+                clause -> clause.projected().equals(Optional.of(swapped(clause.head(), ends))));
   }
 
   private static boolean mirrorEachOther(List<Clause> clauses, List<Integer> ends) {
@@ -115,13 +109,14 @@ final class Symmetry {
   }
 
   private static Set<Goal> mirrored(Clause clause, List<Integer> ends) {
-    return shape(clause, swapped(clause.head(), ends));
+    return shape(clause, swapped(clause.head(), ends).variables());
   }
 
-  private static List<Register> swapped(Atom atom, List<Integer> ends) {
+  private static Atom swapped(Atom atom, List<Integer> ends) {
     List<Register> variables = new ArrayList<>(atom.variables());
-    Collections.swap(variables, ends.getFirst(), ends.getLast());
-    return variables;
+    List<Integer> columns = atom.columns();
+    Collections.swap(variables, columns.indexOf(ends.getFirst()), columns.indexOf(ends.getLast()));
+    return new Atom(atom.relation(), columns, variables);
   }
 
   /** The clause with this head, and its variables numbered in order of appearance. */

@@ -105,7 +105,9 @@ public record Optimism(Clause clause, List<Goal> asking, Goal.Match candidates, 
   }
 
   private List<Clause> rewrite(Merge merge, Worklist worklist) {
-    String name = clause.head().relation() + StageBuilder.version(clause.body() + "" + candidates);
+    // The heads of one rule share its body, but each has keys and best candidates of its own.
+    String version = StageBuilder.version("" + clause.head() + clause.body() + candidates);
+    String name = clause.head().relation() + version;
     List<Register> row = clause.head().variables();
     Atom asked = Atom.of(name + ".asked", keyOf(clause));
     Atom best = Atom.of(name + ".best", row);
