@@ -134,7 +134,7 @@ class PlannedComponentsTest {
           IntStream.range(0, length)
               .mapToObj(at -> List.of(Value.of(ids.get(at)), Value.of(ids.get(at + 1))))
               .toList();
-      long joins = joinsToLabel(rules, edges, length + 1);
+      long joins = joinsToLabel(rules, edges, length + 1, Thresholds.DEFAULT);
       assertTrue(joins <= 3L * 2 * length, joins + " joins");
     }
   }
@@ -143,13 +143,26 @@ class PlannedComponentsTest {
   void mostLinksOfADenseGraphAreNeverJoined() {
     int vertices = 2_000;
     List<List<Value>> edges = pairs(new Random(1), 40_000, vertices, Value::of);
-    assertTrue(joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices) < edges.size() / 2);
+    assertTrue(joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices, Thresholds.DEFAULT) < edges.size() / 2);
+  }
+
+  @Test
+  void aLongTailOnADenseGraphTakesFewJoins() {
+    int core = 2_000;
+    int tail = 1_500;
+    List<List<Value>> edges = pairs(new Random(1), 10 * core, core, Value::of);
+    for (int vertex = core; vertex < core + tail; vertex++) {
+      edges.add(List.of(Value.of(vertex - 1), Value.of(vertex)));
+    }
+    Thresholds small = new Thresholds(1 << 17, 2_000, 1 << 17, 100, 1 << 20, 1 << 20);
+    long joins = joinsToLabel(OWN_IDS + BOTH_WAYS, edges, core + tail, small);
+    assertTrue(joins <= 3L * 2 * edges.size(), joins + " joins");
   }
 
   /** The graph is connected, and has a vertex 0. */
-  private static long joinsToLabel(String rules, List<List<Value>> edges, int vertices) {
+  private static long joinsToLabel(String rules, List<List<Value>> edges, int vertices, Thresholds thresholds) {
     Program program = Compiler.compile(Example.FILE, text(rules, "number", "min"));
-    InterpretedQuery query = new InterpretedQuery(16, Thresholds.DEFAULT, new Random(1));
+    InterpretedQuery query = new InterpretedQuery(16, thresholds, new Random(1));
     List<Type> types = program.relation("edge").types();
     List<Value> ids = IntStream.range(0, vertices).mapToObj(Value::of).toList();
     query.load("edge", types, edges);

@@ -16,6 +16,9 @@ import org.accrete.language.planner.worklist.Worklist;
 final class Components {
   private static final double VERTICES_PER_LINK_IN_A_PLOT = 4;
 
+  /** What a giant leaves is few links up to this many times as many as are just propagated. */
+  private static final int FEW_LINKS_TO_PROPAGATED = 64;
+
   private final Worklist worklist;
 
   Components(Worklist worklist) {
@@ -37,8 +40,12 @@ final class Components {
   }
 
   private void reduce(Labelling problem, Extent links, boolean isWhole) {
-    if (links.rows() <= worklist.situation().thresholds().propagatedEdges()) {
+    long propagatedEdges = worklist.situation().thresholds().propagatedEdges();
+    if (links.rows() <= propagatedEdges) {
       problem.propagate(worklist);
+      return;
+    } else if (!isWhole && links.rows() / FEW_LINKS_TO_PROPAGATED <= propagatedEdges) {
+      new Forests(worklist, problem, links).advanceInFewStages();
       return;
     }
     Optional<Giant> giant =

@@ -61,12 +61,20 @@ final class Forests {
     treeLabels = this.problem.name("tree_labels");
   }
 
+  /**
+   * Takes two stages instead, for links so few that a stage costs more than their joins. The forest
+   * is shallow whatever the graph, so labels can simply be propagated through it.
+   */
+  void advanceInFewStages() {
+    defineForest();
+    if (worklist.needAll(List.of(members, parents))) {
+      problem.propagateOver(worklist, List.of(members, parents));
+    }
+  }
+
   /** Sees to it that the stage brings the labels nearer. */
   void advance() {
-    Stream.of(members, trees, parents)
-        .forEach(name ->
-            worklist.defineLater(
-                name, () -> Drawing.draw(worklist, problem, members, this::unite)));
+    defineForest();
     worklist.defineLater(
         treeLabels,
         new TreeLabels(worklist, problem, members, trees, parents, treeLabels)::advance);
@@ -75,6 +83,13 @@ final class Forests {
       Drawing.draw(
           worklist, problem, problem.labels().name(), drawing -> labelMembers(drawing, loners));
     }
+  }
+
+  private void defineForest() {
+    Stream.of(members, trees, parents)
+        .forEach(name ->
+            worklist.defineLater(
+                name, () -> Drawing.draw(worklist, problem, members, this::unite)));
   }
 
   private void unite(Drawing drawing) {

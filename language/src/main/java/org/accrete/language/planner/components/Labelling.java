@@ -1,5 +1,6 @@
 package org.accrete.language.planner.components;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.base.columns.Type;
@@ -104,19 +105,36 @@ record Labelling(
 
   /** Defines the labels by passing them along the links, as the program does. */
   void propagate(Worklist worklist) {
-    Atom head = Atom.of(labels.name(), vertex("vertex"), label());
-    worklist.define(
-        labels.with(List.of(seedsWhere(links, head), passing(labels.name(), head.at(1)))));
+    worklist.define(passingAlong(links));
   }
 
-  /** Passes the relation's labels along the links. */
-  private Clause passing(String relation, Register label) {
+  /**
+   * Defines the labels by passing them both ways between the pairs of some tables, which connect
+   * just what the links do. The pairs are exchanged in the same stage, to spare one for an index.
+   */
+  void propagateOver(Worklist worklist, List<String> tables) {
     Register from = vertex("from");
     Register to = vertex("to");
-    return clause(
-        Atom.of(relation, to, label),
-        Goal.match(relation, from, label),
-        Goal.match(links, from, to));
+    String pairs = name("pairs");
+    List<Clause> bothWays = new ArrayList<>();
+    for (String table : tables) {
+      bothWays.add(clause(Atom.of(pairs, from, to), Goal.match(table, from, to)));
+      bothWays.add(clause(Atom.of(pairs, to, from), Goal.match(table, from, to)));
+    }
+    worklist.define(List.of(passingAlong(pairs), Definition.of(Merge.SET, bothWays)));
+  }
+
+  private Definition passingAlong(String pairs) {
+    Atom seeded = Atom.of(labels.name(), vertex("vertex"), label());
+    Register label = seeded.at(1);
+    Register from = vertex("from");
+    Register to = vertex("to");
+    Clause passing =
+        clause(
+            Atom.of(labels.name(), to, label),
+            Goal.match(labels.name(), from, label),
+            Goal.match(pairs, from, to));
+    return labels.with(List.of(seedsWhere(pairs, seeded), passing));
   }
 
   /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
