@@ -31,7 +31,7 @@ import org.accrete.control.tree.Courier;
 import org.accrete.control.tree.Relay;
 import org.accrete.control.tree.Watch;
 import org.accrete.engine.Engine;
-import org.accrete.storage.DiskCheckpoints;
+
 import org.accrete.storage.Storage;
 
 /**
@@ -98,7 +98,7 @@ public final class Node implements Network.Receiver {
             router,
             memory,
             storage,
-            new DiskCheckpoints(disk),
+            storage.checkpoints(),
             new DeferredDecisions(
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))));
     relay =

@@ -1,5 +1,6 @@
 package org.accrete.storage;
 
+import org.accrete.storage.files.Writeback;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -21,13 +22,13 @@ import org.accrete.engine.port.Checkpoints;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Checkpoint streams as files, never fsynced.
+ * Checkpoint streams as files, fsynced only in the background.
  *
  * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each piece is checksummed
  * together with its position, and a stream takes no more pieces after a failed write or a restart,
  * when its end may have been lost.
  */
-public final class DiskCheckpoints implements Checkpoints {
+final class DiskCheckpoints implements Checkpoints {
   private static final String FOLDER = "checkpoints";
   private static final Pattern NAME =
       Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})");
@@ -35,6 +36,7 @@ public final class DiskCheckpoints implements Checkpoints {
   private static final long CLOSED = -1;
 
   private final Disk disk;
+ private final Writeback writeback;
 
   /** Where each stream's next piece goes. */
   private final NavigableMap<Stream, Long> ends =
@@ -43,7 +45,8 @@ public final class DiskCheckpoints implements Checkpoints {
               .thenComparingInt(Stream::partition)
               .thenComparingLong(Stream::id));
 
-  public DiskCheckpoints(Disk disk) {
+  DiskCheckpoints(Disk disk, Writeback writeback) {
+ this.writeback = writeback;
     this.disk = disk;
     try {
       disk.list(FOLDER).stream()
@@ -68,6 +71,17 @@ public final class DiskCheckpoints implements Checkpoints {
     disk.write(name(stream), end, MemorySegment.ofArray(header.array()));
     disk.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(piece));
     ends.put(stream, end + HEADER_BYTES + piece.length);
+    writeback.syncLater(name(stream));
+  }
+
+  @Override
+  public void supersedeEarlier(Stream stream) {
+    List<Stream> earlier =
+        streams(stream.stage(), stream.partition()).stream().filter(each -> each.id() < stream.id()).toList();
+    if (!earlier.isEmpty()) {
+      earlier.forEach(ends::remove);
+      writeback.replace(earlier.stream().map(DiskCheckpoints::name).toList(), name(stream));
+    }
   }
 
   @Override

@@ -1,5 +1,7 @@
 package org.accrete.storage;
 
+import org.accrete.engine.port.Checkpoints;
+import org.accrete.storage.files.Writeback;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -39,7 +41,8 @@ public final class Storage implements Parts {
   private final LocalParts local;
   private final PartFiles files;
   private final Fullness fullness;
-  private final StorageAgent agent;
+  private final Checkpoints checkpoints;
+ private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
   private final AtomicBoolean updateQueued = new AtomicBoolean();
@@ -59,9 +62,11 @@ public final class Storage implements Parts {
       Chunking chunking) {
     world = new Surroundings(self, scheduler, network, chunking);
     fullness = new Fullness(world, disk);
-    files = new PartFiles(disk, fullness);
+    Writeback writeback = new Writeback(disk, scheduler::nanos, scheduler::blocking);
+ checkpoints = new DiskCheckpoints(disk, writeback);
+ files = new PartFiles(disk, fullness, writeback);
     local = new LocalParts(world, files);
-    agent = new StorageAgent(world, files, local, fullness, memory);
+    agent = new StorageAgent(world, files, local, fullness, writeback, memory);
     world.start(agent);
   }
 
@@ -73,6 +78,11 @@ public final class Storage implements Parts {
         agent.update(requireNonNull(latest.get()));
       });
     }
+  }
+
+  /** The checkpoints that are kept on the same disk. */
+  public Checkpoints checkpoints() {
+    return checkpoints;
   }
 
   public Holdings holdings() {

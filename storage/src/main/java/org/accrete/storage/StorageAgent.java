@@ -1,5 +1,6 @@
 package org.accrete.storage;
 
+import org.accrete.storage.files.Writeback;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import java.util.Set;
@@ -50,11 +51,13 @@ final class StorageAgent implements Agent {
   private final Patrol patrol;
   private final LocalParts local;
   private final Fullness fullness;
+ private final Writeback writeback;
   private volatile Holdings holdings =
       new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
   StorageAgent(
-      Surroundings world, PartFiles files, LocalParts local, Fullness fullness, Memory memory) {
+      Surroundings world, PartFiles files, LocalParts local, Fullness fullness, Writeback writeback, Memory memory) {
+ this.writeback = writeback;
     this.local = local;
     this.fullness = fullness;
     this.world = world;
@@ -73,6 +76,7 @@ final class StorageAgent implements Agent {
   public int step() {
     int events = world.runPosted(EVENTS_PER_STEP);
     patrol.advance();
+ writeback.advance();
     if (patrol.hasListed()) {
       publications.advance();
       supply.advance();

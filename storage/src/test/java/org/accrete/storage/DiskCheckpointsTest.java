@@ -1,5 +1,7 @@
 package org.accrete.storage;
 
+import org.accrete.storage.files.Writeback;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -23,12 +25,16 @@ class DiskCheckpointsTest {
 
   @TempDir Path folder;
   private FlakyDisk disk;
+  private final List<Runnable> background = new ArrayList<>();
+  private long nowNanos;
+  private Writeback writeback;
   private Checkpoints checkpoints;
 
   @BeforeEach
   void appendThreePieces() throws IOException {
     disk = new FlakyDisk(folder);
-    checkpoints = new DiskCheckpoints(disk);
+    writeback = new Writeback(disk, () -> nowNanos, background::add);
+    checkpoints = new DiskCheckpoints(disk, writeback);
     for (String piece : List.of("first", "", "third")) {
       checkpoints.append(STREAM, piece.getBytes(UTF_8));
     }
@@ -39,10 +45,37 @@ class DiskCheckpointsTest {
     Stream earlier = new Stream(5, 3, 9);
     checkpoints.append(earlier, new byte[1]);
     checkpoints.append(new Stream(5, 4, 1), new byte[1]);
-    checkpoints = new DiskCheckpoints(disk);
+    checkpoints = new DiskCheckpoints(disk, writeback);
     assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
     assertEquals(List.of("first", "", "third"), pieces());
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
+  }
+
+  @Test
+  void aStreamThatIsAppendedToAllTheTimeIsStillSynced() throws IOException {
+    int seconds = 0;
+    for (; background.isEmpty(); seconds++) {
+      assertTrue(seconds < 30);
+      checkpoints.append(STREAM, new byte[1]);
+      nowNanos += 1_000_000_000L;
+      writeback.advance();
+    }
+    assertTrue(seconds > 5, "a short stage's checkpoints need never reach the disk");
+    assertEquals(1, disk.unsynced.size());
+    background.forEach(Runnable::run);
+    assertEquals(Set.of(), disk.unsynced);
+  }
+
+  @Test
+  void aSupersededStreamStaysOnDiskUntilItsSuccessorIsSynced() throws IOException {
+    Stream later = new Stream(5, 3, 11);
+    checkpoints.append(later, new byte[1]);
+    checkpoints.supersedeEarlier(later);
+    assertEquals(List.of(later), checkpoints.streams(5, 3));
+    assertEquals(List.of(STREAM, later), new DiskCheckpoints(disk, writeback).streams(5, 3));
+    background.forEach(Runnable::run);
+    assertEquals(List.of(later), new DiskCheckpoints(disk, writeback).streams(5, 3));
+    assertFalse(disk.unsynced.contains(disk.list("checkpoints").getFirst()));
   }
 
   @Test

@@ -1,5 +1,6 @@
 package org.accrete.control.membership;
 
+import org.accrete.engine.port.Progress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -37,6 +38,9 @@ public final class Seating {
 
   /** On a cluster that is never idle, handovers wait no longer than this. */
   private static final long LONGEST_DELAY_MILLIS = 60_000;
+
+  /** To begin so young a stage again costs less than waiting for its checkpoints. */
+  private static final long YOUNG_STAGE_MILLIS = 2_000;
 
   private final Speeds speeds = new Speeds();
   private final LeaderContext context;
@@ -124,7 +128,7 @@ public final class Seating {
       if (state.count(Work.class) == 0 || journal.millis() - aimedAtMillis >= LONG_STAGE_MILLIS) {
         enrol(state.roster().placement());
       }
-    } else {
+    } else if (state.all(Stage.class).stream().noneMatch(this::isLongAndSealing)) {
       handOverIfDue();
     }
   }
@@ -232,7 +236,18 @@ public final class Seating {
   }
 
   private boolean isReady(Seats aim) {
-    return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
+    boolean justBegun = state.count(Stage.class) > 0 && !isAnyStageAsOldAs(YOUNG_STAGE_MILLIS);
+    return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition(), !justBegun));
+  }
+
+  /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
+  private boolean isLongAndSealing(Stage stage) {
+    return journal.millis() - stage.startedAtMillis() >= LONG_STAGE_MILLIS
+        && context.progress().apply(stage.id()).filter(seen -> seen.phase() == Progress.Phase.SEALING).isPresent();
+  }
+
+  private boolean isAnyStageAsOldAs(long ageMillis) {
+    return state.all(Stage.class).stream().anyMatch(stage -> journal.millis() - stage.startedAtMillis() >= ageMillis);
   }
 
   private boolean isGoodTime() {
@@ -241,8 +256,7 @@ public final class Seating {
         || now - aimedAtMillis >= LONGEST_DELAY_MILLIS
         || (gainful
             && (now - aimedAtMillis >= LONG_STAGE_MILLIS
-                || state.all(Stage.class).stream()
-                    .anyMatch(stage -> now - stage.startedAtMillis() >= LONG_STAGE_MILLIS)));
+                || isAnyStageAsOldAs(LONG_STAGE_MILLIS)));
   }
 
   private boolean holdsNothing() {

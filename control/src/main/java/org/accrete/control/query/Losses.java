@@ -1,5 +1,7 @@
 package org.accrete.control.query;
 
+
+import java.util.List;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Optional;
@@ -20,6 +22,10 @@ import org.accrete.control.state.Work;
  * Deals with tables of which some part is on no live node. One that can be derived again is dropped
  * and not waited for. Loaded, saved and finished tables cannot be, so they are never dropped. Nor
  * can a snapshot that was handed out: no query waits for it, but it is kept until it expires.
+ *
+ * <p>The nodes that held a derived part usually held some of its sources too. While those are away
+ * nothing can be derived again, and whoever brings them back will probably bring the part. So the
+ * table is kept until then, and the stage that reads it.
  */
 final class Losses {
   private final Journal journal;
@@ -46,10 +52,28 @@ final class Losses {
     state.all(Load.class).forEach(load -> load.tables().forEach(lost::remove));
     state.all(Ending.class).forEach(ending -> ending.answers().values().forEach(lost::remove));
     runs.forEach(run -> run.submission.storedTables().forEach(lost::remove));
+    keepIfNotDerivable(runs, lost);
     state.all(Kept.class).stream().filter(k -> lost.contains(k.table())).forEach(journal::remove);
     runs.forEach(run -> replan(run, lost));
     state.all(Shown.class).forEach(shown -> shown.tables().values().forEach(lost::remove));
     lost.forEach(journal::removeTable);
+  }
+
+  private void keepIfNotDerivable(Collection<Run> runs, Set<Long> lost) {
+    for (Kept kept : state.all(Kept.class)) {
+      if (lost.contains(kept.table()) && isAnyAway(kept.sources())) {
+        lost.remove(kept.table());
+      }
+    }
+    for (Run run : runs) {
+      Collection<Long> derived = state.get(Work.class, run.id()).tables().values();
+      if (!Collections.disjoint(derived, lost) && isAnyAway(run.submission.storedTables())) {
+        lost.removeAll(derived);
+      }
+    }
+  }
+
+  private boolean isAnyAway(List<Long> sources) { return sources.stream().anyMatch(table -> state.hasTable(table) && !census.isAtHand(table));
   }
 
   /** Why the query cannot go on until some node returns, if that is so. */
@@ -59,11 +83,14 @@ final class Losses {
       return Optional.of(
           "only one host is up, so nothing can be stored twice (" + census.absentees() + ")");
     }
-    Set<Long> needed = census.unavailable();
-    needed.retainAll(
-        state.find(Stage.class, run.id()).map(Stage::inputs).orElseGet(run::plannedInputs));
+    Set<Long> unavailable = census.unavailable();
+    List<Long> needed =
+        state.find(Stage.class, run.id()).map(Stage::inputs).orElseGet(run::plannedInputs);
+    if (Collections.disjoint(needed, unavailable)) {
+      return Optional.empty();
+    }
     return run.submission.stored().entrySet().stream()
-        .filter(relation -> !Collections.disjoint(relation.getValue(), needed))
+        .filter(relation -> !Collections.disjoint(relation.getValue(), unavailable))
         .findFirst()
         .map(relation ->
             "part of %s in data set %s is on no live node (%s); the query goes on if a holder returns"

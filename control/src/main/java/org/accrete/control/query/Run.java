@@ -53,13 +53,16 @@ final class Run {
     return submission.caller().analyst();
   }
 
-  /** The tables that its next stage will read, if that is planned and has yet to start. */
+  /** The tables that its next stage will read, or that are its answer, if that is planned. */
   List<Long> plannedInputs() {
-    return planning != null
-            && planning.next().state() == Future.State.SUCCESS
-            && planning.next().resultNow() instanceof Next.Run next
-        ? next.stage().inputs().stream().map(Table::id).toList()
-        : List.of();
+    if (planning == null || planning.next().state() != Future.State.SUCCESS) {
+      return List.of();
+    }
+    return switch (planning.next().resultNow()) {
+      case Next.Run next -> next.stage().inputs().stream().map(Table::id).toList();
+      case Next.Done done -> done.answers().values().stream().map(Table::id).toList();
+      case Next.Fail _ -> List.of();
+    };
   }
 
   /** The text of a rule, by the number that a pipeline gives. */

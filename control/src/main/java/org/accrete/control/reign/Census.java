@@ -65,33 +65,30 @@ public final class Census {
     return report != null && !report.partial().contains(partition);
   }
 
-  /** Whether the node has all of the partition that can be had, and its checkpoints too. */
-  public boolean couldTakeOver(NodeId node, int partition) {
+  /** Whether the node has all of the partition that can be had, and its checkpoints if need be. */
+  public boolean couldTakeOver(NodeId node, int partition, boolean needsCheckpoints) {
     return says(
         node,
         report ->
-            !report.uncheckpointed().contains(partition)
+            !(needsCheckpoints && report.uncheckpointed().contains(partition))
                 && (!report.partial().contains(partition)
                     || report.unavailable().containsAll(report.lacking())));
   }
 
   /** Whether every part of the table would survive the loss of a host. */
   public boolean isSafe(long table) {
-    List<Seats> placement = state.roster().placement();
-    return state.parts(table).stream()
-        .map(Part::partition)
-        .distinct()
-        .allMatch(partition ->
-            enoughSay(
-                placement.get(partition),
-                report ->
-                    !report.lacking().contains(table) || !report.partial().contains(partition)));
+    return isOnHosts(table, state.roster().copies());
+  }
+
+  /** Whether every part of the table is with one of its partition's holders. */
+  public boolean isAtHand(long table) {
+    return isOnHosts(table, 1);
   }
 
   public int underReplicated() {
     return (int)
         state.roster().placement().stream()
-            .filter(seats -> !enoughSay(seats, r -> !r.partial().contains(seats.partition())))
+            .filter(seats -> hostsThatSay(seats, r -> !r.partial().contains(seats.partition())) < state.roster().copies())
             .count();
   }
 
@@ -126,10 +123,20 @@ public final class Census {
     return down.isEmpty() ? "no node is down" : "down: " + named + (down.size() > 8 ? ", ..." : "");
   }
 
-  private boolean enoughSay(Seats seats, Predicate<FileReport> claim) {
-    Roster roster = state.roster();
-    return roster.hosts(seats.holders().stream().filter(node -> says(node, claim)))
-        >= roster.copies();
+  private boolean isOnHosts(long table, int hosts) {
+    List<Seats> placement = state.roster().placement();
+    return state.parts(table).stream()
+        .map(Part::partition)
+        .distinct()
+        .allMatch(partition ->
+            hostsThatSay(
+                placement.get(partition),
+                report ->
+                    !report.lacking().contains(table) || !report.partial().contains(partition)) >= hosts);
+  }
+
+  private long hostsThatSay(Seats seats, Predicate<FileReport> claim) {
+    return state.roster().hosts(seats.holders().stream().filter(node -> says(node, claim)));
   }
 
   private boolean says(NodeId node, Predicate<FileReport> claim) {

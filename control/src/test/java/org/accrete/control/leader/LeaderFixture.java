@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import org.accrete.control.state.Seats;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.time.Instant;
@@ -112,6 +113,11 @@ final class LeaderFixture implements Consensus {
     Catalogue state = new Catalogue();
     state.apply(committedState.whole().edits());
     return state;
+  }
+
+  /** How many nodes own a partition. */
+  long owners() {
+    return state().roster().placement().stream().map(Seats::owner).distinct().count();
   }
 
   void replaceLeader() {

@@ -117,17 +117,51 @@ class QueryingTest {
   }
 
   @Test
-  void aLostIndexIsBuiltAgainButLostInputIsWaitedFor() {
+  void aLostIndexIsBuiltAgainAsSoonAsItsInputIsBack() {
     long query = submit(ADA, request(REACH));
     String build = stage(query).plan().title();
-    cluster.unavailable.addAll(outputStage(query).inputs());
-    cluster.unavailable.add(edges);
+    loseIndexAndInput(query);
+    cluster.unavailable.remove(edges);
     cluster.pass(100);
     assertEquals(build, stage(query).plan().title());
-    assertEquals(QueryState.STALLED, cluster.status(query).state());
-    assertTrue(cluster.status(query).reason().contains("edge in data set sky"));
     cluster.unavailable.clear();
     assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void aStageGoesOnIfItsIndexComesBackWithItsInput() {
+    long query = submit(ADA, request(REACH));
+    long stage = outputStage(query).id();
+    loseIndexAndInput(query);
+    cluster.unavailable.clear();
+    cluster.pass(100);
+    assertEquals(stage, stage(query).id());
+    assertEquals(QueryState.COMPLETE, finish(query).state());
+  }
+
+  @Test
+  void aHandoverThatLacksCheckpointsIsMadeAsTheNextStageBegins() {
+    long query = submit(ADA, request(REACH));
+    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
+    cluster.kill(3);
+    cluster.start(LeaderFixture.NODES.get(3));
+    cluster.pass(90_000);
+    assertEquals(3, cluster.owners());
+    seal(stage(query));
+    assertEquals(4, cluster.owners());
+  }
+
+  @Test
+  void aHandoverWaitsForALongStageToBeSealed() {
+    long query = submit(ADA, request(REACH));
+    cluster.pass(20_000);
+    show(Progress.Phase.SEALING, Strain.NONE, List.of());
+    cluster.kill(3);
+    cluster.start(LeaderFixture.NODES.get(3));
+    cluster.pass(90_000);
+    assertEquals(3, cluster.owners());
+    seal(stage(query));
+    assertEquals(4, cluster.owners());
   }
 
   @Test
@@ -215,7 +249,7 @@ class QueryingTest {
     finish(submit(ADA, request(REACH)));
     List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
     assertEquals(10, cluster.state().count(Stage.class));
-    show(new Strain(1 << 30, 1 << 28, 0), List.of());
+    show(Progress.Phase.RUNNING, new Strain(1 << 30, 1 << 28, 0), List.of());
     assertEquals(8, cluster.state().count(Stage.class));
     assertEquals(QueryState.QUEUED, cluster.status(queries.getLast()).state());
     queries.forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
@@ -355,15 +389,23 @@ class QueryingTest {
   }
 
   private void showHub(long rows, long allWork) {
-    show(new Strain(allWork, rows, 0), List.of(new Hub("size", List.of(0), 42, rows, 0)));
+    show(Progress.Phase.RUNNING, new Strain(allWork, rows, 0), List.of(new Hub("size", List.of(0), 42, rows, 0)));
   }
 
-  private void show(Strain strain, List<Hub> hubs) {
+  private void loseIndexAndInput(long query) {
+    cluster.unavailable.addAll(outputStage(query).inputs());
+    cluster.unavailable.add(edges);
+    cluster.pass(100);
+    assertEquals(QueryState.STALLED, cluster.status(query).state());
+    assertTrue(cluster.status(query).reason().contains("edge in data set sky"));
+  }
+
+  private void show(Progress.Phase phase, Strain strain, List<Hub> hubs) {
     cluster.progress =
         Optional.of(
             new Progress(
                 0,
-                Progress.Phase.RUNNING,
+                phase,
                 false,
                 0,
                 0,

@@ -47,15 +47,13 @@ class ReignTest {
     cluster.kill(3);
     cluster.start(LeaderFixture.NODES.get(2));
     cluster.start(LeaderFixture.NODES.get(3));
-    assertEquals(2, owners());
+    assertEquals(2, cluster.owners());
     cluster.uncheckpointed.remove(3);
     cluster.pass(61_000);
-    assertEquals(3, owners());
+    assertEquals(3, cluster.owners());
   }
 
-  private long owners() {
-    return cluster.state().roster().placement().stream().map(Seats::owner).distinct().count();
-  }
+  
 
   @Test
   void aNewLeaderALossAndARestartEachStartOneEpoch() {

@@ -172,9 +172,7 @@ public final class Keeper implements Agent {
       checkpoints.append(current.stream, next.bytes());
       if (next.closesCut()) {
         whole.add(slot);
-        checkpoints.streams(slot.stage(), slot.partition()).stream()
-            .filter(stream -> stream.id() < current.stream.id())
-            .forEach(checkpoints::delete);
+        checkpoints.supersedeEarlier(current.stream);
       }
     }
   }

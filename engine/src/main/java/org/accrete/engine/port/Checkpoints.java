@@ -6,8 +6,8 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * The seam to the checkpoints that this node keeps for others. Nothing here is fsynced: whatever is
- * lost can be recomputed. One thread writes, while others may read.
+ * The seam to the checkpoints that this node keeps for others. Nobody waits for an fsync: whatever
+ * is lost can be recomputed. One thread writes, while others may read.
  */
 public interface Checkpoints {
   /**
@@ -24,6 +24,9 @@ public interface Checkpoints {
   Iterator<byte[]> read(Stream stream);
 
   void delete(Stream stream);
+
+  /** The partition's earlier streams go, but a power cut must not take this one with them. */
+  void supersedeEarlier(Stream stream);
 
   /** Deletes the streams of every other stage. */
   void retain(Set<Long> stages);

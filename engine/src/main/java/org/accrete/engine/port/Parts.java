@@ -18,9 +18,9 @@ public interface Parts {
 
   /**
    * Writes a part here and at its partition's followers. The future completes once it is fsynced on
-   * two hosts (one, if the cluster only ever had one; an index is written but not fsynced), however
-   * the followers change meanwhile. It fails if a disk goes on refusing or the table is no longer
-   * wanted. Until then the bytes must stay valid; afterwards they are not touched.
+   * two hosts (one, if the cluster only ever had one; an index is written, and fsynced later),
+   * however the followers change meanwhile. It fails if a disk goes on refusing or the table is no
+   * longer wanted. Until then the bytes must stay valid; afterwards they are not touched.
    */
   CompletableFuture<Decisions.Durable> publish(Part part, MemorySegment bytes);
 

@@ -1,13 +1,18 @@
 package org.accrete.engine.port;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * In this epoch, every fact that was fired after generation {@code point} is pending again.
  *
- * <p>Usually only the partitions that were restored need that much. The others cover {@code ahead},
- * so what follows from a firing up to there need only go to the partitions that are {@code behind}.
+ * <p>Only the partitions that are {@code behind} need that much. The others cover {@code ahead}, so
+ * what follows from a firing up to there need not go to them. They have been in one worker's memory
+ * since the stage began, so that stays true through any later rewind that does not find them behind
+ * too.
  */
 public record Rewind(long epoch, int point, int ahead, List<Integer> behind) {
   /** The generation before any firing. */
@@ -18,15 +23,17 @@ public record Rewind(long epoch, int point, int ahead, List<Integer> behind) {
     return new Rewind(epoch, NOTHING, NOTHING, List.of());
   }
 
-  /** Goes back to the least that any partition covers. Those below the median are behind. */
-  public static Rewind choose(long epoch, Map<Integer, Integer> coversByPartition) {
-    List<Integer> covers = coversByPartition.values().stream().sorted().toList();
-    int ahead = covers.get(covers.size() / 2);
-    List<Integer> behind =
-        coversByPartition.entrySet().stream()
-            .filter(partition -> partition.getValue() < ahead)
-            .map(Map.Entry::getKey)
-            .toList();
-    return new Rewind(epoch, covers.getFirst(), ahead, behind);
+  /** Goes back to the least that any partition covers. One that was ever restored is behind. */
+  public Rewind next(long nextEpoch, Map<Integer, Integer> covers, Set<Integer> restored) {
+    Set<Integer> everRestored = new TreeSet<>(behind);
+    everRestored.addAll(restored);
+    int least = Collections.min(covers.values());
+    int leastOfOthers =
+        covers.entrySet().stream()
+            .filter(partition -> !everRestored.contains(partition.getKey()))
+            .mapToInt(Map.Entry::getValue)
+            .min()
+            .orElse(least);
+    return new Rewind(nextEpoch, least, leastOfOthers, List.copyOf(everRestored));
   }
 }

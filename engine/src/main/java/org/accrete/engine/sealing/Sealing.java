@@ -3,6 +3,7 @@ package org.accrete.engine.sealing;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -30,7 +31,7 @@ public final class Sealing {
   private final Map<Integer, Supplier<CompletableFuture<Written>>> recipes = new TreeMap<>();
   private final Map<Integer, CompletableFuture<Written>> results = new TreeMap<>();
   private final Set<Integer> doubted = new TreeSet<>();
-  private long doubtedNanos;
+  private OptionalLong renewingSinceNanos = OptionalLong.empty();
 
   private Sealing(List<Store> stores, int partition, Publisher publisher) {
     this.stores = stores;
@@ -102,8 +103,8 @@ public final class Sealing {
   }
 
   /** After a change of epoch, a holder of a final part may be gone. */
-  public void doubt(long nowNanos) {
-    doubtedNanos = nowNanos;
+  public void doubt() {
+    renewingSinceNanos = OptionalLong.empty();
     results.forEach((store, result) -> {
       if (result.isDone()) {
         doubted.add(store);
@@ -113,13 +114,15 @@ public final class Sealing {
 
   /** Publishes doubted parts again: from this node's copy, or failing that from the facts. */
   public void renew(long nowNanos) {
+    // The copy is first asked for here, however long the recovery took.
+    renewingSinceNanos = OptionalLong.of(renewingSinceNanos.orElse(nowNanos));
+    boolean overdue = nowNanos - renewingSinceNanos.getAsLong() > COPY_WAIT_NANOS;
     recipes.forEach((store, recipe) -> {
       CompletableFuture<Written> result = results.get(store);
       if (result == null || !doubted.contains(store)) {
         return;
       }
-      boolean rebuild =
-          result.isCompletedExceptionally() || nowNanos - doubtedNanos > COPY_WAIT_NANOS;
+      boolean rebuild = result.isCompletedExceptionally() || overdue;
       (rebuild ? Optional.of(recipe.get()) : publisher.renew(result.resultNow()))
           .ifPresent(renewed -> {
             results.put(store, renewed);

@@ -18,7 +18,10 @@ public final class Cursor implements Pending {
   private long position;
   private int taken;
 
-  /** Before here, only the partitions that the last rewind found behind lack any consequences. */
+  /**
+   * Before here, only the partitions that are behind lack any consequences. It outlasts the marks
+   * that showed it, or a second epoch would have the same rows sent to everyone.
+   */
   private long knownAhead;
 
   public Cursor(Feed feed) {
@@ -71,7 +74,7 @@ public final class Cursor implements Pending {
   public long rewind(int point, int ahead) {
     long before = position;
     marks.removeIf(mark -> mark.generation() > ahead);
-    knownAhead = markedPosition();
+    knownAhead = Math.max(knownAhead, markedPosition());
     marks.removeIf(mark -> mark.generation() > point);
     position = markedPosition();
     return before - position;

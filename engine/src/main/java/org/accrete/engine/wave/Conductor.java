@@ -10,7 +10,6 @@ import org.accrete.engine.port.Decisions;
 import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.Progress.Phase;
-import org.accrete.engine.port.Rewind;
 import org.accrete.engine.port.StageOrder;
 import org.accrete.engine.termination.Quiescence;
 import org.accrete.engine.wave.WaveMessage.Gather;
@@ -151,7 +150,9 @@ final class Conductor {
   }
 
   private void chooseRewind(Report report, long nowNanos) {
-    decisions.rewind(order.id(), Rewind.choose(epoch, report.roll().covers()));
+    Report.Roll roll = report.roll();
+    decisions.rewind(
+        order.id(), order.rewinds().getLast().next(epoch, roll.covers(), roll.restored()));
     pacer.rest(nowNanos, SECOND_NANOS);
   }
 

@@ -4,7 +4,9 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.base.world.NodeId;
@@ -36,22 +38,35 @@ public record Report(
    *
    * @param answered those that are ready for the wave's phase; the wave counts only if all are
    * @param covers what each of those covers, in a wave that is recovering
+   * @param restored those of them that have not been with their worker since the stage began
    */
-  public record Roll(int answered, Map<Integer, Integer> covers, int snapshotted, int sealed) {
-    public static final Roll NONE = new Roll(0, Map.of(), 0, 0);
-    public static final Roll ANSWERED = new Roll(1, Map.of(), 0, 0);
-    public static final Roll SNAPSHOTTED = new Roll(0, Map.of(), 1, 0);
-    public static final Roll SEALED = new Roll(0, Map.of(), 0, 1);
+  public record Roll(
+      int answered,
+      Map<Integer, Integer> covers,
+      Set<Integer> restored,
+      int snapshotted,
+      int sealed) {
+    public static final Roll NONE = new Roll(0, Map.of(), Set.of(), 0, 0);
+    public static final Roll ANSWERED = new Roll(1, Map.of(), Set.of(), 0, 0);
+    public static final Roll SNAPSHOTTED = new Roll(0, Map.of(), Set.of(), 1, 0);
+    public static final Roll SEALED = new Roll(0, Map.of(), Set.of(), 0, 1);
 
-    public static Roll covering(int partition, int generation) {
-      return new Roll(1, Map.of(partition, generation), 0, 0);
+    public static Roll covering(int partition, int generation, boolean restored) {
+      return new Roll(
+          1, Map.of(partition, generation), restored ? Set.of(partition) : Set.of(), 0, 0);
     }
 
     Roll plus(Roll other) {
-      Map<Integer, Integer> both = new TreeMap<>(covers);
-      both.putAll(other.covers);
+      Map<Integer, Integer> bothCovers = new TreeMap<>(covers);
+      bothCovers.putAll(other.covers);
+      Set<Integer> bothRestored = new TreeSet<>(restored);
+      bothRestored.addAll(other.restored);
       return new Roll(
-          answered + other.answered, both, snapshotted + other.snapshotted, sealed + other.sealed);
+          answered + other.answered,
+          bothCovers,
+          bothRestored,
+          snapshotted + other.snapshotted,
+          sealed + other.sealed);
     }
   }
 

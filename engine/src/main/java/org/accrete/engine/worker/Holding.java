@@ -17,6 +17,7 @@ import org.accrete.engine.checkpoint.CheckpointMessage;
 import org.accrete.engine.checkpoint.Restorer;
 import org.accrete.engine.checkpoint.Streamer;
 import org.accrete.engine.partition.Partition;
+import org.accrete.engine.port.Rewind;
 import org.accrete.engine.port.StageOrder;
 import org.accrete.engine.sealing.Publisher;
 import org.accrete.engine.sealing.Sealer;
@@ -40,10 +41,15 @@ final class Holding implements AutoCloseable {
   final Partition partition;
   final Streamer streamer;
   final Footprint footprint;
+
+  /** Whether it may have had a past elsewhere, which needs an epoch after the stage's first. */
+  final boolean takenOver;
+
   private final Surroundings around;
   private final List<OpenPart> inputs;
   private final Sealer sealer;
   private final Publisher publisher;
+  private final List<NodeId> firstFollowers;
   private Assignment assignment;
   private @Nullable Restorer restorer;
   private @Nullable Sealing sealing;
@@ -77,10 +83,12 @@ final class Holding implements AutoCloseable {
     streamer =
         new Streamer(
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
-    // A partition can have a past only if this epoch is not the stage's first.
-    restorer = assignment.mayFire() ? null : new Restorer(around.checkpoints(), stage, partition);
-    if (assignment.blueprint.isOnePass()) {
-      holdOffCheckpoints(MOVING_GRACE);
+    takenOver = !assignment.mayFire();
+    firstFollowers = takenOver ? List.of() : placedFollowers();
+    if (takenOver) {
+      restorer = new Restorer(around.checkpoints(), stage, partition);
+    } else {
+      holdOffIfNewPass();
     }
     update(assignment);
   }
@@ -125,11 +133,28 @@ final class Holding implements AutoCloseable {
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
       if (sealing != null) {
-        sealing.doubt(around.scheduler().nanos());
+        sealing.doubt();
       }
     }
     assignment = latest;
-    streamer.follow(latest.epoch(), latest.orders.placement().get(partition.number()).followers());
+    List<NodeId> followers = placedFollowers();
+    streamer.follow(
+        latest.epoch(),
+        followers.stream()
+            .filter(node -> node.equals(followers.getFirst()) || mayMoveTo(node))
+            .toList());
+  }
+
+  private List<NodeId> placedFollowers() {
+    return assignment.orders.placement().get(partition.number()).followers();
+  }
+
+  /**
+   * Copying the rows of one pass takes about as long as making them did. So a node that joins in
+   * the middle of one gets no checkpoints, and its handover waits for the next stage.
+   */
+  private boolean mayMoveTo(NodeId node) {
+    return !assignment.blueprint.isOnePass() || firstFollowers.contains(node);
   }
 
   void requireIntactInput() {
@@ -144,6 +169,7 @@ final class Holding implements AutoCloseable {
   boolean restore() {
     if (restorer != null && !restorer.step()) {
       restorer = null;
+      holdOffIfNewPass();
     }
     return restorer != null;
   }
@@ -219,6 +245,12 @@ final class Holding implements AutoCloseable {
               .orElse(null);
     }
     return Optional.ofNullable(snapshot);
+  }
+
+  private void holdOffIfNewPass() {
+    if (assignment.blueprint.isOnePass() && partition.covers() == Rewind.NOTHING) {
+      holdOffCheckpoints(MOVING_GRACE);
+    }
   }
 
   private void holdOffCheckpoints(int generations) {

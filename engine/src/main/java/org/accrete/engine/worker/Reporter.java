@@ -94,7 +94,8 @@ final class Reporter {
     StageOrder order = assignment.order;
     if (wave.phase() == Phase.RECOVERING) {
       int covers = holding.partition.covers(order.rewinds());
-      return Report.of(Roll.covering(holding.partition.number(), covers), Harvest.NONE);
+      return Report.of(
+          Roll.covering(holding.partition.number(), covers, holding.takenOver), Harvest.NONE);
     }
     if (wave.gather() == Gather.USAGE) {
       holding.requireIntactInput();

@@ -136,6 +136,17 @@ class StoreStateTest {
   }
 
   @Test
+  void aSecondRewindDoesNotForgetWhatOnlyThoseBehindLack() {
+    StoreState store = store(Merge.SET);
+    merge(store, 1, 0);
+    fire(store, 1, 5);
+    store.pending().rewind(0, 5);
+    store.pending().rewind(0, 0);
+    assertEquals(1, store.pending().take(VECTOR, new long[2][VECTOR]));
+    assertTrue(store.pending().takenOnlyForThoseBehind());
+  }
+
+  @Test
   void aCountThatOutranItsSavedWitnessesIsRestoredLowerAndPending() {
     StoreState store = store(Merge.COUNT);
     merge(store, 7, 100);

@@ -173,9 +173,7 @@ public final class Intake {
 
     @Override
     public void seal() throws IOException {
-      if (needsFsync) {
-        files.sync(part);
-      }
+      files.finish(part, needsFsync);
     }
 
     @Override

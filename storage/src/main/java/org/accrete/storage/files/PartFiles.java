@@ -27,8 +27,10 @@ public final class PartFiles {
 
   private final Disk disk;
   private final Fullness fullness;
+ private final Writeback writeback;
 
-  public PartFiles(Disk disk, Fullness fullness) {
+  public PartFiles(Disk disk, Fullness fullness, Writeback writeback) {
+ this.writeback = writeback;
     this.fullness = fullness;
     this.disk = disk;
   }
@@ -55,7 +57,16 @@ public final class PartFiles {
     }
   }
 
-  public void sync(Part part) throws IOException {
+  /** Ends the writing of a part. If nobody is to wait for its fsync, that comes later. */
+  public void finish(Part part, boolean needsFsync) throws IOException {
+    if (needsFsync) {
+      sync(part);
+    } else {
+      writeback.syncLater(name(part));
+    }
+  }
+
+  void sync(Part part) throws IOException {
     disk.sync(name(part));
   }
 

@@ -80,6 +80,9 @@ public final class FileDisk implements Disk {
     try {
       force(file);
       force(requireNonNull(file.getParent()));
+    } catch (NoSuchFileException e) {
+      // A file that is synced in the background may have been deleted meanwhile.
+      throw Files.isDirectory(root) ? e : noted(e);
     } catch (IOException e) {
       throw noted(e);
     }

@@ -80,7 +80,7 @@ public final class ManifestView {
   }
 
   /**
-   * An index goes to two hosts like any table, but reaches their disks in the system's own time. If
+   * An index goes to two hosts like any table, but reaches their disks some seconds later. If
    * both lose power before then, its checksums fail and it is built again.
    */
   public boolean needsFsync(Part part) {

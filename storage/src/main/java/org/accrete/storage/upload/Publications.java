@@ -73,9 +73,7 @@ public final class Publications {
     world.perform(
         () -> {
           files.write(part, 0, bytes);
-          if (needsFsync) {
-            files.sync(part);
-          }
+          files.finish(part, needsFsync);
         },
         () -> {
           publication.release();

@@ -1,5 +1,7 @@
 package org.accrete.storage.local;
 
+import java.nio.file.Files;
+import java.util.ArrayList;
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -30,6 +32,17 @@ class FileDiskTest {
     assertTrue(mapping.isNative());
     assertArrayEquals(bytes, mapping.toArray(JAVA_BYTE));
     assertEquals(List.of(), disk.list("some"));
+  }
+
+  @Test
+  void syncingADeletedFileIsNotTakenForTheLossOfTheDisk() throws IOException {
+    List<IOException> losses = new ArrayList<>();
+    FileDisk disk = new FileDisk(folder.resolve("disk"), losses::add);
+    assertThrows(IOException.class, () -> disk.sync("some/file"));
+    assertEquals(List.of(), losses);
+    Files.delete(folder.resolve("disk"));
+    assertThrows(IOException.class, () -> disk.sync("some/file"));
+    assertEquals(1, losses.size());
   }
 
   @Test

@@ -89,6 +89,12 @@ enum Flaw {
   NARROWED_ROWS_REMEMBERED_AS_SENT(
       engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
 
+  /** After a rewind all cover the same, although some have yet to be sent what they lost. */
+  BEHIND_ONLY_WHILE_COVERING_LESS(
+      engine(
+          "port/Rewind",
+          "List.copyOf(everRestored)",
+          "everRestored.stream().filter(each -> covers.get(each) < leastOfOthers).toList()")),
   ROWS_PAST_A_SIDING_ARE_DROPPED(
       engine("pipeline/Chain", "depth = parkBefore - 1; park();", "depth = parkBefore - 1;")),
 
@@ -143,7 +149,8 @@ enum Flaw {
       case DRAINS_WHILE_A_SENDER_BUFFERS,
           PENDING_AGAIN_NOT_CHECKPOINTED,
           MISSED_REWINDS_FORGOTTEN,
-          NARROWED_ROWS_REMEMBERED_AS_SENT ->
+ BEHIND_ONLY_WHILE_COVERING_LESS,
+ NARROWED_ROWS_REMEMBERED_AS_SENT ->
           Setup.withFaults(4 * n);
       case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Setup.withFaults(8 * n + 2);
       case BACKLOGS_ARE_NOT_CHECKPOINTED, A_WORKER_WITH_A_BACKLOG_IS_IDLE ->
