@@ -1,5 +1,6 @@
 package org.accrete.cluster;
 
+import org.accrete.cluster.process.Build;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -35,8 +36,7 @@ record Core(
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
     Node node =
         new Node(
-            new org.accrete.control.NodeSettings(
-                self,
+            new org.accrete.control.NodeSettings(self, Build.current(),
                 settings.hostId(),
                 settings.threads(),
                 new SecureRandom().nextLong(),

@@ -87,7 +87,7 @@ public final class Node implements Network.Receiver {
           watch.contacted(to);
           network.send(to, traffic, frame);
         };
-    storage = new Storage(self.id(), scheduler, watched, disk, memory, settings.tuning().storage());
+    storage = new Storage(self.id(), settings.build(), scheduler, watched, disk, memory, settings.tuning().storage());
     router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
     engine =
         new Engine(

@@ -8,12 +8,13 @@ import org.accrete.control.state.Identity;
 /**
  * One node's settings.
  *
+ * @param build names the code that it runs
  * @param incarnation drawn at random each time the node starts
  * @param partitions how many there are to be; 0 to suit the nodes present at the first table
  * @param memoryBytes the bound on the process, from which the usual quota follows
  */
 public record NodeSettings(
-    NodeId id,
+    NodeId id, String build,
     String host,
     int workers,
     long incarnation,

@@ -1,6 +1,7 @@
 package org.accrete.storage;
 
 import org.accrete.storage.files.Writeback;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
 import java.io.IOException;
@@ -26,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each piece is checksummed
  * together with its position, and a stream takes no more pieces after a failed write or a restart,
- * when its end may have been lost.
+ * when its end may have been lost. The build is checksummed too, since another could misread a piece.
  */
 final class DiskCheckpoints implements Checkpoints {
   private static final String FOLDER = "checkpoints";
@@ -37,6 +38,7 @@ final class DiskCheckpoints implements Checkpoints {
 
   private final Disk disk;
  private final Writeback writeback;
+ private final byte[] build;
 
   /** Where each stream's next piece goes. */
   private final NavigableMap<Stream, Long> ends =
@@ -45,7 +47,8 @@ final class DiskCheckpoints implements Checkpoints {
               .thenComparingInt(Stream::partition)
               .thenComparingLong(Stream::id));
 
-  DiskCheckpoints(Disk disk, Writeback writeback) {
+  DiskCheckpoints(Disk disk, Writeback writeback, String build) {
+ this.build = build.getBytes(UTF_8);
  this.writeback = writeback;
     this.disk = disk;
     try {
@@ -115,8 +118,9 @@ final class DiskCheckpoints implements Checkpoints {
         .forEach(this::delete);
   }
 
-  private static int checksum(long position, byte[] piece) {
-    CRC32C checksum = new CRC32C();
+  private int checksum(long position, byte[] piece) {
+ CRC32C checksum = new CRC32C();
+ checksum.update(build);
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
     checksum.update(piece);
     return (int) checksum.getValue();

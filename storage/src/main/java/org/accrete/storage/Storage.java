@@ -48,13 +48,8 @@ public final class Storage implements Parts {
   private final AtomicBoolean updateQueued = new AtomicBoolean();
   private final AtomicLong queuedFrameBytes = new AtomicLong();
 
-  /** Starts the agent. */
-  public Storage(NodeId self, Scheduler scheduler, Network network, Disk disk, Memory memory) {
-    this(self, scheduler, network, disk, memory, Chunking.DEFAULT);
-  }
-
-  public Storage(
-      NodeId self,
+  /** Starts the agent. Only checkpoints that this {@code build} wrote will be read. */
+  public Storage(NodeId self, String build,
       Scheduler scheduler,
       Network network,
       Disk disk,
@@ -63,7 +58,7 @@ public final class Storage implements Parts {
     world = new Surroundings(self, scheduler, network, chunking);
     fullness = new Fullness(world, disk);
     Writeback writeback = new Writeback(disk, scheduler::nanos, scheduler::blocking);
- checkpoints = new DiskCheckpoints(disk, writeback);
+ checkpoints = new DiskCheckpoints(disk, writeback, build);
  files = new PartFiles(disk, fullness, writeback);
     local = new LocalParts(world, files);
     agent = new StorageAgent(world, files, local, fullness, writeback, memory);

@@ -34,7 +34,7 @@ class DiskCheckpointsTest {
   void appendThreePieces() throws IOException {
     disk = new FlakyDisk(folder);
     writeback = new Writeback(disk, () -> nowNanos, background::add);
-    checkpoints = new DiskCheckpoints(disk, writeback);
+    checkpoints = new DiskCheckpoints(disk, writeback, "this");
     for (String piece : List.of("first", "", "third")) {
       checkpoints.append(STREAM, piece.getBytes(UTF_8));
     }
@@ -45,7 +45,7 @@ class DiskCheckpointsTest {
     Stream earlier = new Stream(5, 3, 9);
     checkpoints.append(earlier, new byte[1]);
     checkpoints.append(new Stream(5, 4, 1), new byte[1]);
-    checkpoints = new DiskCheckpoints(disk, writeback);
+    checkpoints = new DiskCheckpoints(disk, writeback, "this");
     assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
     assertEquals(List.of("first", "", "third"), pieces());
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
@@ -72,10 +72,16 @@ class DiskCheckpointsTest {
     checkpoints.append(later, new byte[1]);
     checkpoints.supersedeEarlier(later);
     assertEquals(List.of(later), checkpoints.streams(5, 3));
-    assertEquals(List.of(STREAM, later), new DiskCheckpoints(disk, writeback).streams(5, 3));
+    assertEquals(List.of(STREAM, later), new DiskCheckpoints(disk, writeback, "this").streams(5, 3));
     background.forEach(Runnable::run);
-    assertEquals(List.of(later), new DiskCheckpoints(disk, writeback).streams(5, 3));
+    assertEquals(List.of(later), new DiskCheckpoints(disk, writeback, "this").streams(5, 3));
     assertFalse(disk.unsynced.contains(disk.list("checkpoints").getFirst()));
+  }
+
+  @Test
+  void anotherBuildReadsNothing() {
+    checkpoints = new DiskCheckpoints(disk, writeback, "next");
+    assertEquals(List.of(), pieces());
   }
 
   @Test

@@ -219,7 +219,7 @@ final class StorageCluster {
     }
 
     private Storage boot() {
-      return new Storage(id, this, this, disk, new NativeMemory(), new Chunking(CHUNK_BYTES));
+      return new Storage(id, "test", this, this, disk, new NativeMemory(), new Chunking(CHUNK_BYTES));
     }
 
     private void tick(Agent agent) {

@@ -79,8 +79,7 @@ final class Machine implements SimulatedNetwork.Endpoint {
             ? Optional.of(cluster.log.join(id, process))
             : Optional.empty();
     NodeSettings settings =
-        new NodeSettings(
-            id,
+        new NodeSettings(id, "simulated",
             host,
             cluster.layout.workers(),
             dice.bits(),
