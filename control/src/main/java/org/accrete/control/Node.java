@@ -31,7 +31,6 @@ import org.accrete.control.tree.Courier;
 import org.accrete.control.tree.Relay;
 import org.accrete.control.tree.Watch;
 import org.accrete.engine.Engine;
-
 import org.accrete.storage.Storage;
 
 /**
@@ -87,7 +86,15 @@ public final class Node implements Network.Receiver {
           watch.contacted(to);
           network.send(to, traffic, frame);
         };
-    storage = new Storage(self.id(), settings.build(), scheduler, watched, disk, memory, settings.tuning().storage());
+    storage =
+        new Storage(
+            self.id(),
+            settings.build(),
+            scheduler,
+            watched,
+            disk,
+            memory,
+            settings.tuning().storage());
     router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
     engine =
         new Engine(

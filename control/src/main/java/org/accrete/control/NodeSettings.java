@@ -14,7 +14,8 @@ import org.accrete.control.state.Identity;
  * @param memoryBytes the bound on the process, from which the usual quota follows
  */
 public record NodeSettings(
-    NodeId id, String build,
+    NodeId id,
+    String build,
     String host,
     int workers,
     long incarnation,

@@ -1,6 +1,5 @@
 package org.accrete.control.membership;
 
-import org.accrete.engine.port.Progress;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -22,6 +21,7 @@ import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Work;
+import org.accrete.engine.port.Progress;
 
 /**
  * Keeps the placement whole and even.
@@ -237,17 +237,23 @@ public final class Seating {
 
   private boolean isReady(Seats aim) {
     boolean justBegun = state.count(Stage.class) > 0 && !isAnyStageAsOldAs(YOUNG_STAGE_MILLIS);
-    return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition(), !justBegun));
+    return aim.holders().stream()
+        .allMatch(node -> census.couldTakeOver(node, aim.partition(), !justBegun));
   }
 
   /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
   private boolean isLongAndSealing(Stage stage) {
     return journal.millis() - stage.startedAtMillis() >= LONG_STAGE_MILLIS
-        && context.progress().apply(stage.id()).filter(seen -> seen.phase() == Progress.Phase.SEALING).isPresent();
+        && context
+            .progress()
+            .apply(stage.id())
+            .filter(seen -> seen.phase() == Progress.Phase.SEALING)
+            .isPresent();
   }
 
   private boolean isAnyStageAsOldAs(long ageMillis) {
-    return state.all(Stage.class).stream().anyMatch(stage -> journal.millis() - stage.startedAtMillis() >= ageMillis);
+    return state.all(Stage.class).stream()
+        .anyMatch(stage -> journal.millis() - stage.startedAtMillis() >= ageMillis);
   }
 
   private boolean isGoodTime() {
@@ -255,8 +261,7 @@ public final class Seating {
     return state.count(Stage.class) == 0
         || now - aimedAtMillis >= LONGEST_DELAY_MILLIS
         || (gainful
-            && (now - aimedAtMillis >= LONG_STAGE_MILLIS
-                || isAnyStageAsOldAs(LONG_STAGE_MILLIS)));
+            && (now - aimedAtMillis >= LONG_STAGE_MILLIS || isAnyStageAsOldAs(LONG_STAGE_MILLIS)));
   }
 
   private boolean holdsNothing() {

@@ -4,6 +4,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
+import org.accrete.engine.port.Progress;
 import org.accrete.language.plan.Source;
 import org.accrete.language.plan.StagePlan;
 
@@ -28,6 +29,9 @@ final class Admission {
   private static final int MOST_RUNNING = 32;
   private static final long HEAVY_ROWS = 4_000_000;
   private static final long HEAVY_AFTER_MILLIS = 3_000;
+
+  /** About what it takes to join a row and send it on. */
+  private static final long EFFORT_PER_ROW = 4;
 
   /** A stage that is older than this has done too much to give up. */
   private static final long YOUNG_MILLIS = 10_000;
@@ -65,6 +69,11 @@ final class Admission {
     run.heavy = run.admitted && heavyStage;
     run.admittedAtMillis = nowMillis;
     return run.admitted;
+  }
+
+  /** In rows. Those that a stage only makes up, computes and drops weigh less, but they weigh. */
+  static long work(Progress progress) {
+    return Math.max(progress.strain().work(), progress.effort() / EFFORT_PER_ROW);
   }
 
   /** Gives a query whose stage has proved heavy a place, or says that the stage must end. */

@@ -1,9 +1,8 @@
 package org.accrete.control.query;
 
-
-import java.util.List;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.control.reign.Census;
@@ -73,7 +72,8 @@ final class Losses {
     }
   }
 
-  private boolean isAnyAway(List<Long> sources) { return sources.stream().anyMatch(table -> state.hasTable(table) && !census.isAtHand(table));
+  private boolean isAnyAway(List<Long> sources) {
+    return sources.stream().anyMatch(table -> state.hasTable(table) && !census.isAtHand(table));
   }
 
   /** Why the query cannot go on until some node returns, if that is so. */

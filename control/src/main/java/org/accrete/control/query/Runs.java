@@ -148,7 +148,7 @@ final class Runs {
 
   /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
   private boolean turnBackIfHeavy(Run run, Stage stage) {
-    long work = context.progress().apply(stage.id()).map(seen -> seen.strain().work()).orElse(0L);
+    long work = context.progress().apply(stage.id()).map(Admission::work).orElse(0L);
     boolean untouched = !stages.isShown(stage) && stage.rewinds().size() == 1;
     long ageMillis = untouched ? journal.millis() - stage.startedAtMillis() : Long.MAX_VALUE;
     boolean turnsBack = Admission.turnsBack(run, work, ageMillis, runs.values());

@@ -13,7 +13,6 @@ import org.accrete.base.world.NodeId;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
 
 /**
@@ -88,7 +87,9 @@ public final class Census {
   public int underReplicated() {
     return (int)
         state.roster().placement().stream()
-            .filter(seats -> hostsThatSay(seats, r -> !r.partial().contains(seats.partition())) < state.roster().copies())
+            .filter(seats ->
+                hostsThatSay(seats, r -> !r.partial().contains(seats.partition()))
+                    < state.roster().copies())
             .count();
   }
 
@@ -130,9 +131,10 @@ public final class Census {
         .distinct()
         .allMatch(partition ->
             hostsThatSay(
-                placement.get(partition),
-                report ->
-                    !report.lacking().contains(table) || !report.partial().contains(partition)) >= hosts);
+                    placement.get(partition),
+                    report ->
+                        !report.lacking().contains(table) || !report.partial().contains(partition))
+                >= hosts);
   }
 
   private long hostsThatSay(Seats seats, Predicate<FileReport> claim) {

@@ -1,6 +1,5 @@
 package org.accrete.control.leader;
 
-import org.accrete.control.state.Seats;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 
 import java.time.Instant;
@@ -43,6 +42,7 @@ import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
+import org.accrete.control.state.Seats;
 import org.accrete.control.state.Stage;
 import org.accrete.engine.port.Decisions;
 import org.accrete.engine.port.Progress;

@@ -32,6 +32,8 @@ import org.accrete.engine.port.Strain;
 import org.accrete.language.plan.Hub;
 import org.accrete.language.plan.Seal;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class QueryingTest {
   private static final String REACH =
@@ -155,7 +157,7 @@ class QueryingTest {
   void aHandoverWaitsForALongStageToBeSealed() {
     long query = submit(ADA, request(REACH));
     cluster.pass(20_000);
-    show(Progress.Phase.SEALING, Strain.NONE, List.of());
+    show(Progress.Phase.SEALING, Strain.NONE, 0, List.of());
     cluster.kill(3);
     cluster.start(LeaderFixture.NODES.get(3));
     cluster.pass(90_000);
@@ -244,12 +246,13 @@ class QueryingTest {
     assertEquals(QueryState.QUEUED, cluster.status(adas.get(8)).state());
   }
 
-  @Test
-  void recursionsThatProveHeavyMakeRoomAndWaitTheirTurn() {
+  @ParameterizedTest
+  @CsvSource({"1000000000, 0", "0, 1000000000"})
+  void recursionsThatProveHeavyMakeRoomAndWaitTheirTurn(long joined, long effort) {
     finish(submit(ADA, request(REACH)));
     List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
     assertEquals(10, cluster.state().count(Stage.class));
-    show(Progress.Phase.RUNNING, new Strain(1 << 30, 1 << 28, 0), List.of());
+    show(Progress.Phase.RUNNING, new Strain(joined, joined / 4, 0), effort, List.of());
     assertEquals(8, cluster.state().count(Stage.class));
     assertEquals(QueryState.QUEUED, cluster.status(queries.getLast()).state());
     queries.forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
@@ -389,7 +392,11 @@ class QueryingTest {
   }
 
   private void showHub(long rows, long allWork) {
-    show(Progress.Phase.RUNNING, new Strain(allWork, rows, 0), List.of(new Hub("size", List.of(0), 42, rows, 0)));
+    show(
+        Progress.Phase.RUNNING,
+        new Strain(allWork, rows, 0),
+        allWork,
+        List.of(new Hub("size", List.of(0), 42, rows, 0)));
   }
 
   private void loseIndexAndInput(long query) {
@@ -400,21 +407,11 @@ class QueryingTest {
     assertTrue(cluster.status(query).reason().contains("edge in data set sky"));
   }
 
-  private void show(Progress.Phase phase, Strain strain, List<Hub> hubs) {
+  private void show(Progress.Phase phase, Strain strain, long effort, List<Hub> hubs) {
     cluster.progress =
         Optional.of(
             new Progress(
-                0,
-                phase,
-                false,
-                0,
-                0,
-                0,
-                List.of(),
-                List.of(),
-                List.of(),
-                strain,
-                hubs));
+                0, phase, false, 0, effort, 0, 0, List.of(), List.of(), List.of(), strain, hubs));
     cluster.pass(50);
   }
 

@@ -16,7 +16,6 @@ import org.accrete.control.state.Edits;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.Moment;
-import org.accrete.control.state.Seats;
 import org.junit.jupiter.api.Test;
 
 class ReignTest {
@@ -52,8 +51,6 @@ class ReignTest {
     cluster.pass(61_000);
     assertEquals(3, cluster.owners());
   }
-
-  
 
   @Test
   void aNewLeaderALossAndARestartEachStartOneEpoch() {

@@ -9,6 +9,7 @@ import org.accrete.language.plan.Hub;
  * have since been lost, as far as this leader heard of it.
  *
  * @param redoing whether facts that a rewind made pending are still to be fired again
+ * @param effort rows that passed through any step, joined or not, as the workers budget them
  * @param joinedByPipeline rows that each pipeline's probes produced
  * @param rowsByStore facts that each store holds
  * @param hubs the keys with most work that are not sliced, the heaviest first
@@ -17,7 +18,7 @@ public record Progress(
     long epoch,
     Phase phase,
     boolean redoing,
-    long pending,
+    long pending, long effort,
     long bytesSent,
     long memoryBytes,
     List<Long> joinedByPipeline,

@@ -49,7 +49,7 @@ final class Chronicle {
         epoch,
         phase,
         phase == Progress.Phase.RECOVERING || load.redoing(),
-        load.pending(),
+        load.pending(), load.effort(),
         total.bytesSent(),
         load.memoryBytes(),
         total.joinedByPipeline(),
