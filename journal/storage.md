@@ -54,8 +54,7 @@ about three parts for each of its threads at once, so we left that alone.
 
 While loading 32 million edges of text into four nodes, the disk, network and storage threads took 38% of one node's
 2.0 CPU seconds. The client took 10 to 30 CPU seconds, so it sets the pace. Checking a cached part at its first opening costs
-0.1 seconds a GiB. That reads every column, which a wide table larger than memory pays for once at the disk's speed; a
-checksum for each column would avoid it.
+0.1 seconds a GiB. Columns that the stage does not read are [left out](hubs.md#wide-rows).
 
 An owner writes 8 MiB at a time and a follower 256 KiB. On Linux 7.3 with ext4 only the first gives huge pages in the
 mapping: 30 million random reads of 512 MiB took 0.46 to 0.53 seconds against 0.75 to 1.2, but the write took 0.7 to 1.7

@@ -2,6 +2,7 @@ package org.accrete.storage;
 
 import org.accrete.engine.port.Checkpoints;
 import org.accrete.storage.files.Writeback;
+import org.accrete.base.table.Unread;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -102,12 +103,12 @@ public final class Storage implements Parts {
   }
 
   @Override
-  public Optional<MemorySegment> open(Part part) {
-    Optional<MemorySegment> mapping = local.mapping(part);
+  public Optional<MemorySegment> open(Part part, Unread unread) {
+Optional<MemorySegment> mapping = local.mapping(part, unread);
     if (mapping.isEmpty() && queuedDemands.add(part)) {
       world.post(() -> {
         queuedDemands.remove(part);
-        agent.demand(part);
+        agent.demand(part, unread);
       });
     }
     return mapping;

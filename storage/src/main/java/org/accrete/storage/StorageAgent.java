@@ -1,6 +1,7 @@
 package org.accrete.storage;
 
 import org.accrete.storage.files.Writeback;
+import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import java.util.Set;
@@ -121,8 +122,8 @@ final class StorageAgent implements Agent {
     }
   }
 
-  void demand(Part part) {
-    intake.wish(part, Download.Urgency.DEMANDED);
+  void demand(Part part, Unread unread) {
+intake.demand(part, unread);
   }
 
   void publish(Part part, MemorySegment bytes, CompletableFuture<Durable> outcome) {

@@ -1,5 +1,16 @@
 package org.accrete.storage;
 
+import java.lang.foreign.MemorySegment;
+import org.accrete.base.memory.NativeMemory;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.table.TableWriter;
+import org.accrete.base.table.TableImage;
+import org.accrete.base.table.Unread;
+import java.lang.foreign.ValueLayout;
+import java.util.Collections;
+import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -68,7 +79,7 @@ class RepairTest {
     cluster.node(0).kill();
     cluster.place(2, 1);
     cluster.runUntil(() -> cluster.node(2).storage.holdings().unavailable().contains(part));
-    assertEquals(Optional.empty(), cluster.node(2).storage.open(part));
+    assertEquals(Optional.empty(), cluster.node(2).storage.open(part, Unread.NONE));
     assertEquals(Set.of(), cluster.node(1).storage.holdings().whole());
     assertEquals(Set.of(part.table()), cluster.node(1).storage.holdings().lacking());
 
@@ -121,7 +132,26 @@ class RepairTest {
   }
 
   @Test
-  void aSilentHolderDoesNotMakeAPartUnavailable() {
+  void damageInAColumnIsMendedBeforeItsFirstReaderGetsIt() throws IOException {
+    damageTheMiddleOfThreeColumns();
+    open(1, new Unread(Set.of(1)));
+    assertEquals(List.of(0), cluster.holders(part));
+
+    open(1, new Unread(Set.of(0, 2)));
+    assertEquals(List.of(0, 1), cluster.holders(part));
+    assertOpens(1);
+  }
+
+  @Test
+  void damageInAColumnThatNobodyReadsIsMendedToo() throws IOException {
+    damageTheMiddleOfThreeColumns();
+    open(1, new Unread(Set.of(1)));
+    cluster.runFor(700);
+
+    assertEquals(List.of(0, 1), cluster.holders(part));
+  }
+
+  @Test void aSilentHolderDoesNotMakeAPartUnavailable() {
     cluster.place(2, 3);
     cluster.node(0).kill();
     cluster.node(1).kill();
@@ -204,11 +234,25 @@ class RepairTest {
         CompletionException.class, () -> cluster.await(cluster.node(2).storage.read(part)));
   }
 
+  private void damageTheMiddleOfThreeColumns() throws IOException {
+    long[][] columns = new long[3][];
+    Arrays.setAll(columns, _ -> cluster.random.longs(200).toArray());
+    RowBlock rows = new RowBlock(Collections.nCopies(3, Type.NUMBER), columns, 200, new Symbols());
+    try (TableImage image = TableWriter.segment(rows, new NativeMemory())) {
+      part = cluster.commit(cluster.invent(image.bytes().toArray(ValueLayout.JAVA_BYTE)));
+    }
+    cluster.node(1).disk.corrupt(part);
+  }
+
   private void assertOpens(int node) {
+    assertEquals(-1, open(node, Unread.NONE).mismatch(cluster.bytes(part)));
+  }
+
+  private MemorySegment open(int node, Unread unread) {
     Storage storage = cluster.node(node).storage;
-    while (storage.open(part).isEmpty()) {
+    for (int second = 0; second < 300 && storage.open(part, unread).isEmpty(); second++) {
       cluster.runFor(1);
     }
-    assertEquals(-1, storage.open(part).orElseThrow().mismatch(cluster.bytes(part)));
+    return storage.open(part, unread).orElseThrow();
   }
 }

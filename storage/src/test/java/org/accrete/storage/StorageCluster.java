@@ -103,7 +103,11 @@ final class StorageCluster {
   Part invent(int bytes) {
     byte[] content = new byte[bytes];
     random.nextBytes(content);
-    Part part = new Part(nextTable++, 0, 0, 1, bytes, Checksums.of(MemorySegment.ofArray(content)));
+    return invent(content);
+  }
+
+  Part invent(byte[] content) {
+    Part part = new Part(nextTable++, 0, 0, 1, content.length, Checksums.of(MemorySegment.ofArray(content)));
     contents.put(part, content);
     open.add(part.table());
     announce();
@@ -119,7 +123,10 @@ final class StorageCluster {
   }
 
   Part commit(int bytes) {
-    Part part = invent(bytes);
+    return commit(invent(bytes));
+  }
+
+  Part commit(Part part) {
     await(publish(0, part));
     committed.put(part.table(), List.of(part));
     open.remove(part.table());

@@ -12,6 +12,8 @@ import org.accrete.base.memory.Native;
  * @param stride bytes from one value to the next
  */
 record Field(long offset, int stride, int count, long base, int width) {
+  static final Field EMPTY = new Field(0, 0, 0, 0, 0);
+
   /** A field in memory. Files end in a spare word, so that whole words can be read. */
   static final class Placed {
     private final long address;

@@ -50,9 +50,14 @@ final class Layout {
             rows, groups, bucketBits, types, key, List.of(columns), buckets, starts, symbolStarts);
   }
 
-  /** The file's size, with its spare word. */
+  /** The columns that each lie by themselves: all of them if there is no key, or else none. */
+  List<Field> stripes() {
+    return header.key().isEmpty() ? header.columns() : List.of();
+  }
+
+  /** The file's size. The number of stripes is its spare word. */
   long bytes() {
-    return size + Long.BYTES;
+    return size + Stripe.listBytes(stripes().size());
   }
 
   /** Appends {@code count} records to the file, and returns their fields. */

@@ -35,7 +35,7 @@ public final class TableFile {
   @SuppressWarnings("unused")
   private long touched;
 
-  private TableFile(MemorySegment file, Symbols symbols) {
+  private TableFile(MemorySegment file, Unread unread, Symbols symbols) {
     this.file = file;
     this.symbols = symbols;
     header = Header.read(file);
@@ -44,7 +44,8 @@ public final class TableFile {
     isKey = new boolean[arity];
     isSymbol = new boolean[arity];
     for (int column = 0; column < arity; column++) {
-      columns[column] = new Field.Placed(header.columns().get(column), file.address());
+      Field field = unread.has(column) ? Field.EMPTY : header.columns().get(column);
+      columns[column] = new Field.Placed(field, file.address());
       isKey[column] = header.key().contains(column);
       isSymbol[column] = header.types().get(column) == Type.SYMBOL;
     }
@@ -57,10 +58,15 @@ public final class TableFile {
 
   /** Opens native memory whose checksum has been verified. Symbols are read into the dictionary. */
   public static TableFile open(MemorySegment file, Symbols symbols) {
+    return open(file, Unread.NONE, symbols);
+  }
+
+  /** The unread columns need not have been verified, and reading one throws. */
+  public static TableFile open(MemorySegment file, Unread unread, Symbols symbols) {
     if (!file.isNative()) {
       throw new IllegalArgumentException("a table file must be in native memory");
     }
-    return new TableFile(file, symbols);
+    return new TableFile(file, unread, symbols);
   }
 
   public int rows() {

@@ -130,6 +130,7 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
     writeGroups(layout.header, file.address());
     writePayloads(payloadRows, layout.header, file.address());
     symbolPlaces.write(layout.header.symbolStarts(), file);
+    Stripe.list(layout.stripes(), file);
     return new TableImage(file, survey.result(), memory);
   }
 

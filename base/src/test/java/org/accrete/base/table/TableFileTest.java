@@ -1,8 +1,11 @@
 package org.accrete.base.table;
 
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -36,6 +39,46 @@ class TableFileTest {
         assertEquals(rowsOf(block), rowsOf(file.read(0, file.rows())), "seed " + seed);
         assertEquals(Digest.of(block), image.statistics().digest());
       }
+    }
+  }
+
+  @Test
+  void damageThatACheckOverlooksIsInAnUnreadColumn() {
+    int overlooked = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      RowBlock block = randomBlock(random);
+      if (block.types().isEmpty()) {
+        continue;
+      }
+      int spared = random.nextInt(block.types().size());
+      Unread unread = new Unread(Set.of(spared));
+      try (TableImage image = TableWriter.segment(block, memory)) {
+        MemorySegment bytes = image.bytes();
+        int name = image.part(0, 0, 0).checksum();
+        assertEquals(name, Checksums.of(bytes, unread), "seed " + seed);
+        List<Stripe> stripes = Stripe.listedIn(bytes);
+        for (int flip = 0; flip < 200; flip++) {
+          // Half of the flips are aimed at the list of stripes.
+          long at = bytes.byteSize() - 1 - random.nextLong(flip % 2 == 0 ? 100 : bytes.byteSize());
+          byte sound = bytes.get(JAVA_BYTE, at);
+          bytes.set(JAVA_BYTE, at, (byte) (sound ^ 1 << random.nextInt(8)));
+          boolean inSpared = stripes.get(spared).start() <= at && at < stripes.get(spared).end();
+          assertEquals(inSpared, Checksums.of(bytes, unread) == name, "seed " + seed);
+          overlooked += inSpared ? 1 : 0;
+          bytes.set(JAVA_BYTE, at, sound);
+        }
+      }
+    }
+    assertTrue(overlooked > 0);
+  }
+
+  @Test
+  void anUncheckedColumnCannotBeRead() {
+    RowBlock row = new RowBlock(List.of(Type.NUMBER), new long[][] {{7}}, 1, symbols);
+    try (TableImage image = TableWriter.segment(row, memory)) {
+      TableFile file = TableFile.open(image.bytes(), new Unread(Set.of(0)), symbols);
+      assertThrows(IndexOutOfBoundsException.class, () -> file.read(0, 1));
     }
   }
 

@@ -1,5 +1,10 @@
 package org.accrete.engine.pipeline;
 
+import org.accrete.base.table.Unread;
+import org.accrete.language.plan.Table;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -32,6 +37,8 @@ public final class Blueprint {
   private final Map<Integer, Segment> afterSidings = new LinkedHashMap<>();
   private final List<Origin> origins = new ArrayList<>();
 
+  private final Map<Long, Unread> unread = new HashMap<>();
+
   public Blueprint(StagePlan plan) {
     this.plan = plan;
     for (Store store : plan.stores()) {
@@ -48,6 +55,9 @@ public final class Blueprint {
     }
     onward.forEach(this::addParkedRows);
     afterSidings.forEach(this::addParkedRows);
+    plan.inputs().stream()
+        .filter(table -> table.key().isEmpty() && !probes(table.id()))
+        .forEach(table -> unread.put(table.id(), findUnread(table)));
   }
 
   private void addParkedRows(int channel, Segment segment) {
@@ -107,6 +117,22 @@ public final class Blueprint {
               case Step.Exists exists -> exists.table() == table;
               default -> false;
             });
+  }
+
+  /** The columns that the stage leaves alone. For a table that is not its input, none. */
+  public Unread unread(long table) {
+    return unread.getOrDefault(table, Unread.NONE);
+  }
+
+  private Unread findUnread(Table table) {
+    Set<Integer> columns = new HashSet<>();
+    IntStream.range(0, table.types().size()).forEach(columns::add);
+    plan.pipelines().stream()
+        .flatMap(pipeline -> pipeline.source().underlying().stream())
+        .filter(source -> source instanceof Source.Scan scan && scan.table() == table.id())
+        .flatMap(source -> source.bindings().stream())
+        .forEach(binding -> columns.remove(binding.column()));
+    return new Unread(columns);
   }
 
   /** Whether the order in which facts fire decides how many of them there are. */

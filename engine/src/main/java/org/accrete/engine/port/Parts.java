@@ -1,5 +1,6 @@
 package org.accrete.engine.port;
 
+import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -9,9 +10,9 @@ import org.accrete.base.table.Part;
 public interface Parts {
   /**
    * Returns the part as native memory that stays valid while it is reachable. Returns nothing until
-   * this node has a verified copy; asking is enough to make it fetch one, so ask again.
+   * this node has a verified copy; asking is enough to make it fetch one, so ask again. The unread columns may not have been verified.
    */
-  Optional<MemorySegment> open(Part part);
+  Optional<MemorySegment> open(Part part, Unread unread);
 
   /** A number that changes if this node's file is written to, replaced or deleted. */
   long revision(Part part);

@@ -1,5 +1,6 @@
 package org.accrete.engine.sealing;
 
+import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
@@ -49,7 +50,7 @@ public record Publisher(Parts parts, Executor compute, int fewRows, BooleanSuppl
       return Optional.of(NOTHING);
     }
     Durable before = written.parts().getFirst();
-    Optional<MemorySegment> bytes = parts.open(before.part());
+    Optional<MemorySegment> bytes = parts.open(before.part(), Unread.NONE);
     return bytes.map(file ->
         parts
             .publish(before.part(), file)

@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import org.accrete.base.table.Unread;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -118,9 +119,10 @@ final class Holding implements AutoCloseable {
       List<TableFile> files = new ArrayList<>();
       for (Part part : table.getValue()) {
         if (part.partition() == number) {
-          Optional<OpenPart> open = OpenPart.open(around.parts(), part);
+          Unread unread = assignment.blueprint.unread(part.table());
+Optional<OpenPart> open = OpenPart.open(around.parts(), part, unread);
           open.ifPresent(
-              each.andThen(file -> files.add(TableFile.open(file.bytes, assignment.symbols))));
+              each.andThen(file -> files.add(TableFile.open(file.bytes, unread, assignment.symbols))));
           whole &= open.isPresent();
         }
       }

@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import org.accrete.base.table.Checksums;
@@ -14,6 +15,7 @@ final class OpenPart {
   final MemorySegment bytes;
   private final Parts parts;
   private final Part part;
+  private final Unread unread;
   private long revision;
 
   /** The message is for the analyst. */
@@ -28,16 +30,17 @@ final class OpenPart {
     }
   }
 
-  private OpenPart(Parts parts, Part part, MemorySegment bytes, long revision) {
+  private OpenPart(Parts parts, Part part, Unread unread, MemorySegment bytes, long revision) {
+this.unread = unread;
     this.parts = parts;
     this.part = part;
     this.bytes = bytes;
     this.revision = revision;
   }
 
-  static Optional<OpenPart> open(Parts parts, Part part) {
+  static Optional<OpenPart> open(Parts parts, Part part, Unread unread) {
     long revision = parts.revision(part);
-    return parts.open(part).map(bytes -> new OpenPart(parts, part, bytes, revision));
+    return parts.open(part, unread).map(bytes -> new OpenPart(parts, part, unread, bytes, revision));
   }
 
   long table() {
@@ -47,7 +50,7 @@ final class OpenPart {
   /** Cheap, unless the file has changed. */
   void requireIntact() {
     long latest = parts.revision(part);
-    if (latest != revision && Checksums.of(bytes) != part.checksum()) {
+    if (latest != revision && Checksums.of(bytes, unread) != part.checksum()) {
       throw new Overwritten(part);
     }
     revision = latest;

@@ -1,5 +1,6 @@
 package org.accrete.storage.download;
 
+import org.accrete.base.table.Unread;
 import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
@@ -54,8 +55,14 @@ public final class Intake {
     this.downloads = downloads;
   }
 
-  public void wish(Part part, Urgency urgency) {
-    renew(part, urgency);
+  /** Has the part mapped, for a reader of all but those columns. */
+  public void demand(Part part, Unread unread) {
+    Wish wish = renew(part, Urgency.DEMANDED);
+    wish.unread = wish.unread == null ? unread : wish.unread.and(unread);
+  }
+
+  void repair(Part part) {
+    renew(part, Urgency.REPAIR);
   }
 
   public void offered(NodeId from, Part part, MemorySegment payload) {
@@ -79,7 +86,7 @@ public final class Intake {
   public void install(Part part) {
     local.install(part);
     if (view.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
-      local.map(part);
+      local.map(part, Unread.NONE);
     }
   }
 
@@ -118,6 +125,10 @@ public final class Intake {
     final boolean needsFsync;
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Urgency urgency = Urgency.REPAIR;
+    
+    /** What none of its readers touches, if it has any. */
+    @Nullable Unread unread;
+
     @Nullable Download download;
     @Nullable String fault;
     long faultNanos;
@@ -134,7 +145,7 @@ public final class Intake {
       if (local.isSound(part)) {
         offerers.forEach(node -> world.send(node, new Message.Stored(part)));
         offerers.clear();
-        if (urgency != Urgency.DEMANDED || local.mapping(part).isPresent()) {
+        if (unread == null || local.mapping(part, unread).isPresent()) {
           return true;
         }
       }
@@ -159,8 +170,8 @@ public final class Intake {
           lapsed = false;
           download = downloads.start(part, urgency, this);
         }
-      } else if (urgency == Urgency.DEMANDED) {
-        local.map(part);
+      } else if (unread != null) {
+local.map(part, unread);
       } else if (!local.isSound(part)) {
         local.verify(part);
       }

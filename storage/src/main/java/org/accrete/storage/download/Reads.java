@@ -1,5 +1,6 @@
 package org.accrete.storage.download;
 
+import org.accrete.base.table.Unread;
 import static java.util.Objects.requireNonNull;
 import static org.accrete.storage.message.Surroundings.SECOND;
 
@@ -65,8 +66,8 @@ public final class Reads {
                   + "; try again when one of its holders is back");
         }
       } else if (local.has(part)) {
-        local.map(part);
-        local.mapping(part).ifPresent(bytes -> outcome.complete(new Borrowed(bytes, () -> {})));
+        local.map(part, Unread.NONE);
+        local.mapping(part, Unread.NONE).ifPresent(bytes -> outcome.complete(new Borrowed(bytes, () -> {})));
       } else {
         download = downloads.start(part, Download.Urgency.DEMANDED, this);
       }

@@ -58,7 +58,7 @@ public final class Repair {
         if (underWay == MAX_UNDER_WAY || stuck == MAX_STUCK) {
           return;
         }
-        intake.wish(part, Download.Urgency.REPAIR);
+        intake.repair(part);
         if (intake.isStuck(part)) {
           stuck++;
         } else {

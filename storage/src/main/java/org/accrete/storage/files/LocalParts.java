@@ -1,5 +1,6 @@
 package org.accrete.storage.files;
 
+import org.accrete.base.table.Unread;
 import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
@@ -21,7 +22,7 @@ import org.accrete.storage.message.Surroundings;
  *
  * <p>Invariant: a part is {@linkplain #isSound sound} only if this process has both seen its bytes
  * match its name and fsynced it (but see {@link ManifestView#needsFsync}), and is handed to the
- * engine only through a mapping that matched too. At most one errand changes or checks a file at a
+ * engine only through a mapping that matched too, in all the columns that it will read. At most one errand changes or checks a file at a
  * time.
  */
 public final class LocalParts {
@@ -40,7 +41,7 @@ public final class LocalParts {
   }
 
   /** Bytes that matched their name while the file was at this revision. */
-  private record Mapping(MemorySegment bytes, long revision) {}
+  private record Mapping(MemorySegment bytes, Unread unchecked, long revision) {}
 
   private static final class Copy {
     State state;
@@ -72,13 +73,13 @@ public final class LocalParts {
   }
 
   /** Safe for any thread. A file that has been written to since its check needs another. */
-  public Optional<MemorySegment> mapping(Part part) {
+  public Optional<MemorySegment> mapping(Part part, Unread unread) {
     Mapping mapping = mappings.get(part);
     if (mapping != null && mapping.revision() != files.revision(part)) {
       mappings.remove(part, mapping);
       return Optional.empty();
     }
-    return Optional.ofNullable(mapping).map(Mapping::bytes);
+    return Optional.ofNullable(mapping).filter(each -> unread.hasAll(each.unchecked())).map(Mapping::bytes);
   }
 
   public boolean isSound(Part part) {
@@ -147,16 +148,24 @@ public final class LocalParts {
         });
   }
 
-  /** Like {@link #verify}, and leaves a {@link #mapping}. */
-  public void map(Part part) {
-    if (!mappings.containsKey(part)) {
-      check(
-          part,
-          () -> {
-            long revision = files.revision(part);
-            return Optional.of(new Mapping(files.mapVerified(part), revision));
-          });
+  /** Like {@link #verify}, and leaves a {@link #mapping}. The unread columns of a sound file are left to the patrol, or to their first reader. */
+  public void map(Part part, Unread unread) {
+    Mapping before = mappings.get(part);
+    if (before != null && unread.hasAll(before.unchecked())) {
+      return;
     }
+    Unread spared = isSound(part) ? unread : Unread.NONE;
+    check(
+        part,
+        () -> {
+          long revision = files.revision(part);
+          Mapping mapping =
+              before != null && before.revision() == revision
+                  ? new Mapping(before.bytes(), spared.and(before.unchecked()), revision)
+                  : new Mapping(files.map(part), spared, revision);
+          PartFiles.verifyMapped(part, mapping.bytes(), mapping.unchecked());
+          return Optional.of(mapping);
+        });
   }
 
   private boolean check(Part part, Surroundings.Errand<Optional<Mapping>> errand) {

@@ -1,5 +1,6 @@
 package org.accrete.storage.files;
 
+import org.accrete.base.table.Unread;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HexFormat;
@@ -100,11 +101,13 @@ public final class PartFiles {
     expect(part, part.bytes(), (int) checksum.getValue());
   }
 
-  /** Checking through the mapping also takes the page faults that a worker would have taken. */
-  MemorySegment mapVerified(Part part) throws IOException {
-    MemorySegment bytes = disk.map(name(part));
-    expect(part, bytes.byteSize(), Checksums.of(bytes));
-    return bytes;
+  MemorySegment map(Part part) throws IOException {
+    return disk.map(name(part));
+  }
+
+  /** Checking through a mapping also takes the page faults that a worker would have taken. */
+  static void verifyMapped(Part part, MemorySegment bytes, Unread unread) throws Damaged {
+    expect(part, bytes.byteSize(), Checksums.of(bytes, unread));
   }
 
   private static void expect(Part part, long bytes, int checksum) throws Damaged {
