@@ -45,7 +45,7 @@ record Core(
                 folder.root().toString(),
                 settings.partitions(),
                 settings.memoryBytes(),
-                Tuning.DEFAULT.withSlack(settings.slack())),
+                Tuning.DEFAULT.forCluster(settings.expectedNodes(), settings.slack())),
             threads,
             InstantSource.system(),
             network,

@@ -7,6 +7,7 @@ import java.util.TreeMap;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
+import org.accrete.control.port.Timings;
 import org.accrete.control.state.Identity;
 import org.jspecify.annotations.Nullable;
 
@@ -17,7 +18,7 @@ import org.jspecify.annotations.Nullable;
 final class Applicants {
   private static final long FORGIVEN_AFTER_MILLIS = 120_000;
   private static final long LONGEST_WAIT_MILLIS = 30_000;
-  private static final long ANSWER_LASTS_MILLIS = 1_000;
+  private static final long ANSWER_LASTS_AT_LEAST_MILLIS = 1_000;
 
   /** A dispute will most likely start again, so it counts as this many evictions. */
   private static final int STRIKES_FOR_DISPUTE = 4;
@@ -31,12 +32,15 @@ final class Applicants {
   }
 
   private final Post post;
+  private final long answerLastsMillis;
   private final Map<NodeId, Identity> knocking = new TreeMap<>();
   private final Map<NodeId, Applicant> answered = new TreeMap<>();
   private final Map<NodeId, Eviction> evictions = new TreeMap<>();
 
-  Applicants(Post post) {
+  Applicants(Post post, Timings timings) {
     this.post = post;
+    this.answerLastsMillis =
+        Math.max(ANSWER_LASTS_AT_LEAST_MILLIS, 2 * timings.helloNanos() / 1_000_000);
   }
 
   void knock(Identity identity) {
@@ -80,7 +84,7 @@ final class Applicants {
 
   /** Lets in those that are ready. */
   List<Identity> open(long nowMillis) {
-    answered.values().removeIf(node -> nowMillis - node.answeredAtMillis > ANSWER_LASTS_MILLIS);
+    answered.values().removeIf(node -> nowMillis - node.answeredAtMillis > answerLastsMillis);
     List<Identity> ready =
         answered.values().stream()
             .map(Applicant::identity)

@@ -1,9 +1,12 @@
 package org.accrete.control.membership;
 
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.base.world.NodeId;
@@ -22,10 +25,18 @@ import org.accrete.control.tree.WakingClock;
  * <p>It never takes another node's word: a suspicion only makes the leader probe for itself, both
  * the accused and the accuser. A member is lost if the leader's connection to it is refused, if it
  * stays silent to the leader too, or if it answers the leader but not its peers.
+ *
+ * <p>It takes up only as many suspicions as its {@link Allowance} has room for. The others are
+ * repeated for as long as they are true, and nobody is lost without having been probed.
  */
 final class Detector {
   /** How long to wait after a refusal for the rest of the host, so that it costs one epoch. */
   private static final long GATHERING_NANOS = 25_000_000;
+
+  private static final int MOST_PARTIES = 32;
+
+  /** Room for a large host and the children of a relay on it. */
+  private static final int MOST_BYSTANDERS = 64;
 
   /**
    * A member to evict.
@@ -43,6 +54,7 @@ final class Detector {
     long silentSince;
     long refusedAt = Long.MAX_VALUE;
     boolean accused;
+    boolean replaced;
 
     Suspect(long now) {
       probedSince = now;
@@ -58,6 +70,10 @@ final class Detector {
   private final Map<NodeId, Patience> patienceWith = new TreeMap<>();
   private final Disputes disputes;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
+  private final Map<NodeId, Long> heardAt = new HashMap<>();
+  private final NavigableSet<NodeId> unasked = new TreeSet<>();
+  private final Allowance parties;
+  private final Allowance bystanders;
   private long probeAt;
 
   Detector(Supplier<Roster> roster, Timings timings, Scheduler scheduler, Post post) {
@@ -67,43 +83,69 @@ final class Detector {
     this.post = post;
     this.patience = new Patience(timings);
     this.disputes = new Disputes(timings);
+    this.parties = new Allowance(MOST_PARTIES, timings.suspicionNanos());
+    this.bystanders = new Allowance(MOST_BYSTANDERS, timings.suspicionNanos());
   }
 
   void suspicion(NodeId accuser, Message.Suspicion suspicion) {
     NodeId peer = suspicion.peer();
     if (roster.get().isLive(accuser) && roster.get().isLive(peer)) {
-      probe(accuser);
-      accuse(peer, Math.min(suspicion.forNanos(), timings.suspicionNanos()));
+      if (parties.take(clock.nanos(), withoutLeader(accuser, peer))) {
+        suspect(accuser);
+        accuse(peer, Math.min(suspicion.forNanos(), timings.suspicionNanos()));
+      }
       if (suspicion.symptom() == Message.Symptom.SILENT) {
         disputes.note(accuser, peer, suspicion.forNanos(), clock.nanos());
       }
     }
   }
 
-  /**
-   * Probes a member that has been silent for a while, its children, whom nobody else is watching
-   * now, and the rest of its host. Those are taken to have fallen silent with it.
-   */
-  void accuse(NodeId node, long silentNanos) {
-    suspect(node)
-        .filter(suspect -> !suspect.accused)
-        .ifPresent(suspect -> {
-          suspect.accused = true;
-          suspect.silentSince = Math.min(suspect.silentSince, clock.nanos() - silentNanos);
-          hostmates(node)
-              .flatMap(mate -> suspect(mate).stream())
-              .forEach(mate -> mate.silentSince = Math.min(mate.silentSince, suspect.silentSince));
-          new Tree(roster.get(), timings.fanOut()).children(node).forEach(this::probe);
-        });
+  private NodeId[] withoutLeader(NodeId... nodes) {
+    return Stream.of(nodes).filter(node -> !isLeader(node)).toArray(NodeId[]::new);
   }
 
-  /** Asks a member to show that it is alive. It is lost if it never does. */
-  void probe(NodeId node) {
-    suspect(node);
+  /**
+   * Probes a member that has been silent for a while, and its children, whom nobody else is
+   * watching now. If nothing has been heard of its host meanwhile, the rest of that is probed too,
+   * and taken to have fallen silent with it. Only this accusation's silence is passed on: on a slow
+   * host someone is always late, and what each had inherited would age for ever.
+   */
+  void accuse(NodeId node, long silentNanos) {
+    Suspect suspect = suspect(node).filter(found -> !found.accused).orElse(null);
+    if (suspect == null) {
+      return;
+    }
+    suspect.accused = true;
+    long since = clock.nanos() - silentNanos;
+    suspect.silentSince = Math.min(suspect.silentSince, since);
+    if (hostmates(node).noneMatch(mate -> wasHeardAfter(mate, since))) {
+      hostmates(node)
+          .flatMap(mate -> bystander(mate).stream())
+          .forEach(mate -> mate.silentSince = Math.min(mate.silentSince, since));
+    }
+    new Tree(roster.get(), timings.fanOut()).children(node).forEach(this::bystander);
+  }
+
+  /** Asks every member, in turn, to show that it is alive. Those that never do are lost. */
+  void probeAll() {
+    unasked.addAll(roster.get().liveIds());
+    askNext();
+  }
+
+  private void askNext() {
+    while (!unasked.isEmpty() && bystanders.take(clock.nanos(), unasked.first())) {
+      suspect(unasked.removeFirst());
+    }
+  }
+
+  private Optional<Suspect> bystander(NodeId node) {
+    return suspects.containsKey(node) || bystanders.take(clock.nanos(), node)
+        ? suspect(node)
+        : Optional.empty();
   }
 
   private Optional<Suspect> suspect(NodeId node) {
-    if (!roster.get().isLive(node) || node.equals(roster.get().epoch().leader())) {
+    if (!roster.get().isLive(node) || isLeader(node)) {
       return Optional.empty();
     }
     if (!suspects.containsKey(node)) {
@@ -119,8 +161,10 @@ final class Detector {
   }
 
   void heard(NodeId node) {
+    heardAt.put(node, clock.nanos());
     Suspect suspect = suspects.remove(node);
     if (suspect != null) {
+
       long waited = clock.nanos() - suspect.probedSince;
       patience.observe(waited, clock.nanos());
       if (waited > timings.suspicionNanos()) {
@@ -139,8 +183,13 @@ final class Detector {
         .observe(silentNanos, clock.nanos());
   }
 
+  /** Another process answers at the node's address, so there is no use in asking there again. */
+  void replaced(NodeId node) {
+    Optional.ofNullable(suspects.get(node)).ifPresent(suspect -> suspect.replaced = true);
+  }
+
   boolean doubts(NodeId node) {
-    return suspects.containsKey(node);
+    return suspects.containsKey(node) || unasked.contains(node);
   }
 
   /** How long ago the node was last known to be well. */
@@ -151,6 +200,8 @@ final class Detector {
 
   void forget(NodeId node) {
     suspects.remove(node);
+    unasked.remove(node);
+    heardAt.remove(node);
     disputes.forget(node);
   }
 
@@ -159,7 +210,13 @@ final class Detector {
     long now = clock.nanos();
     if (now >= probeAt) {
       probeAt = now + timings.heartbeatNanos();
-      post.send(suspects.keySet(), new Message.Probe());
+      post.send(
+          suspects.entrySet().stream()
+              .filter(s -> !s.getValue().replaced)
+              .map(Map.Entry::getKey)
+              .toList(),
+          new Message.Probe());
+      askNext();
     }
     long limit = patience.nanos(now);
     if (suspects.entrySet().stream()
@@ -202,7 +259,18 @@ final class Detector {
 
   private boolean answersPromptly(NodeId node) {
     Suspect suspect = suspects.get(node);
-    return suspect == null || clock.nanos() - suspect.probedSince < timings.suspicionNanos();
+    long lateAfter = clock.nanos() - timings.suspicionNanos();
+    return isLeader(node)
+        || (wasHeardAfter(node, lateAfter - timings.suspicionNanos())
+            && (suspect == null || suspect.probedSince > lateAfter));
+  }
+
+  private boolean wasHeardAfter(NodeId node, long moment) {
+    return heardAt.getOrDefault(node, Long.MIN_VALUE) > moment;
+  }
+
+  private boolean isLeader(NodeId node) {
+    return node.equals(roster.get().epoch().leader());
   }
 
   private Stream<NodeId> hostmates(NodeId node) {

@@ -33,11 +33,22 @@ final class Disputes {
     this.patience = new Patience(timings);
   }
 
+  /** A silence that began after the last complaint is a new dispute: the two spoke in between. */
   void note(NodeId accuser, NodeId accused, long silentNanos, long now) {
     open.merge(
         new Pair(accuser, accused),
         new Span(now - silentNanos, now, now),
-        (old, _) -> new Span(old.silentSince, old.firstHeard, now));
+        (old, next) -> {
+          if (next.silentSince <= old.lastHeard) {
+            return new Span(old.silentSince, old.firstHeard, now);
+          }
+          ended(old, now);
+          return next;
+        });
+  }
+
+  private void ended(Span span, long now) {
+    patience.observe(span.lastHeard - span.silentSince, now);
   }
 
   void forget(NodeId node) {
@@ -46,11 +57,9 @@ final class Disputes {
 
   /** The member to evict, if some dispute has lasted that long. Never the leader. */
   Optional<Detector.Loss> settle(Roster roster, long now, long least, Predicate<NodeId> answers) {
-    Predicate<Span> ended = span -> now - span.lastHeard > 2 * timings.suspicionNanos();
-    open.values().stream()
-        .filter(ended)
-        .forEach(span -> patience.observe(span.lastHeard - span.silentSince, now));
-    open.values().removeIf(ended);
+    Predicate<Span> over = span -> now - span.lastHeard > 2 * timings.suspicionNanos();
+    open.values().stream().filter(over).forEach(span -> ended(span, now));
+    open.values().removeIf(over);
     long limit = Math.max(least, patience.nanos(now));
     return open.entrySet().stream()
         .filter(dispute -> dispute.getValue().lastHeard - dispute.getValue().firstHeard >= limit)

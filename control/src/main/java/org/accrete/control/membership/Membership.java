@@ -32,9 +32,6 @@ public final class Membership {
   /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
   private static final int SILENCES_TO_MUSTER = 4;
 
-  /** Joining costs a running stage an epoch, so nodes that start together join together. */
-  private static final long MILLIS_BETWEEN_ADMISSIONS = 50;
-
   /** Is told of each fault that may have cost work. */
   public interface Faults {
     void occurred(String cause, long atMillis);
@@ -83,7 +80,7 @@ public final class Membership {
             context.scheduler(),
             context.post(),
             succession.rollLimitNanos());
-    this.applicants = new Applicants(context.post());
+    this.applicants = new Applicants(context.post(), context.timings());
     Epoch last = state.epoch();
     predecessor = last.leader();
     journal.put(new Epoch(last.number(), context.self().id(), last.audit(), last.redundant()));
@@ -102,7 +99,7 @@ public final class Membership {
       rollCall.succeed(predecessor, silentNanos);
     }
     if (restarted) {
-      state.roster().liveIds().forEach(detector::probe);
+      detector.probeAll();
     }
   }
 
@@ -122,6 +119,7 @@ public final class Membership {
       detector.heard(from);
       rollCall.heard(from);
     } else {
+      detector.replaced(from);
       rollCall.heardTooLate();
       applicants.echo(from, incarnation, journal.millis());
     }
@@ -231,7 +229,7 @@ public final class Membership {
     detector.forget(joiner.id());
     rollCall.forget(joiner.id());
     census.forget(joiner.id());
-    admitAtMillis = journal.millis() + MILLIS_BETWEEN_ADMISSIONS;
+    admitAtMillis = journal.millis() + context.timings().admissionNanos() / 1_000_000;
   }
 
   private void evict(Detector.Loss loss) {

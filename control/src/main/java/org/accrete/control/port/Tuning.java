@@ -16,10 +16,8 @@ public record Tuning(
           Routing.DEFAULT,
           Sizing.standard());
 
-  /** The same, but bearing silence for {@code slack} times as long. */
-  public Tuning withSlack(int slack) {
-    Timings slower =
-        new Timings(timings.heartbeatNanos(), timings.silenceNanos() * slack, timings.fanOut());
-    return new Tuning(slower, planner, storage, routing, sizing);
+  /** The same, with the timings of {@link Timings#forCluster}. */
+  public Tuning forCluster(int nodes, int slack) {
+    return new Tuning(timings.forCluster(nodes, slack), planner, storage, routing, sizing);
   }
 }

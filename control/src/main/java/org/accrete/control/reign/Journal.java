@@ -37,6 +37,7 @@ import org.jspecify.annotations.Nullable;
 public final class Journal {
   private static final long COMMIT_PATIENCE_NANOS = 20_000_000_000L;
   private static final long READ_PATIENCE_NANOS = 20_000_000;
+  private static final long SLOW_COMMIT_MILLIS = 2_000;
 
   /** One trip to a quorum, which settles the first so many of the waiting actions. */
   private record Round(boolean commits, long began, Edits shared, int actions) {}
@@ -196,6 +197,14 @@ public final class Journal {
     if (!completed || !committedState.isAt(version, author)) {
       failed = true;
       return;
+    }
+    long tookMillis = (clock.nanos() - finished.began) / 1_000_000;
+    if (tookMillis >= SLOW_COMMIT_MILLIS) {
+      log.accept(
+          "a commit took "
+              + tookMillis
+              + " ms, and held up every decision; look at the coordinators' disks, this one's"
+              + " first");
     }
     if (!finished.shared.isEmpty()) {
       publisher.accept(new Message.Update(published, version, finished.shared));

@@ -20,7 +20,7 @@ import org.accrete.control.port.Timings;
  *
  * <p>It may lose any message, because each is repeated for as long as it matters. A dead relay
  * holds nothing up for long: its own parent accuses it by a way that does not lead through it, and
- * its children, out of touch, send directly until they have a new one.
+ * its children, out of touch, go round it until they have a new one.
  */
 public final class Courier implements Network {
   /**

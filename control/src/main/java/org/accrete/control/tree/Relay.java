@@ -42,11 +42,13 @@ public final class Relay {
   private final Map<NodeId, Child> children = new LinkedHashMap<>();
   private Optional<NodeId> parent = Optional.empty();
   private List<NodeId> wayUp = List.of();
+  private List<NodeId> detour = List.of();
   private Uplink uplink = new Uplink();
   private long audit;
   private OptionalLong pingedAt = OptionalLong.empty();
   private long beatAt = Long.MIN_VALUE;
   private long reportAt = Long.MIN_VALUE;
+  private long helloTurn = Long.MIN_VALUE;
 
   /** Makes a relay that tells {@code reported} of each new report from its subtree. */
   public Relay(
@@ -75,9 +77,9 @@ public final class Relay {
     return pingedAt;
   }
 
-  /** The nodes between this one and the leader, or none if its parent cannot be relied on. */
+  /** The nodes between this one and the leader, avoiding a parent that cannot be relied on. */
   public List<NodeId> wayUp() {
-    return outOfTouch(clock.nanos()) ? List.of() : wayUp;
+    return outOfTouch(clock.nanos()) ? detour : wayUp;
   }
 
   /** Whether reports are being held back for a moment, to go up together. */
@@ -90,7 +92,7 @@ public final class Relay {
     if (now >= beatAt) {
       beatAt = now + timings.heartbeatNanos();
       children.forEach(this::ping);
-      if (outOfTouch(now)) {
+      if (isTurnForHello(now) && outOfTouch(now)) {
         post.send(coordinators, new Message.Hello(self));
       }
     }
@@ -161,14 +163,26 @@ public final class Relay {
     uplink = new Uplink();
     children.clear();
     parent = Optional.empty();
+    detour = List.of();
     if (roster.isLive(self.id(), self.incarnation())) {
       Tree tree = new Tree(roster, timings.fanOut());
       parent = tree.parent(self.id());
       wayUp = tree.wayUp(self.id());
+      detour = tree.detour(self.id());
       tree.children(self.id()).forEach(child -> children.put(child, new Child()));
     }
     watch.follow(roster);
     beatAt = Long.MIN_VALUE;
+  }
+
+  /** Workers' turns are spread by their incarnations, which are random, and not by their starts. */
+  private boolean isTurnForHello(long now) {
+    long period = timings.helloNanos();
+    long last = helloTurn;
+    helloTurn = Math.floorDiv(now + Math.floorMod(self.incarnation(), period), period);
+    return self.coordinator()
+        || period == timings.heartbeatNanos()
+        || (last != Long.MIN_VALUE && helloTurn != last);
   }
 
   /**

@@ -1,7 +1,9 @@
 package org.accrete.control.tree;
 
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.base.world.NodeId;
@@ -10,7 +12,8 @@ import org.accrete.control.state.Roster;
 
 /**
  * The live members as a tree under the leader. The other coordinators come first, so that they hear
- * the leader directly and know when it fell silent.
+ * the leader directly and know when it fell silent. The other relays are on as many hosts as can
+ * be, so that a host that is lost or slow takes few subtrees with it.
  */
 public final class Tree {
   private final List<NodeId> order;
@@ -19,11 +22,18 @@ public final class Tree {
   public Tree(Roster roster, int fanOut) {
     NodeId leader = roster.epoch().leader();
     this.fanOut = fanOut;
+    Map<String, Integer> counted = new HashMap<>();
+    Map<NodeId, Integer> placeOnHost = new HashMap<>();
+    roster
+        .live()
+        .forEach(
+            member -> placeOnHost.put(member.id(), counted.merge(member.host(), 1, Integer::sum)));
     this.order =
         roster.live().stream()
             .sorted(
                 Comparator.comparing((Member member) -> !member.id().equals(leader))
-                    .thenComparing(member -> !member.identity().coordinator()))
+                    .thenComparing(member -> !member.identity().coordinator())
+                    .thenComparing(member -> placeOnHost.get(member.id())))
             .map(Member::id)
             .toList();
   }
@@ -39,6 +49,20 @@ public final class Tree {
         .flatMap(Optional::stream)
         .filter(above -> !above.equals(order.getFirst()))
         .toList();
+  }
+
+  /** A way up that avoids the node's parent. Siblings are spread over their parent's siblings. */
+  public List<NodeId> detour(NodeId node) {
+    Optional<NodeId> parent = parent(node);
+    List<NodeId> uncles =
+        parent.flatMap(this::parent).map(this::children).orElse(List.of()).stream()
+            .filter(uncle -> !parent.equals(Optional.of(uncle)))
+            .toList();
+    if (uncles.isEmpty()) {
+      return List.of();
+    }
+    NodeId uncle = uncles.get(order.indexOf(node) % uncles.size());
+    return Stream.concat(Stream.of(uncle), wayUp(uncle).stream()).toList();
   }
 
   public List<NodeId> children(NodeId node) {

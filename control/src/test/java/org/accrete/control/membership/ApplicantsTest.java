@@ -5,13 +5,14 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.ArrayList;
 import java.util.List;
 import org.accrete.control.message.Post;
+import org.accrete.control.port.Timings;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Members;
 import org.junit.jupiter.api.Test;
 
 class ApplicantsTest {
   private final Identity node = Members.of(1, 1, 1).getFirst().identity();
-  private final Applicants applicants = new Applicants(new Post((_, _, _) -> {}));
+  private final Applicants applicants = new Applicants(new Post((_, _, _) -> {}), Timings.DEFAULT);
 
   @Test
   void aNodeThatCanSendButNotReceiveStaysOut() {

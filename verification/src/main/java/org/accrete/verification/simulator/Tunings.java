@@ -28,7 +28,7 @@ final class Tunings {
         new Timings(
             usual.heartbeatNanos(),
             usual.silenceNanos(),
-            small ? dice.oneOf(1, 2, 32) : usual.fanOut()),
+            small ? dice.oneOf(1, 2, 32) : usual.fanOut(), usual.helloNanos()).forCluster(layout.nodes(), 1),
         thresholds,
         new Chunking((int) dice.magnitude(200L * scale, 100_000)),
         small && dice.chance(0.4) ? new Routing(0) : Routing.DEFAULT,

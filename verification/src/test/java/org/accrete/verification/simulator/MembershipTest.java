@@ -1,5 +1,7 @@
 package org.accrete.verification.simulator;
 
+import org.accrete.verification.simulator.world.SimulatedProcess;
+import static org.accrete.verification.simulator.Crowd.up;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -39,27 +41,11 @@ class MembershipTest {
   private static final int NODES = Integer.getInteger("nodes", 200);
   private static final int HOSTS = 40;
 
-  private final Timeline timeline = new Timeline();
-  private final Cluster cluster =
-      new Cluster(
-          timeline,
-          new Layout(NODES, NODES / HOSTS, 3, 1, 0),
-          Pace.BRISK,
-          Tuning.DEFAULT,
-          new Dice(1));
-  private final ClusterStatus formed;
-  private final Machine leader;
-
-  MembershipTest() {
-    cluster.machines.forEach(Machine::start);
-    timeline.runUntil(() -> cluster.log.leader().isPresent(), 10 * SECOND);
-    leader = cluster.machine(cluster.log.leader().orElseThrow());
-    until(status -> up(status).size() == NODES);
-    LoadRequest load = new LoadRequest("r", "d", List.of(Heading.ofNumbers("e", "x")), false);
-    long id = ask(service -> service.beginLoad(Caller.OPERATOR, load));
-    ask(service -> service.commitLoad(Caller.OPERATOR, id, 0));
-    formed = until(status -> status.underReplicated() == 0);
-  }
+  private final Crowd crowd = new Crowd(NODES, NODES / HOSTS, Tuning.DEFAULT);
+  private final Timeline timeline = crowd.timeline;
+  private final Cluster cluster = crowd.cluster;
+  private final ClusterStatus formed = crowd.form();
+  private final Machine leader = crowd.leader();
 
   @AfterEach
   void stop() {
@@ -74,7 +60,7 @@ class MembershipTest {
     int most = frames.values().stream().max(Integer::compare).orElseThrow() / 10;
     System.out.printf("%d nodes, idle: at most %d frames a second to one node%n", NODES, most);
     assertTrue(most <= 10 * (32 + 2));
-    assertEquals(formed.epoch(), ask(Service::cluster).epoch());
+    assertEquals(formed.epoch(), crowd.ask(Service::cluster).epoch());
   }
 
   @Test
@@ -103,16 +89,16 @@ class MembershipTest {
 
   @Test
   void aPausedRelayDoesNotTakeItsSubtreeWithIt() {
-    Machine relay = firstRelay();
+    Machine relay = crowd.firstRelay();
     relay.life().orElseThrow().process().pause();
     assertEvicted("relay paused", List.of(relay), 2 * SECOND);
     relay.life().orElseThrow().process().resume();
-    until(status -> up(status).size() == NODES && status.moving() == 0);
+    crowd.until(status -> up(status).size() == NODES && status.moving() == 0);
   }
 
   @Test
   void aHostThatLosesPowerCostsOneEpoch() {
-    List<Machine> host = cluster.onHost(firstRelay().host);
+    List<Machine> host = cluster.onHost(crowd.firstRelay().host);
     host.forEach(Machine::losePower);
     assertEvicted("host lost", host, 2 * SECOND);
   }
@@ -130,16 +116,24 @@ class MembershipTest {
     timeline.runUntil(() -> false, 400 * MILLISECOND);
     leader.life().orElseThrow().process().resume();
     timeline.runUntil(() -> false, 5 * SECOND);
-    assertEquals(up(formed), up(ask(Service::cluster)));
+    assertEquals(up(formed), up(crowd.ask(Service::cluster)));
   }
 
-  /** A coordinator that does not lead comes right after the leader in the tree. */
-  private Machine firstRelay() {
-    return cluster.machine(
-        cluster.coordinators.stream()
-            .filter(id -> !id.equals(leader.id))
-            .findFirst()
-            .orElseThrow());
+  /** Some node of the host is always late, but none for as long as the limit. */
+  @Test
+  void aHostWhoseNodesStallInTurnLosesNone() {
+    Dice dice = new Dice(2);
+    for (Machine machine : cluster.onHost(cluster.machines.getLast().host)) {
+      SimulatedProcess process = machine.life().orElseThrow().process();
+      for (long at = dice.between(0, 1_000) * MILLISECOND; at < 20 * SECOND; ) {
+        timeline.after(at, process::pause);
+        at += dice.between(400, 800) * MILLISECOND;
+        timeline.after(at, process::resume);
+        at += dice.between(10, 200) * MILLISECOND;
+      }
+    }
+    timeline.runUntil(() -> false, 22 * SECOND);
+    assertEquals(formed.epoch(), crowd.ask(Service::cluster).epoch());
   }
 
   private void assertEvicted(String fault, List<Machine> victims, long withinNanos) {
@@ -150,15 +144,15 @@ class MembershipTest {
             frame.from().equals(leader.id) && !frame.to().equals(leader.id)
                 ? frame.bytes().length
                 : 0);
-    until(status -> status.epoch() > formed.epoch());
+    crowd.until(status -> status.epoch() > formed.epoch());
     long took = timeline.now() - struck;
-    until(status -> status.underReplicated() == 0);
+    crowd.until(status -> status.underReplicated() == 0);
     System.out.printf(
         "%d nodes, %s: evicted after %d ms; the leader sent %d KB%n",
         NODES, fault, took / MILLISECOND, leaderBytes[0] / 1000);
     assertTrue(took <= withinNanos);
     timeline.runUntil(() -> false, 5 * SECOND);
-    ClusterStatus after = ask(Service::cluster);
+    ClusterStatus after = crowd.ask(Service::cluster);
     assertEquals(NODES - victims.size(), up(after).size());
     assertTrue(victims.stream().noneMatch(victim -> up(after).contains(victim.id)));
     assertEquals(formed.epoch() + 1, after.epoch());
@@ -166,29 +160,5 @@ class MembershipTest {
 
   private void cut(BiPredicate<NodeId, NodeId> links) {
     cluster.network.cut(links, EnumSet.allOf(Traffic.class), SimulatedNetwork.Fate.VANISHED);
-  }
-
-  private ClusterStatus until(Predicate<ClusterStatus> condition) {
-    for (long deadline = timeline.now() + 30 * SECOND; ; ) {
-      ClusterStatus status = ask(Service::cluster);
-      if (condition.test(status)) {
-        return status;
-      }
-      assertTrue(timeline.now() < deadline, "the cluster does not settle");
-      timeline.runUntil(() -> false, 10 * MILLISECOND);
-    }
-  }
-
-  private <T> T ask(Function<Service, CompletableFuture<T>> request) {
-    CompletableFuture<T> reply = request.apply(leader.life().orElseThrow().node().service());
-    timeline.runUntil(reply::isDone, 30 * SECOND);
-    return reply.resultNow();
-  }
-
-  private static List<NodeId> up(ClusterStatus status) {
-    return status.nodes().stream()
-        .filter(node -> node.state() == ClusterStatus.State.UP)
-        .map(ClusterStatus.NodeStatus::id)
-        .toList();
   }
 }

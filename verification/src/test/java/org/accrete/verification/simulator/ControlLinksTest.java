@@ -1,0 +1,142 @@
+package org.accrete.verification.simulator;
+
+import static org.accrete.verification.simulator.Crowd.up;
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.LinkedHashMap;
+import java.util.stream.Stream;
+import java.util.stream.IntStream;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.accrete.base.rows.Heading;
+import org.accrete.base.world.Network.Traffic;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Service;
+import org.accrete.control.port.Tuning;
+import org.accrete.verification.programs.Dice;
+import org.accrete.verification.simulator.world.Pace;
+import org.accrete.verification.simulator.world.SimulatedNetwork;
+import org.accrete.verification.simulator.world.Timeline;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The most peers that any one node has control links with at once, at the moments when everybody
+ * has a reason to turn to the leader. It must not rise with the size of the cluster.
+ */
+class ControlLinksTest {
+  @Test
+  void aThousandNodesCostNoNodeMoreLinksThanFiveHundredDo() {
+    Map<String, Integer> half = new Trial(500).peaks();
+    Map<String, Integer> whole = new Trial(1_000).peaks();
+    System.out.printf("most peers among 500 nodes: %s%namong 1,000: %s%n", half, whole);
+    whole.forEach((when, peers) -> assertTrue(peers <= 1.5 * half.get(when) && peers < 500, when));
+  }
+
+  private static final class Trial {
+    private static final int NODES_PER_HOST = 25;
+    private static final int SLACK = 4;
+
+    /** A link is taken to stay open for this long after its last frame. */
+    private static final long LINGER = 3 * SECOND;
+
+    private final Crowd crowd;
+    private final Timeline timeline;
+    private final Cluster cluster;
+    private final Map<NodeId, Map<NodeId, Long>> usedAt = new HashMap<>();
+    private final Map<String, Integer> peaks = new LinkedHashMap<>();
+    private int peak;
+
+    Trial(int nodes) {
+      crowd = new Crowd(nodes, NODES_PER_HOST, Tuning.DEFAULT.forCluster(nodes, SLACK));
+      timeline = crowd.timeline;
+      cluster = crowd.cluster;
+      cluster.network.watch(frame -> {
+        if (frame.traffic() == Traffic.CONTROL) {
+          use(frame.from(), frame.to());
+          use(frame.to(), frame.from());
+        }
+      });
+    }
+
+    Map<String, Integer> peaks() {
+      try (cluster) {
+        crowd.start();
+        note("all start");
+        congest();
+        note("congestion");
+        List<Machine> lost = loseACoordinatorsHost();
+        note("a host is lost");
+        lost.forEach(Machine::start);
+        cluster.machines.forEach(Machine::stop);
+        crowd.start();
+        note("all restart");
+      }
+      return peaks;
+    }
+
+    /** Holds up all that the leader's children send down, while every node has a question. */
+    private void congest() {
+      long epoch = crowd.ask(Service::cluster).epoch();
+      NodeId leader = crowd.leader().id;
+      pass(SECOND);
+      Set<NodeId> relays = Set.copyOf(usedAt.get(leader).keySet());
+      SimulatedNetwork.Cut cut =
+          cluster.network.cut(
+              (from, to) -> relays.contains(from) && !relays.contains(to) && !to.equals(leader),
+              EnumSet.allOf(Traffic.class),
+              SimulatedNetwork.Fate.HELD);
+      pass(2 * SECOND);
+      cluster.machines.forEach(machine -> machine.visit(node -> {
+        var _ = node.service().datasets();
+      }));
+      pass(2 * SECOND);
+      cut.heal();
+      pass(2 * SECOND);
+      assertEquals(epoch, crowd.ask(Service::cluster).epoch());
+    }
+
+    private List<Machine> loseACoordinatorsHost() {
+      long epoch = crowd.ask(Service::cluster).epoch();
+      List<Machine> host = cluster.onHost(crowd.firstRelay().host);
+      host.forEach(Machine::losePower);
+      int left = cluster.machines.size() - host.size();
+      assertEquals(epoch + 1, crowd.until(status -> up(status).size() == left).epoch());
+      return host;
+    }
+
+    private void use(NodeId node, NodeId peer) {
+      Map<NodeId, Long> peers = usedAt.computeIfAbsent(node, _ -> new HashMap<>());
+      if (peers.put(peer, timeline.now()) == null && peers.size() > peak) {
+        peers.values().removeIf(at -> timeline.now() - at > LINGER);
+        peak = Math.max(peak, peers.size());
+      }
+    }
+
+    private void note(String when) {
+      pass(SECOND);
+      peaks.put(when, peak);
+      peak = 0;
+      usedAt.clear();
+    }
+
+    private void pass(long nanos) {
+      timeline.runUntil(() -> false, nanos);
+    }
+  }
+}
