@@ -93,7 +93,7 @@ public final class Leader {
 
   public void ask(NodeId from, Message.Ask ask) {
     if (membership.reigns()) {
-      requests.accept(from, ask.id(), () -> begin(from, ask.request()));
+      requests.accept(from, ask, () -> begin(from, ask.request()));
     } else {
       context.post().send(from, new Message.Tell(ask.id(), new Reply.Working()));
     }

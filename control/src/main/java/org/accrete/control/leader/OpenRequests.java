@@ -4,6 +4,7 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedMap;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.accrete.base.world.NodeId;
@@ -11,6 +12,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
 import org.accrete.control.message.Reply;
+import org.accrete.control.message.Request;
 import org.accrete.control.reign.DeferredReply;
 import org.accrete.control.reign.Journal;
 
@@ -19,26 +21,36 @@ import org.accrete.control.reign.Journal;
  *
  * <p>Every reply, a refusal too, waits until the state that it was read from is committed and known
  * to be the latest. So clients never hear from a deposed leader, or of an edit that then fails.
+ *
+ * <p>A gateway repeats its request until it hears the reply. Most requests may simply be done
+ * again, but each snapshot pushes an older one out, so those replies are remembered.
  */
 final class OpenRequests {
   /** More are refused as unavailable. */
   private static final int MOST_REQUESTS = 10_000;
 
-  private record Ticket(NodeId gateway, long id) {}
+  /** The oldest are forgotten. */
+  private static final int MOST_REMEMBERED = 256;
+
+  private record Ticket(NodeId gateway, long id, boolean takesSnapshot) {}
 
   private final Journal journal;
   private final Post post;
   private final Map<Ticket, DeferredReply> waiting = new LinkedHashMap<>();
   private final Set<Ticket> unanswered = new HashSet<>();
+  private final SequencedMap<Ticket, Reply> snapshots = new LinkedHashMap<>();
 
   OpenRequests(Journal journal, Post post) {
     this.journal = journal;
     this.post = post;
   }
 
-  void accept(NodeId gateway, long id, Supplier<DeferredReply> begin) {
-    Ticket ticket = new Ticket(gateway, id);
-    if (unanswered.contains(ticket)) {
+  void accept(NodeId gateway, Message.Ask ask, Supplier<DeferredReply> begin) {
+    Ticket ticket = new Ticket(gateway, ask.id(), ask.request() instanceof Request.TakeSnapshot);
+    Reply given = snapshots.get(ticket);
+    if (given != null) {
+      tell(ticket, given);
+    } else if (unanswered.contains(ticket)) {
       tell(ticket, new Reply.Working());
     } else if (unanswered.size() >= MOST_REQUESTS) {
       tell(ticket, refused(Refusal.unavailable("the leader is overloaded; try again")));
@@ -73,6 +85,12 @@ final class OpenRequests {
   private void answer(Ticket ticket, Reply reply) {
     journal.afterCommit(() -> {
       unanswered.remove(ticket);
+      if (ticket.takesSnapshot) {
+        snapshots.putLast(ticket, reply);
+        if (snapshots.size() > MOST_REMEMBERED) {
+          snapshots.pollFirstEntry();
+        }
+      }
       tell(ticket, reply);
     });
   }
