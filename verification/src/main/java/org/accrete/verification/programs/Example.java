@@ -67,7 +67,7 @@ public record Example(
     }
   }
 
-  private static Example of(String text, Map<String, List<List<Value>>> inputs, Size size) {
+  public static Example of(String text, Map<String, List<List<Value>>> inputs, Size size) {
     Program program = Compiler.compile(FILE, text);
     return new Example(
         text, program, inputs, Reference.evaluate(program, inputs, new Budget(size.steps)));

@@ -5,11 +5,11 @@ import java.util.List;
 import org.accrete.verification.reference.Value;
 
 /** Weighted edges for the {@link Classic} programs: deep, bushy, or around a hub. */
-final class Graphs {
+public final class Graphs {
   private Graphs() {}
 
   /** Each vertex hangs from one of the {@code reach} before it, so a short reach makes it deep. */
-  static List<List<Value>> tree(Dice dice, List<Value> vertices, int reach) {
+  public static List<List<Value>> tree(Dice dice, List<Value> vertices, int reach) {
     List<List<Value>> edges = new ArrayList<>();
     for (int to = 1; to < vertices.size(); to++) {
       edges.add(

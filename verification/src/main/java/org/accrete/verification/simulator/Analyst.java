@@ -49,7 +49,7 @@ final class Analyst {
     this.dice = dice;
     this.caller = new Caller(name, false);
     this.example = example;
-    this.loader = new Loader(client, dice, caller, name);
+    this.loader = new Loader(client, dice, caller, name, () -> dice.between(1, 6));
   }
 
   /**

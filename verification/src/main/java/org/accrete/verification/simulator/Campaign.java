@@ -22,24 +22,25 @@ public final class Campaign {
   private Campaign() {}
 
   /**
-   * Runs every setup.
+   * Runs every scenario.
    *
    * @param onFailure is told of each as it happens, by one thread at a time
    */
-  public static Campaign run(List<Setup> setups, int threads, Consumer<Report> onFailure) {
+  public static Campaign run(
+      List<? extends Scenario> scenarios, int threads, Consumer<Report> onFailure) {
     silenceNodes();
     Campaign campaign = new Campaign();
     try (ExecutorService pool = Executors.newFixedThreadPool(threads)) {
-      for (Setup setup : setups) {
+      for (Scenario scenario : scenarios) {
         pool.execute(() -> {
           // A thread dump then says which seed hangs.
-          Thread.currentThread().setName(setup.replayCommand());
-          campaign.add(Simulation.run(setup), onFailure);
+          Thread.currentThread().setName(scenario.replayCommand());
+          campaign.add(scenario.run(), onFailure);
         });
       }
     }
-    if (campaign.finished != setups.size()) {
-      throw new IllegalStateException(setups.size() - campaign.finished + " simulations died");
+    if (campaign.finished != scenarios.size()) {
+      throw new IllegalStateException(scenarios.size() - campaign.finished + " simulations died");
     }
     return campaign;
   }
@@ -52,7 +53,7 @@ public final class Campaign {
   /** The verdicts of those that failed, lowest seed first. */
   public synchronized List<String> failures() {
     return failures.stream()
-        .sorted(Comparator.comparingLong(report -> report.setup().seed()))
+        .sorted(Comparator.comparingLong(report -> report.scenario().seed()))
         .map(Report::verdict)
         .toList();
   }

@@ -65,6 +65,11 @@ final class Inquiry {
         .thenApply(_ -> last.state());
   }
 
+  /** Only waits for the end, and fetches the result. */
+  CompletableFuture<QueryStatus> follow() {
+    return awaitEnd().thenCompose(_ -> conclude()).thenApply(_ -> last);
+  }
+
   /** Fetches the result, if there is one. */
   CompletableFuture<Void> fetchResult() {
     return last.state() != QueryState.COMPLETE

@@ -5,6 +5,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.rows.Heading;
 import org.accrete.control.api.Caller;
@@ -15,15 +16,18 @@ import org.accrete.verification.programs.Dice;
 import org.accrete.verification.reference.Blocks;
 import org.accrete.verification.reference.Value;
 
-/** Loads one data set in blocks of random sizes, sometimes as a load and then an append. */
+/** Loads one data set in blocks, sometimes as a load and then an append. */
 final class Loader {
   private final Client client;
   private final Dice dice;
   private final Caller caller;
   private final String dataset;
+  private final IntSupplier blocks;
   private final Map<Relation, List<List<Value>>> acknowledged = new LinkedHashMap<>();
 
-  Loader(Client client, Dice dice, Caller caller, String dataset) {
+  /** {@code blocks} says into how many each relation is cut. */
+  Loader(Client client, Dice dice, Caller caller, String dataset, IntSupplier blocks) {
+    this.blocks = blocks;
     this.client = client;
     this.dice = dice;
     this.caller = caller;
@@ -64,7 +68,7 @@ final class Loader {
       long load, Map<Relation, List<List<Value>>> relations) {
     List<CompletableFuture<Void>> puts = new ArrayList<>();
     relations.forEach((relation, rows) -> {
-      int size = Math.ceilDiv(rows.size(), dice.between(1, 6));
+      int size = Math.ceilDiv(rows.size(), blocks.getAsInt());
       for (int from = 0; from < rows.size(); from += size) {
         int number = from;
         RowBlock block =

@@ -56,13 +56,14 @@ final class Machine implements SimulatedNetwork.Endpoint {
       life.process().kill();
       life.memory().close();
       life = null;
+      cluster.network.detach(id);
     }
   }
 
   /** As {@link #stop}, but peers hear nothing, and what was not synced may be lost. */
   void losePower() {
-    stop();
     powered = false;
+    stop();
     disk.losePower(dice);
   }
 
@@ -100,6 +101,7 @@ final class Machine implements SimulatedNetwork.Endpoint {
             memory,
             replica.map(Consensus.class::cast),
             news -> cluster.timeline.tell(id + ": " + news));
+    node.onDeparture(peer -> cluster.network.hangUp(id, peer));
     replica.ifPresent(it -> it.drive(node.stateMachine()));
     life = new Life(lives, process, memory, node);
   }
@@ -112,6 +114,11 @@ final class Machine implements SimulatedNetwork.Endpoint {
   @Override
   public void receive(NodeId from, Network.Traffic traffic, byte[] frame) {
     visit(node -> node.receive(from, traffic, frame));
+  }
+
+  @Override
+  public boolean hasPower() {
+    return powered;
   }
 
   @Override

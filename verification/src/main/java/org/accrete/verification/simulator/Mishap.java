@@ -7,7 +7,7 @@ import org.accrete.verification.programs.Dice;
 import org.accrete.verification.simulator.promises.Observation.Harm;
 
 /** The faults that can be injected, and how often each is drawn. */
-enum Mishap {
+public enum Mishap {
   /** One process dies, and its peers' connections are refused. */
   KILL(12, Harm.CRASH),
   /** A host goes silent, and loses what it had not synced. */

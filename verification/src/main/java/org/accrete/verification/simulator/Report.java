@@ -1,5 +1,7 @@
 package org.accrete.verification.simulator;
 
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -14,15 +16,34 @@ import java.util.Optional;
  * @param tally how often things happened
  */
 public record Report(
-    Setup setup,
+    Scenario scenario,
     Optional<Throwable> failure,
     long fingerprint,
     List<String> story,
     Map<String, Long> tally) {
 
+  /** Plays the scenario to its end or its first failure, and closes the cluster. */
+  static Report of(Scenario scenario, Cluster cluster, Witness witness, Runnable play) {
+    Optional<Throwable> failure = Optional.empty();
+    try (cluster) {
+      play.run();
+    } catch (RuntimeException | AssertionError | VirtualMachineError thrown) {
+      failure = Optional.of(thrown);
+    }
+    witness.count("simulated seconds", cluster.timeline.now() / SECOND);
+    cluster.tally.forEach(witness::count);
+    witness.count("events", cluster.timeline.events());
+    return new Report(
+        scenario,
+        failure,
+        cluster.network.fingerprint(),
+        cluster.timeline.story(),
+        witness.tally());
+  }
+
   /** One line: how to replay a failure, and what it was. */
   public String verdict() {
-    return setup.replayCommand() + "  # " + failure.map(Report::describe).orElse("passed");
+    return scenario.replayCommand() + "  # " + failure.map(Report::describe).orElse("passed");
   }
 
   private static String describe(Throwable failure) {

@@ -9,13 +9,13 @@ import org.accrete.engine.wave.WaveMessage;
 import org.accrete.verification.simulator.world.SimulatedNetwork.Frame;
 
 /** Overhears the waves, to tell when a stage begins to seal. It may do so once in each epoch. */
-final class Seals {
+public final class Seals {
   private record Seal(long stage, long epoch) {}
 
   private final Set<Seal> heardOf = new HashSet<>();
 
   /** Whether this is the first frame to tell of a seal. */
-  boolean isFirstNews(Frame frame) {
+  public boolean isFirstNews(Frame frame) {
     return frame.traffic() == Traffic.WAVES
         && Codec.decode(WaveMessage.class, frame.bytes()) instanceof WaveMessage.Wave wave
         && wave.phase() == Phase.SEALING

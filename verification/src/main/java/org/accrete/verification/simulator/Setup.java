@@ -5,7 +5,7 @@ package org.accrete.verification.simulator;
  *
  * @param nodes 0 to let the seed choose a few
  */
-public record Setup(long seed, Mode mode, int nodes) {
+public record Setup(long seed, Mode mode, int nodes) implements Scenario {
   /** Each has its own series of seeds. */
   public enum Mode {
     /** No faults, and the time goes to more varied programs instead. */
@@ -58,8 +58,14 @@ public record Setup(long seed, Mode mode, int nodes) {
     return seed % 7 == 3 ? 1L << (seed / 7 % 16) : Long.MAX_VALUE;
   }
 
-  public String replayCommand() {
-    return "bin/simulate --seed "
+  @Override
+  public Report run() {
+    return Simulation.run(this);
+  }
+
+  @Override
+  public String arguments() {
+    return "--seed "
         + seed
         + (calm() ? " --calm" : isAmbush() ? " --ambush" : "")
         + (nodes > 0 ? " --nodes " + nodes : "");

@@ -4,6 +4,8 @@ import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.stream.LongStream;
 import org.accrete.verification.simulator.Setup.Mode;
+import org.accrete.verification.simulator.drills.Drill;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -28,6 +30,9 @@ public final class Simulate implements Callable<Integer> {
   @Option(names = "--ambush", description = "Faults that wait for a stage to seal.")
   private boolean ambush;
 
+  @Option(names = "--drill", description = "An aimed script instead: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Drill drill;
+
   @Option(names = "--nodes", description = "The size of each cluster. Default: 1 to 6, by seed.")
   private int nodes;
 
@@ -38,17 +43,25 @@ public final class Simulate implements Callable<Integer> {
     System.exit(new CommandLine(new Simulate()).execute(arguments));
   }
 
+  /** The verdict on the one scenario that {@link Scenario#arguments} describes. */
+  public static String verdict(String arguments) {
+    Simulate simulate = CommandLine.populateCommand(new Simulate(), arguments.split(" ", -1));
+    return simulate.scenario(simulate.seed).run().verdict();
+  }
+
   @Override
   public Integer call() {
     return (seeds == 1 ? tellStory() : runMany()) ? 0 : 1;
   }
 
-  private Setup setup(long number) {
-    return new Setup(number, calm ? Mode.CALM : ambush ? Mode.AMBUSH : Mode.FAULTS, nodes);
+  private Scenario scenario(long number) {
+    return drill != null
+        ? drill.seeded(number)
+        : new Setup(number, calm ? Mode.CALM : ambush ? Mode.AMBUSH : Mode.FAULTS, nodes);
   }
 
   private boolean tellStory() {
-    Report report = Simulation.run(setup(seed));
+    Report report = scenario(seed).run();
     report.story().forEach(System.out::println);
     report.failure().ifPresent(failure -> failure.printStackTrace(System.out));
     System.out.println(report.tally());
@@ -57,9 +70,10 @@ public final class Simulate implements Callable<Integer> {
   }
 
   private boolean runMany() {
-    List<Setup> setups = LongStream.range(seed, seed + seeds).mapToObj(this::setup).toList();
+    List<Scenario> scenarios =
+        LongStream.range(seed, seed + seeds).mapToObj(this::scenario).toList();
     Campaign campaign =
-        Campaign.run(setups, threads, report -> System.out.println(report.verdict()));
+        Campaign.run(scenarios, threads, report -> System.out.println(report.verdict()));
     campaign.tally().forEach((what, count) -> System.out.printf("%,15d  %s%n", count, what));
     System.out.printf("%,d of %,d seeds failed%n", campaign.failures().size(), seeds);
     return campaign.failures().isEmpty();

@@ -5,7 +5,6 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.accrete.verification.programs.Dialect;
@@ -20,7 +19,7 @@ import org.accrete.verification.simulator.world.Timeline;
  * One cluster's life: it forms, analysts work while faults strike, it repairs itself, loses one
  * more disk, and must still have everything that it acknowledged.
  */
-public final class Simulation {
+final class Simulation {
   /** How long anything may take once the last fault is over. */
   private static final long DEADLINE = 180 * SECOND;
 
@@ -57,23 +56,9 @@ public final class Simulation {
     timeline.tell(layout + "\n" + pace + "\n" + cluster.tuning);
   }
 
-  public static Report run(Setup setup) {
+  static Report run(Setup setup) {
     Simulation simulation = new Simulation(setup);
-    Optional<Throwable> failure = Optional.empty();
-    try (Cluster _ = simulation.cluster) {
-      simulation.play();
-    } catch (RuntimeException | AssertionError | VirtualMachineError thrown) {
-      failure = Optional.of(thrown);
-    }
-    simulation.witness.count("simulated seconds", simulation.timeline.now() / SECOND);
-    simulation.cluster.tally.forEach(simulation.witness::count);
-    simulation.witness.count("events", simulation.timeline.events());
-    return new Report(
-        setup,
-        failure,
-        simulation.cluster.network.fingerprint(),
-        simulation.timeline.story(),
-        simulation.witness.tally());
+    return Report.of(setup, simulation.cluster, simulation.witness, simulation::play);
   }
 
   private void play() {

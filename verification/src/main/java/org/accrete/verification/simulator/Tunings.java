@@ -12,6 +12,27 @@ import org.accrete.verification.programs.Dice;
 final class Tunings {
   private Tunings() {}
 
+  /** For a drill. No step has more rows than a {@link Pace} charges time for. */
+  static Tuning of(Equipment equipment) {
+    Sizing usual = Sizing.standard();
+    return new Tuning(
+        Timings.DEFAULT,
+        new Thresholds(
+            0, Thresholds.DEFAULT.hubRows(), 0, 0, 100_000, Thresholds.DEFAULT.mostDemanded()),
+        Chunking.DEFAULT,
+        Routing.DEFAULT,
+        new Sizing(
+            4,
+            32,
+            256 << 10,
+            8,
+            1 << 20,
+            256,
+            equipment.generationNanos(),
+            usual.firingNanos(),
+            1 << 30));
+  }
+
   static Tuning draw(Dice dice, Layout layout, Setup setup) {
     boolean hurried = setup.isStorm() || setup.isRace();
     Timings usual = Timings.DEFAULT;

@@ -143,7 +143,8 @@ class PlannedComponentsTest {
   void mostLinksOfADenseGraphAreNeverJoined() {
     int vertices = 2_000;
     List<List<Value>> edges = pairs(new Random(1), 40_000, vertices, Value::of);
-    assertTrue(joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices, Thresholds.DEFAULT) < edges.size() / 2);
+    assertTrue(
+        joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices, Thresholds.DEFAULT) < edges.size() / 2);
   }
 
   @Test
@@ -160,7 +161,8 @@ class PlannedComponentsTest {
   }
 
   /** The graph is connected, and has a vertex 0. */
-  private static long joinsToLabel(String rules, List<List<Value>> edges, int vertices, Thresholds thresholds) {
+  private static long joinsToLabel(
+      String rules, List<List<Value>> edges, int vertices, Thresholds thresholds) {
     Program program = Compiler.compile(Example.FILE, text(rules, "number", "min"));
     InterpretedQuery query = new InterpretedQuery(16, thresholds, new Random(1));
     List<Type> types = program.relation("edge").types();

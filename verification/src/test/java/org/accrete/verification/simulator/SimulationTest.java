@@ -11,6 +11,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
+import org.accrete.verification.simulator.drills.Drill;
 import org.junit.jupiter.api.Test;
 
 /** The production code keeps every promise. The counts guard against seeds that do nothing. */
@@ -44,6 +45,12 @@ final class SimulationTest {
     assertAtLeast(400, tally, "queries complete");
     assertAtLeast(500, tally, "ambushes");
     assertAtLeast(200, tally, "recoveries in stages that unite links");
+  }
+
+  @Test
+  void everyDrillPasses() {
+    Drill[] drills = Drill.values();
+    run(4 * drills.length, n -> drills[(int) n % drills.length].seeded(n));
   }
 
   @Test
@@ -81,9 +88,10 @@ final class SimulationTest {
         () -> events + " events here, but there:\n" + output);
   }
 
-  private static Map<String, Long> run(int seeds, LongFunction<Setup> setup) {
-    List<Setup> setups = LongStream.rangeClosed(1, seeds).mapToObj(setup).toList();
-    Campaign campaign = Campaign.run(setups, Runtime.getRuntime().availableProcessors(), _ -> {});
+  private static Map<String, Long> run(int seeds, LongFunction<Scenario> scenario) {
+    List<Scenario> scenarios = LongStream.rangeClosed(1, seeds).mapToObj(scenario).toList();
+    Campaign campaign =
+        Campaign.run(scenarios, Runtime.getRuntime().availableProcessors(), _ -> {});
     assertEquals("", String.join("\n", campaign.failures()));
     return campaign.tally();
   }

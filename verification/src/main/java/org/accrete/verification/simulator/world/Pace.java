@@ -37,6 +37,16 @@ public record Pace(
           MILLISECOND,
           0);
 
+  /** Rows take so long that a few thousand make a stage of minutes. */
+  public static final Pace PLODDING = BRISK.with(2 * MILLISECOND, 20 * MILLISECOND, MILLISECOND, 0);
+
+  /** Machines that are too busy to pass a wave on promptly. */
+  public static final Pace CROWDED =
+      BRISK.with(50 * MICROSECOND, 100 * MILLISECOND, MILLISECOND, 0);
+
+  /** Facts and waves travel as quickly as workers wake. */
+  public static final Pace INSTANT = BRISK.with(MICROSECOND, 30 * MICROSECOND, 30 * MICROSECOND, 0);
+
   private static final int MOST_ROWS_CHARGED = 64;
 
   /**
@@ -69,6 +79,10 @@ public record Pace(
         hop / 5,
         hop,
         0.05);
+  }
+
+  private Pace with(long row, long waveFrame, long bulkFrame, double straggling) {
+    return new Pace(wake, row, task, controlFrame, waveFrame, bulkFrame, commit, straggling);
   }
 
   /** One duration of a kind that usually takes this long. */

@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
+import java.util.function.ToLongFunction;
 import org.accrete.base.columns.Hashing;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.Network.Traffic;
@@ -19,11 +20,14 @@ import org.accrete.verification.programs.Dice;
 
 /**
  * Carries every frame with a delay of its own, so frames overtake each other freely. A frame
- * reaches whichever process has the address when it arrives, even a later life of the node.
+ * reaches whichever process has the address when it arrives, even a later life of the node, unless
+ * it is sent on one of the {@link Connections} that a power cut left behind.
  */
 public final class SimulatedNetwork {
   /** What listens at an address. */
   public interface Endpoint extends Network.Receiver {
+    boolean hasPower();
+
     /** Whether a connection would be refused: the machine is there, and the process is not. */
     boolean refuses();
 
@@ -53,6 +57,8 @@ public final class SimulatedNetwork {
   private final Dice dice;
   private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
   private final List<Cut> cuts = new ArrayList<>();
+  private final List<ToLongFunction<Frame>> delays = new ArrayList<>();
+  private final Connections connections = new Connections();
   private Consumer<Frame> watcher = _ -> {};
   private long fingerprint;
   private double loss;
@@ -80,6 +86,23 @@ public final class SimulatedNetwork {
     return cut;
   }
 
+  /** From now on, each frame takes this many nanoseconds longer. */
+  public void delay(ToLongFunction<Frame> nanos) {
+    delays.add(nanos);
+  }
+
+  /** The node's process has ended, perhaps with its machine's power. */
+  public void detach(NodeId node) {
+    connections.end(node, endpoint(node).hasPower());
+  }
+
+  /** Closes one node's connections to another. As with real ones, frames may have been lost. */
+  public void hangUp(NodeId from, NodeId to) {
+    if (connections.close(from, to)) {
+      endpoint(from).linkBroken(to);
+    }
+  }
+
   /** Loses this share of the bulk frames, each with a link that breaks and is mended at once. */
   public void setLoss(double share) {
     loss = share;
@@ -103,11 +126,29 @@ public final class SimulatedNetwork {
     }
     fingerprint = Hashing.extend(fingerprint + timeline.now(), Arrays.hashCode(frame.bytes()));
     watcher.accept(frame);
+    if (connections.swallows(frame)) {
+      timeline.after(2 * pace.frame(frame.traffic(), dice), () -> disown(frame));
+      return;
+    }
+    Endpoint destination = endpoint(frame.to());
+    if (destination.hasPower() && !destination.refuses()) {
+      connections.open(frame);
+    }
     carry(frame);
   }
 
+  private void disown(Frame swallowed) {
+    if (endpoint(swallowed.to()).hasPower() && connections.disown(swallowed)) {
+      endpoint(swallowed.from()).linkBroken(swallowed.to());
+    }
+  }
+
   private void carry(Frame frame) {
-    timeline.after(pace.frame(frame.traffic(), dice), () -> arrive(frame));
+    long nanos = pace.frame(frame.traffic(), dice);
+    for (ToLongFunction<Frame> delay : delays) {
+      nanos += delay.applyAsLong(frame);
+    }
+    timeline.after(nanos, () -> arrive(frame));
   }
 
   private void arrive(Frame frame) {

@@ -1,7 +1,9 @@
 package org.accrete.verification.simulator.flaws;
 
 import java.util.List;
+import org.accrete.verification.simulator.Scenario;
 import org.accrete.verification.simulator.Setup;
+import org.accrete.verification.simulator.drills.Drill;
 
 /** Mistakes that are easy to make, as edits to the production sources. */
 enum Flaw {
@@ -111,11 +113,7 @@ enum Flaw {
       engine("partition/Partition", "if (linking.isEmpty()) {", "if (true) {"),
       engine("partition/Partition", "|| stores.get(store) instanceof LinkStore;", ";")),
 
-  PARTS_ARE_NOT_SYNCED(
-      new Edit(
-          "storage/src/main/java/org/accrete/storage/files/PartFiles.java",
-          "disk.sync(name(part));",
-          "")),
+  PARTS_ARE_NOT_SYNCED(edit("storage", "files/PartFiles", "disk.sync(name(part));", "")),
 
   SNAPSHOT_IGNORES_ITS_PREDECESSOR(
       engine(
@@ -124,16 +122,50 @@ enum Flaw {
           "for (TableFile file : List.<TableFile>of())")),
 
   COUNTED_RELATION_LISTED_AS_AN_OUTPUT(
-      new Edit(
-          "control/src/main/java/org/accrete/control/query/Statuses.java",
-          "detailed || isOutput(submission, output.relation())",
-          "true")),
+      control("query/Statuses", "detailed || isOutput(submission, output.relation())", "true")),
 
   SNAPSHOT_GOES_WITH_ITS_HOLDERS(
-      new Edit(
-          "control/src/main/java/org/accrete/control/query/Losses.java",
+      control(
+          "query/Losses",
           "state.all(Shown.class).forEach(shown -> shown.tables().values().forEach(lost::remove));",
-          ""));
+          "")),
+
+  PILE_FORGETS_THAT_ROWS_MOVED(engine("store/UnsavedSuffix", "start = Math.min(start, from);", "")),
+
+  CUT_ENDS_AMONG_MOVED_ROWS(engine("store/UnsavedSuffix", "cutEnd = to;", "")),
+
+  NOTHING_IS_CHECKPOINTED(
+      engine("checkpoint/Streamer", "return partition.covers() > saved &&", "return false &&")),
+
+  LONG_FIRINGS_ARE_NOT_PARKED(engine("worker/Agenda", "isOverdue(current)", "false")),
+
+  TESTED_COUNT_JOINS_AT_EVERY_RISE(
+      edit("language", "planner/stage/Splitting", "split(testOnce(clause))", "split(clause)")),
+
+  STAGE_GIVEN_UP_IS_NOT_REPORTED(
+      control("query/Losses", "run.givenUp = run.givenUp.or(() -> Optional.of(givenUp));", "")),
+
+  NOBODY_HANGS_UP(control("Dispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
+
+  PIECES_ARE_REPEATED_BLINDLY(
+      engine(
+          "checkpoint/Streamer",
+          "remind(unconfirmed.getLast().stream(), nowNanos);",
+          "storedByFollower.keySet().forEach(to -> unconfirmed.forEach(each -> send(to, each)));")),
+
+  EACH_REPEAT_TAKES_A_SNAPSHOT(control("query/Snapshots", "shown.sequence() > served", "false")),
+
+  HANDOVERS_WAIT_FOR_EACH_OTHER(control("membership/Seating", "handOver(ready);", "")),
+
+  WALL_CLOCK_EXPIRES_SNAPSHOTS(control("query/Snapshots", "journal.guessedMillis()", "0")),
+
+  NOTHING_NEW_PUSHES_SNAPSHOTS_OUT(
+      control("query/Snapshots", "different.size() > MOST_SHOWN", "newer >= MOST_SHOWN")),
+
+  UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN(
+      control("leader/OpenRequests", "snapshots.putLast(ticket, reply);", "")),
+
+  FLUSHES_AS_IF_NODES_WERE_FEW(engine("worker/Evaluation", "manyLinks ? members / 2 : 1", "1"));
 
   // The lists are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
@@ -143,8 +175,8 @@ enum Flaw {
     this.edits = List.of(edits);
   }
 
-  /** The n-th to try. Some flaws need a storm, a race or an ambush. */
-  Setup setup(long n) {
+  /** The n-th to try. Many flaws need a storm or a drill. */
+  Scenario scenario(long n) {
     return switch (this) {
       case DRAINS_WHILE_A_SENDER_BUFFERS,
           PENDING_AGAIN_NOT_CHECKPOINTED,
@@ -152,10 +184,23 @@ enum Flaw {
  BEHIND_ONLY_WHILE_COVERING_LESS,
  NARROWED_ROWS_REMEMBERED_AS_SENT ->
           Setup.withFaults(4 * n);
-      case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Setup.withFaults(8 * n + 2);
       case BACKLOGS_ARE_NOT_CHECKPOINTED, A_WORKER_WITH_A_BACKLOG_IS_IDLE ->
           Setup.withFaults(28 * n + 24);
-      case LINKS_STOP_AT_THE_SEAL -> Setup.ambush(n);
+      case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Drill.RACING_WAVES.seeded(n);
+      case LINKS_STOP_AT_THE_SEAL -> Drill.LINKS_SEAL.seeded(n);
+      case PILE_FORGETS_THAT_ROWS_MOVED, CUT_ENDS_AMONG_MOVED_ROWS -> Drill.PILE_SETTLES.seeded(n);
+      case NOTHING_IS_CHECKPOINTED -> Drill.ONE_CRASH.seeded(n);
+      case LONG_FIRINGS_ARE_NOT_PARKED -> Drill.LONG_FIRING.seeded(n);
+      case TESTED_COUNT_JOINS_AT_EVERY_RISE -> Drill.RISING_COUNT.seeded(n);
+      case STAGE_GIVEN_UP_IS_NOT_REPORTED -> Drill.STAGE_GIVEN_UP.seeded(n);
+      case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
+      case PIECES_ARE_REPEATED_BLINDLY -> Drill.SLOW_FOLLOWER.seeded(n);
+      case EACH_REPEAT_TAKES_A_SNAPSHOT -> Drill.SNAPSHOT_ASKED_AT_ONCE.seeded(n);
+      case HANDOVERS_WAIT_FOR_EACH_OTHER -> Drill.SHARE_RETURNS.seeded(n);
+      case WALL_CLOCK_EXPIRES_SNAPSHOTS -> Drill.SNAPSHOT_AND_WRONG_CLOCKS.seeded(n);
+      case NOTHING_NEW_PUSHES_SNAPSHOTS_OUT -> Drill.SNAPSHOT_OF_NOTHING_NEW.seeded(n);
+      case UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN -> Drill.SNAPSHOT_AT_A_DEAF_NODE.seeded(n);
+      case FLUSHES_AS_IF_NODES_WERE_FEW -> Drill.MANY_LINKS.seeded(n);
       default -> Setup.withFaults(n);
     };
   }
@@ -165,6 +210,15 @@ enum Flaw {
   }
 
   private static Edit engine(String type, String sound, String flawed) {
-    return new Edit("engine/src/main/java/org/accrete/engine/" + type + ".java", sound, flawed);
+    return edit("engine", type, sound, flawed);
+  }
+
+  private static Edit control(String type, String sound, String flawed) {
+    return edit("control", type, sound, flawed);
+  }
+
+  private static Edit edit(String module, String type, String sound, String flawed) {
+    String file = "%1$s/src/main/java/org/accrete/%1$s/%2$s.java".formatted(module, type);
+    return new Edit(file, sound, flawed);
   }
 }

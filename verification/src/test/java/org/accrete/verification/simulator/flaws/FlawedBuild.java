@@ -15,8 +15,8 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import javax.tools.ToolProvider;
-import org.accrete.verification.simulator.Setup;
-import org.accrete.verification.simulator.Simulation;
+import org.accrete.verification.simulator.Scenario;
+import org.accrete.verification.simulator.Simulate;
 
 /** A second copy of the whole system, compiled with a flaw and loaded beside the sound one. */
 final class FlawedBuild implements AutoCloseable {
@@ -51,16 +51,13 @@ final class FlawedBuild implements AutoCloseable {
   }
 
   /** What the flawed copy's {@link org.accrete.verification.simulator.Report#verdict} says. */
-  String verdict(Setup wanted) {
-    String factory = wanted.isAmbush() ? "ambush" : "withFaults";
+  String verdict(Scenario scenario) {
     try {
-      Class<?> setup = loader.loadClass(Setup.class.getName());
-      Object report =
+      return (String)
           loader
-              .loadClass(Simulation.class.getName())
-              .getMethod("run", setup)
-              .invoke(null, setup.getMethod(factory, long.class).invoke(null, wanted.seed()));
-      return (String) report.getClass().getMethod("verdict").invoke(report);
+              .loadClass(Simulate.class.getName())
+              .getMethod("verdict", String.class)
+              .invoke(null, scenario.arguments());
     } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }

@@ -8,8 +8,7 @@ import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.LongStream;
 import org.accrete.verification.simulator.Campaign;
-import org.accrete.verification.simulator.Setup;
-import org.accrete.verification.simulator.Simulation;
+import org.accrete.verification.simulator.Scenario;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -25,23 +24,23 @@ final class PlantedFlawsTest {
   @EnumSource
   void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException {
     Campaign.silenceNodes();
-    int batch = 2 * Runtime.getRuntime().availableProcessors();
-    Optional<Setup> caught = Optional.empty();
+    int widest = 2 * Runtime.getRuntime().availableProcessors();
+    Optional<Scenario> caught = Optional.empty();
     try (FlawedBuild build = new FlawedBuild(flaw, scratch)) {
-      for (long first = 1; first <= MOST_SEEDS && caught.isEmpty(); first += batch) {
+      // Most are caught at once, so the batches begin small.
+      for (long first = 1, batch; first <= MOST_SEEDS && caught.isEmpty(); first += batch) {
+        batch = Math.min(2 * first, widest);
         caught =
             LongStream.range(first, first + batch)
                 .parallel()
-                .mapToObj(flaw::setup)
-                .filter(setup -> !build.verdict(setup).endsWith("passed"))
+                .mapToObj(flaw::scenario)
+                .filter(scenario -> !build.verdict(scenario).endsWith("passed"))
                 .findFirst();
       }
       assertTrue(caught.isPresent(), flaw + " was not caught");
       System.out.println(flaw + ": " + build.verdict(caught.get()));
     }
     assertEquals(
-        Optional.empty(),
-        Simulation.run(caught.get()).failure(),
-        "that seed fails without the flaw too");
+        Optional.empty(), caught.get().run().failure(), "that seed fails without the flaw too");
   }
 }

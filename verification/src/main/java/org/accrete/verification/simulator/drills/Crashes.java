@@ -1,0 +1,76 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import org.accrete.base.world.NodeId;
+import org.accrete.control.api.QueryStatus;
+import org.accrete.control.state.Seats;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.Mishap;
+import org.accrete.verification.simulator.Rig;
+
+/** Promise 4, on stages that last minutes. */
+final class Crashes {
+  private static final double MINUTE = 60;
+
+  private Crashes() {}
+
+  /** The cost is not taken from the cluster's word, but from the same query without the crash. */
+  static void lateInALongStage(Rig rig) {
+    Example job = Jobs.paths(Jobs.tree(rig.dice(), 800, 60), 120);
+    double undisturbed = rig.finish(rig.submit(job)).seconds();
+    rig.limit("seconds that the query is too short to tell", 2 * MINUTE - undisturbed, 0);
+
+    long query = rig.submit(job);
+    rig.pass((long) (0.85 * undisturbed * SECOND));
+    rig.strike(
+        rig.dice().oneOf(Mishap.KILL, Mishap.POWER_CUT),
+        rig.dice().pick(rig.workers()),
+        5 * SECOND);
+    rig.limit("seconds that the crash cost", rig.finish(query).seconds() - undisturbed, MINUTE);
+  }
+
+  /** One vertex's edges take longer than the time from one crash to the next. */
+  static void throughoutALongFiring(Rig rig) {
+    long query = rig.submit(Jobs.paths(Jobs.star(200), 100));
+    int crashes = 0;
+    for (rig.pass(15 * SECOND); !rig.status(query).state().ended(); rig.pass(15 * SECOND)) {
+      rig.limit("crashes before the query ends", ++crashes, 20);
+      rig.strike(Mishap.KILL, rig.dice().pick(rig.workers()), 3 * SECOND);
+    }
+    rig.limit("seconds lost to one crash", mostLost(rig.finish(query)), MINUTE);
+  }
+
+  /** More than is promised is lost here, but the query must own up to it. */
+  static void ofBothHolders(Rig rig) {
+    String text =
+        """
+        .decl edge(from: number, to: number)
+        edge(x / 2, x) :- x = range(1, 400).
+        .decl depth(vertex: number, min steps: number) .output depth
+        depth(0, 0).
+        depth(y, d + 1 + k) :- depth(x, d), edge(x, y), k = range(0, TRIES).
+        """;
+    long query = rig.submit(Jobs.laborious(text, Map.of(), 200));
+    rig.pass(30 * SECOND);
+    List<NodeId> holders =
+        rig.state().roster().placement().stream()
+            .map(Seats::holders)
+            .filter(both -> !Collections.disjoint(both, rig.workers()))
+            .findFirst()
+            .orElseThrow();
+    double undone = rig.status(query).stages().getLast().seconds();
+    holders.forEach(holder -> rig.strike(Mishap.EMPTY_DISK, holder, SECOND));
+    rig.limit("seconds lost and not reported", undone - mostLost(rig.finish(query)), 0);
+  }
+
+  private static double mostLost(QueryStatus status) {
+    return status.recoveries().stream()
+        .mapToDouble(QueryStatus.Recovery::lostSeconds)
+        .max()
+        .orElse(0);
+  }
+}
