@@ -48,6 +48,7 @@ public final class Streamer {
   private long streamBytes;
   private int pieces;
   private @Nullable Cut cut;
+  private boolean cutIsFirst;
   private int cutCovers;
   private long cutStartNanos;
   private long remindNanos;
@@ -107,6 +108,16 @@ public final class Streamer {
     return (cut != null || !unconfirmed.isEmpty()) && nowNanos - cutStartNanos > MAX_LAG_NANOS;
   }
 
+  /** Whether the next step would save the whole partition, for a follower that has none of it. */
+  public boolean mustStartAfresh(long nowNanos) {
+    return stream == null && cutIsDue(nowNanos);
+  }
+
+  /** Whether a stream's first cut is being written. */
+  public boolean isSavingAll() {
+    return cut != null && cutIsFirst;
+  }
+
   /** Sends at most one new piece, using {@code out} to build it, and says whether it did. */
   public boolean step(ByteSink out, long nowNanos) {
     if (!unconfirmed.isEmpty() && nowNanos - remindNanos > 0) {
@@ -144,6 +155,7 @@ public final class Streamer {
       partition.checkpointed().forEach(Checkpointed::forgetSaved);
     }
     cut = new Cut(partition);
+    cutIsFirst = pieces == 0;
     cutCovers = partition.covers();
     cutStartNanos = nowNanos;
   }

@@ -267,6 +267,19 @@ public final class Partition implements Site, AutoCloseable {
     return origins.stream().mapToLong(origin -> origin.rewind(point, ahead)).sum();
   }
 
+  /** Whether undergoing those rewinds would go through all the facts of some store. */
+  public boolean isScannedBy(List<Rewind> rewinds) {
+    int point = missedPoint(rewinds);
+    return origins.stream().anyMatch(origin -> origin.isScannedBy(point));
+  }
+
+  /** Puts restored facts that are pending in order now, which otherwise the rewind would do. */
+  public void requeue() {
+    origins.stream()
+        .filter(origin -> origin.isScannedBy(Generation.EVERYTHING))
+        .forEach(origin -> origin.rewind(Generation.EVERYTHING, Generation.EVERYTHING));
+  }
+
   private int missedPoint(List<Rewind> rewinds) {
     return rewinds.stream()
         .skip(attempt + 1L)

@@ -1,19 +1,18 @@
 package org.accrete.engine.pipeline;
 
-import org.accrete.base.table.Unread;
-import org.accrete.language.plan.Table;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
-import java.util.Set;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.base.table.Unread;
 import org.accrete.engine.exchange.Channel;
 import org.accrete.language.plan.Binding;
 import org.accrete.language.plan.Pipeline;
@@ -22,6 +21,7 @@ import org.accrete.language.plan.Source;
 import org.accrete.language.plan.StagePlan;
 import org.accrete.language.plan.Step;
 import org.accrete.language.plan.Store;
+import org.accrete.language.plan.Table;
 
 /**
  * A stage's plan, cut at its exchanges into segments that channels join. Every node works out the

@@ -1,16 +1,17 @@
 package org.accrete.engine.port;
 
-import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 
 /** The seam to table files. Safe for any thread, and never blocks for long. */
 public interface Parts {
   /**
    * Returns the part as native memory that stays valid while it is reachable. Returns nothing until
-   * this node has a verified copy; asking is enough to make it fetch one, so ask again. The unread columns may not have been verified.
+   * this node has a verified copy; asking is enough to make it fetch one, so ask again. The unread
+   * columns may not have been verified.
    */
   Optional<MemorySegment> open(Part part, Unread unread);
 

@@ -1,6 +1,5 @@
 package org.accrete.engine.sealing;
 
-import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +10,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.accrete.base.table.Statistics;
 import org.accrete.base.table.TableImage;
+import org.accrete.base.table.Unread;
 import org.accrete.engine.port.Decisions.Durable;
 import org.accrete.engine.port.Decisions.Written;
 import org.accrete.engine.port.Parts;

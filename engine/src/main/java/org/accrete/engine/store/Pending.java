@@ -35,6 +35,11 @@ public interface Pending {
    */
   long rewind(int point, int ahead);
 
+  /** Whether a rewind to this point would go through all the facts. */
+  default boolean isScannedBy(int point) {
+    return false;
+  }
+
   /** Whether the facts that were last taken are all known to be such. */
   default boolean takenOnlyForThoseBehind() {
     return false;

@@ -182,13 +182,18 @@ public final class Stamps implements Pending, AutoCloseable {
     latest = Math.max(latest, generation);
   }
 
+  @Override
+  public boolean isScannedBy(int point) {
+    return latest > point || firing > 0;
+  }
+
   /** Leaves the facts alone if none is concerned, since they may be on disk. */
   @Override
   public long rewind(int point, int ahead) {
-    if (latest <= point && firing == 0) {
+    if (!isScannedBy(point)) {
       return 0;
     }
-    latest = point;
+    latest = 0;
     firing = 0;
     queue.close();
     pending = 0;
@@ -203,6 +208,8 @@ public final class Stamps implements Pending, AutoCloseable {
         }
         queue.add(rank(fact), fact);
         pending++;
+      } else {
+        latest = Math.max(latest, stamp);
       }
     }
     return again;

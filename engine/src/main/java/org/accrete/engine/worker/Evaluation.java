@@ -80,11 +80,13 @@ final class Evaluation implements AutoCloseable {
   private long budgetSinceFlush;
   private boolean caughtUp;
 
+  /** The partitions have undergone the rewind, which {@code madePendingAgain} so many facts. */
   Evaluation(
       Surroundings around,
       Assignment assignment,
       int worker,
       Collection<Holding> holdings,
+      long madePendingAgain,
       Memory memory,
       Scratch scratch,
       Meter meter) {
@@ -131,7 +133,7 @@ final class Evaluation implements AutoCloseable {
     byNumber = new Partition[assignment.orders.placement().size()];
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
-    madePendingAgain = partitions.stream().mapToLong(partition -> partition.rewind(rewinds)).sum();
+    this.madePendingAgain = madePendingAgain;
     outbox.enter(Generation.first(rewinds.size() - 1));
     agenda.reach(Long.MIN_VALUE);
   }

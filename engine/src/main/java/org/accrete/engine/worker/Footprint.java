@@ -74,6 +74,12 @@ final class Footprint implements Memory {
     return move(inside, outside, memory.pager()::pageOut);
   }
 
+  /** Has the system read what is on disk into its cache. */
+  synchronized void prefetch() {
+    inside.forEach(memory.pager()::prefetch);
+    outside.forEach(memory.pager()::prefetch);
+  }
+
   private static boolean move(
       SequencedSet<MemorySegment> from, Set<MemorySegment> to, Consumer<MemorySegment> how) {
     boolean any = !from.isEmpty();

@@ -1,16 +1,15 @@
 package org.accrete.engine.worker;
 
-import org.accrete.base.table.Unread;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.accrete.base.columns.ByteSink;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.table.Part;
 import org.accrete.base.table.TableFile;
+import org.accrete.base.table.Unread;
 import org.accrete.base.wire.Codec;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.NodeId;
@@ -120,9 +119,10 @@ final class Holding implements AutoCloseable {
       for (Part part : table.getValue()) {
         if (part.partition() == number) {
           Unread unread = assignment.blueprint.unread(part.table());
-Optional<OpenPart> open = OpenPart.open(around.parts(), part, unread);
+          Optional<OpenPart> open = OpenPart.open(around.parts(), part, unread);
           open.ifPresent(
-              each.andThen(file -> files.add(TableFile.open(file.bytes, unread, assignment.symbols))));
+              each.andThen(
+                  file -> files.add(TableFile.open(file.bytes, unread, assignment.symbols))));
           whole &= open.isPresent();
         }
       }
@@ -167,13 +167,12 @@ Optional<OpenPart> open = OpenPart.open(around.parts(), part, unread);
     return restorer == null;
   }
 
-  /** Restores a piece, and says whether there was one. */
-  boolean restore() {
+  /** Restores a piece, if any is left. */
+  void restore() {
     if (restorer != null && !restorer.step()) {
       restorer = null;
       holdOffIfNewPass();
     }
-    return restorer != null;
   }
 
   /** The rows that a visit could deal with. */
@@ -187,10 +186,6 @@ Optional<OpenPart> open = OpenPart.open(around.parts(), part, unread);
 
   boolean pageOut() {
     return !isBeingSealed() && footprint.pageOut();
-  }
-
-  boolean checkpoint(ByteSink buffer, long nowNanos) {
-    return streamer.step(buffer, nowNanos);
   }
 
   /** The stage has reached its fixpoint: starts sealing, at once or else in its next visit. */

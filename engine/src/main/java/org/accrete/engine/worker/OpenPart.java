@@ -1,10 +1,10 @@
 package org.accrete.engine.worker;
 
-import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import org.accrete.base.table.Checksums;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 import org.accrete.engine.port.Parts;
 
 /**
@@ -31,7 +31,7 @@ final class OpenPart {
   }
 
   private OpenPart(Parts parts, Part part, Unread unread, MemorySegment bytes, long revision) {
-this.unread = unread;
+    this.unread = unread;
     this.parts = parts;
     this.part = part;
     this.bytes = bytes;
@@ -40,7 +40,9 @@ this.unread = unread;
 
   static Optional<OpenPart> open(Parts parts, Part part, Unread unread) {
     long revision = parts.revision(part);
-    return parts.open(part, unread).map(bytes -> new OpenPart(parts, part, unread, bytes, revision));
+    return parts
+        .open(part, unread)
+        .map(bytes -> new OpenPart(parts, part, unread, bytes, revision));
   }
 
   long table() {

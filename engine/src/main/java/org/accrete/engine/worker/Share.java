@@ -35,6 +35,7 @@ final class Share implements AutoCloseable {
   private final Meter meter;
   private final ByteSink buffer;
   private final Map<Integer, Holding> holdings = new TreeMap<>();
+  private final Stowage stowage;
   private final Reporter reporter;
   private final long bornNanos;
   private Assignment assignment;
@@ -53,6 +54,7 @@ final class Share implements AutoCloseable {
     memory = new Account(around.memory());
     scratch = new Scratch(memory, assignment.symbols, around.sizing().vectorRows());
     meter = new Meter(assignment.order.plan().pipelines().size());
+    stowage = new Stowage(memory.pager(), holdings.values());
     reporter = new Reporter(around, holdings.values(), meter, memory);
   }
 
@@ -125,28 +127,23 @@ final class Share implements AutoCloseable {
             .ifPresent(holding -> holdings.put(number, holding));
       }
     }
-    if (makeRoomToRestore() || holdings.values().stream().anyMatch(Holding::restore)) {
+    if (stowage.restore()) {
       return around.sizing().stepRows();
     } else if (!isReady() || !assignment.mayFire()) {
       return 0;
     }
+    long again = stowage.rewind(assignment.order.rewinds());
     evaluation =
-        new Evaluation(around, assignment, worker, holdings.values(), memory, scratch, meter);
+        new Evaluation(
+            around, assignment, worker, holdings.values(), again, memory, scratch, meter);
     return 1;
-  }
-
-  /** Restoring is random access too, so when memory is short the other partitions leave it. */
-  private boolean makeRoomToRestore() {
-    return !holdings.values().stream().allMatch(Holding::isRestored)
-        && memory.pager().isShort()
-        && holdings.values().stream().filter(Holding::isRestored).anyMatch(Holding::pageOut);
   }
 
   private int evaluate(Evaluation current, int budgetRows, long nowNanos) {
     int work = 0;
     boolean lagging = false;
     for (Holding holding : holdings.values()) {
-      work += holding.checkpoint(buffer, nowNanos) ? around.sizing().stepRows() : 0;
+      work += stowage.checkpoint(holding, buffer, nowNanos) ? around.sizing().stepRows() : 0;
       lagging |= holding.streamer.lags(nowNanos);
     }
     work += current.step(budgetRows, !lagging);
