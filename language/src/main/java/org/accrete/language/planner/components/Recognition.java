@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.accrete.base.columns.Type;
+import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
 import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
@@ -100,48 +101,32 @@ public record Recognition(Worklist worklist, Function<String, Optional<List<Clau
     } else if (propagation.passesLabelsUnchanged()) {
       components.define(labels, links.name(), Optional.of(merged(seeds, labels)));
     } else if (propagation.absorbed().size() == 1) {
-      hasUnbetteredIds(labels, links, seeds)
-          .ifPresent(has -> {
-            if (has) {
-              labelAbsorbing(labels, links, merged(seeds, labels));
-            } else {
-              components.define(labels, links.name(), Optional.of(merged(seeds, labels)));
-            }
-          });
+      labelAbsorbing(labels, links, merged(seeds, labels));
     } else {
       worklist.define(labels);
     }
   }
 
-  /** Whether a link's end lacks a seed as good as its id. If not, absorbing ids changes nothing. */
-  private Optional<Boolean> hasUnbetteredIds(Definition labels, Extent links, Extent seeds) {
-    Clause seed = Clause.copying(labels.name(), seeds.name(), labels.types());
-    Register vertex = seed.head().at(0);
-    Operator asGood =
-        labels.merge() == Merge.MIN ? Operator.LESS_OR_EQUAL : Operator.GREATER_OR_EQUAL;
-    Goal isAsGood = new Goal.Test(Expressions.numeric(asGood, seed.head().at(1), vertex));
-    Clause bettered =
-        seed.with(Atom.of(labels.name() + ".bettered", vertex), Lists.plus(seed.body(), isAsGood));
-    Goal isNot = Goal.absent(worklist.define(Definition.of(Merge.SET, List.of(bettered))), vertex);
-    Clause other =
-        seed.with(
-            Atom.of(labels.name() + ".unbettered", vertex),
-            List.of(Goal.match(links.name(), vertex), isNot));
-    return worklist
-        .need(worklist.define(Definition.of(Merge.SET, List.of(other))))
-        .map(ids -> ids.rows() > 0);
-  }
-
-  /** A component that has a seed at all absorbs the id of each of its vertices. */
+  /** A component that has a seed at all takes the best of its seeds and its vertices' ids. */
   private void labelAbsorbing(Definition labels, Extent links, String seeds) {
-    Definition seeded = part(labels, "seeded");
     Definition own = part(labels, "own");
-    new Components(worklist).define(seeded, links.name(), Optional.of(seeds));
     new Components(worklist).define(own, links.name(), Optional.empty());
-    Clause ids = copy(own, labels);
-    Goal hasSeed = Goal.match(seeded.name(), ids.head().at(0));
-    Clause absorbing = ids.with(ids.head(), Lists.plus(ids.body(), hasSeed));
-    worklist.define(labels.with(List.of(copy(seeded, labels), absorbing)));
+    Clause seed = Clause.copying(labels.name(), seeds, labels.types());
+    Register label = seed.head().at(1);
+    Register bestId = seed.variables().fresh(label.type());
+    Register better = seed.variables().fresh(label.type());
+    Goal member = Goal.match(own.name(), seed.head().at(0), bestId);
+    Operator operator = labels.merge() == Merge.MIN ? Operator.MIN : Operator.MAX;
+    Goal choose =
+        new Goal.Define(
+            better, new Expression.Apply(operator, List.of(label, bestId), label.type()));
+    Clause offer =
+        seed.with(
+            Atom.of(labels.name() + ".offered", bestId, better),
+            Lists.concat(seed.body(), List.of(member, choose)));
+    String offered = worklist.define(Definition.of(labels.merge(), List.of(offer)));
+    Clause take = seed.with(seed.head(), List.of(member, Goal.match(offered, bestId, label)));
+    worklist.define(labels.with(List.of(seed, take)));
   }
 
   private void labelThrough(Gates gates, Definition labels, Extent seeds) {
