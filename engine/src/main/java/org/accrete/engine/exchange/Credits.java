@@ -3,6 +3,7 @@ package org.accrete.engine.exchange;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.accrete.base.routing.Routing;
 
 /**
  * One worker's flow control: it stops producing while any node has a window of its bytes unmerged.
@@ -12,11 +13,8 @@ import java.util.Map;
  * level needs credit only of lower ones.
  */
 final class Credits {
-  /** Windows shrink with the cluster until they are this small a share, which is about a frame. */
-  private static final int FRAME_WINDOW_SHARE = 64;
-
-  /** They shrink further only so that all of them together stay within this many credits. */
-  private static final int MOST_CREDITS = 4;
+  /** Through relays, credit takes four rested links to come back, so this many are on their way. */
+  private static final int RELAYED_CREDITS = 4;
 
   private record Debt(int member, int worker, int level) {}
 
@@ -29,8 +27,8 @@ final class Credits {
 
   Credits(int creditBytes, int members, int levels, int workers) {
     this.creditBytes = creditBytes;
-    int windowBytes =
-        creditBytes / Math.max(Math.clamp(members, 4, FRAME_WINDOW_SHARE), members / MOST_CREDITS);
+    int credits = members > Routing.DEFAULT.directNodes() ? RELAYED_CREDITS : 1;
+    int windowBytes = creditBytes / (Math.max(members, 4) / credits);
     // What a node's workers hold back together is under half a window, so a sender never starves.
     returnBytes = windowBytes / (2 * workers);
     windows = new int[members];
@@ -42,7 +40,7 @@ final class Credits {
   /** Merged rows all go to the few members that are one hop away, which get wider windows. */
   void widen(int[] neighbours) {
     for (int member : neighbours) {
-      windows[member] = Math.max(windows[member], MOST_CREDITS * creditBytes / neighbours.length);
+      windows[member] = Math.max(windows[member], RELAYED_CREDITS * creditBytes / neighbours.length);
     }
   }
 
