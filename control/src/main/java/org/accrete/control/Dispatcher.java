@@ -112,7 +112,7 @@ final class Dispatcher {
       List<Member> all =
           state.all(Member.class).stream().sorted(Comparator.comparing(Member::host)).toList();
       int hosts = (int) all.stream().map(Member::host).distinct().count();
-      router.update(all.stream().map(Member::id).toList(), next.shares(), hosts);
+      router.update(all.stream().map(Member::id).toList(), next.liveIds(), hosts);
       seats = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
     }
     running = state.all(Stage.class).stream().map(Stage::query).toList();

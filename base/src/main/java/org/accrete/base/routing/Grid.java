@@ -1,9 +1,12 @@
 package org.accrete.base.routing;
 
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.base.world.NodeId;
 
 /**
@@ -17,17 +20,14 @@ import org.accrete.base.world.NodeId;
  * whole cluster would dial new links in the middle of a recovery.
  */
 final class Grid {
-  /** A corner is passed over if it has less than this part of the other one's share. */
-  private static final double SPARED_BELOW = 0.75;
-
   private final List<NodeId> roster;
-  private final Map<NodeId, Integer> shares;
+  private final Set<NodeId> up;
   private final Map<NodeId, Integer> cells = new HashMap<>();
   private final int width;
 
-  Grid(List<NodeId> roster, Map<NodeId, Integer> shares, int nodesPerHost) {
+  Grid(List<NodeId> roster, Collection<NodeId> up, int nodesPerHost) {
     this.roster = List.copyOf(roster);
-    this.shares = Map.copyOf(shares);
+    this.up = new HashSet<>(up);
     int side = (int) Math.ceil(Math.sqrt(roster.size()));
     int hostsPerRow = Math.round((float) side / nodesPerHost);
     this.width = hostsPerRow == 0 ? side : hostsPerRow * nodesPerHost;
@@ -43,10 +43,7 @@ final class Grid {
     return 2 * (width - 1);
   }
 
-  /**
-   * The node at a corner between the two, or the destination itself if no corner can serve. A node
-   * that has been given less work is spared relaying too, or everyone would still wait for it.
-   */
+  /** The node at a corner between the two, or the destination itself if no corner can serve. */
   NodeId nextHop(NodeId from, NodeId to) {
     Integer start = cells.get(from);
     Integer end = cells.get(to);
@@ -56,21 +53,13 @@ final class Grid {
         || start / width == end / width) {
       return to;
     }
-    Optional<NodeId> other = corner(end, start);
-    return corner(start, end)
-        .filter(usual -> other.isEmpty() || share(usual) >= SPARED_BELOW * share(other.get()))
-        .or(() -> other)
-        .orElse(to);
-  }
-
-  private int share(NodeId node) {
-    return shares.getOrDefault(node, 0);
+    return corner(start, end).or(() -> corner(end, start)).orElse(to);
   }
 
   private Optional<NodeId> corner(int inRow, int inColumn) {
     int cell = inRow - (inRow % width) + (inColumn % width);
     return cell < roster.size()
-        ? Optional.of(roster.get(cell)).filter(shares::containsKey)
+        ? Optional.of(roster.get(cell)).filter(up::contains)
         : Optional.empty();
   }
 }

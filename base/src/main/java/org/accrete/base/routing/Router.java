@@ -2,8 +2,8 @@ package org.accrete.base.routing;
 
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
-import java.util.Map;
 import org.accrete.base.wire.Codec;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.Network.Traffic;
@@ -30,7 +30,7 @@ public final class Router implements Network, Network.Receiver {
   private final Routing routing;
   private final Network links;
   private final Receiver receiver;
-  private volatile Grid grid = new Grid(List.of(), Map.of(), 1);
+  private volatile Grid grid = new Grid(List.of(), List.of(), 1);
 
   /** Frames that arrive by {@code links} go to {@link #receive}, and from there to the receiver. */
   public Router(NodeId self, Routing routing, Network links, Receiver receiver) {
@@ -44,10 +44,9 @@ public final class Router implements Network, Network.Receiver {
    * Nodes that disagree about this for a while only use more links.
    *
    * @param roster every node, up or down, in the same order everywhere and host by host
-   * @param shares for each node that is up, how many partitions it owns
    */
-  public void update(List<NodeId> roster, Map<NodeId, Integer> shares, int hosts) {
-    grid = new Grid(roster, shares, Math.max(1, Math.round((float) roster.size() / hosts)));
+  public void update(List<NodeId> roster, Collection<NodeId> up, int hosts) {
+    grid = new Grid(roster, up, Math.max(1, Math.round((float) roster.size() / hosts)));
   }
 
   @Override

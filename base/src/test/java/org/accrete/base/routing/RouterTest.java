@@ -13,7 +13,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.Network.Traffic;
@@ -42,7 +41,7 @@ class RouterTest {
   void routesAvoidNodesThatAreDownWithoutNewLinks() {
     form(100);
     up.subList(20, 25).clear();
-    routers.values().forEach(router -> router.update(roster, equalShares(up), roster.size()));
+    routers.values().forEach(router -> router.update(roster, up, roster.size()));
     assertEquals(18, mostLinksAfterExchange(Traffic.FACTS, 100));
   }
 
@@ -57,23 +56,8 @@ class RouterTest {
   void theFirstHopStaysOnTheSendersHost() {
     form(1000);
     Router router = requireNonNull(routers.get(roster.get(30)));
-    router.update(roster, equalShares(up), 40);
+    router.update(roster, up, 40);
     assertEquals(roster.get(49), router.nextHop(roster.getLast()));
-  }
-
-  @Test
-  void aNodeWithASmallShareRelaysNothing() {
-    form(100);
-    NodeId slow = roster.get(45);
-    Map<NodeId, Integer> shares = new HashMap<>(equalShares(up));
-    shares.put(slow, 3);
-    routers.values().forEach(router -> router.update(roster, shares, roster.size()));
-    for (NodeId to : roster) {
-      assertTrue(
-          to.equals(slow)
-              || routers.values().stream().noneMatch(from -> from.nextHop(to).equals(slow)));
-    }
-    assertEquals(18, mostLinksAfterExchange(Traffic.FACTS, 100));
   }
 
   @Test
@@ -97,7 +81,7 @@ class RouterTest {
             delivered++;
           };
       Router router = new Router(self, ROUTING, wire, receiver);
-      router.update(roster, equalShares(up), roster.size());
+      router.update(roster, up, roster.size());
       routers.put(self, router);
     }
   }
@@ -118,9 +102,5 @@ class RouterTest {
 
   private static byte[] letter(NodeId from, NodeId to, int bytes) {
     return ByteBuffer.allocate(bytes).putInt(from.hashCode()).putInt(to.hashCode()).array();
-  }
-
-  private static Map<NodeId, Integer> equalShares(List<NodeId> up) {
-    return up.stream().collect(Collectors.toMap(node -> node, _ -> 6));
   }
 }

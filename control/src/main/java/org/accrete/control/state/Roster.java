@@ -42,14 +42,6 @@ public final class Roster {
     return placement;
   }
 
-  /** How many partitions each live node owns. */
-  public Map<NodeId, Integer> shares() {
-    Map<NodeId, Integer> shares = new HashMap<>();
-    ids.forEach(node -> shares.put(node, 0));
-    placement.forEach(seats -> shares.computeIfPresent(seats.owner(), (_, owned) -> owned + 1));
-    return shares;
-  }
-
   public Optional<Member> findLive(NodeId node) {
     return Optional.ofNullable(byId.get(node));
   }
