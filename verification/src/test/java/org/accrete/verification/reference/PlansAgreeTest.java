@@ -106,7 +106,7 @@ class PlansAgreeTest {
     }
   }
 
-  private static void compare(Outcome expected, Next actual, InterpretedQuery query) {
+  static void compare(Outcome expected, Next actual, InterpretedQuery query) {
     switch (expected) {
       case Outcome.Fixpoint(var relations) ->
           assertEquals(

@@ -1,0 +1,117 @@
+package org.accrete.verification.reference;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import java.util.regex.MatchResult;
+import java.util.regex.Pattern;
+import org.accrete.verification.programs.Dice;
+
+/** Makes small changes to a program's text, of which many will not compile. */
+final class Mutator {
+  private static final Pattern VARIABLE = Pattern.compile("\\b[a-z]\\b");
+  private static final Pattern ATOM = Pattern.compile("\\b(?!min|max)\\w{2,}\\([^()]*\\)");
+  private static final String ARROW = " :- ";
+
+  private final Dice dice;
+
+  Mutator(Dice dice) {
+    this.dice = dice;
+  }
+
+  /** The program must have one declaration or rule to a line, and variables of one letter. */
+  String mutate(String program) {
+    List<String> lines = new ArrayList<>(program.lines().toList());
+    int at = dice.between(0, lines.size() - 1);
+    String line = lines.get(at);
+    if (line.startsWith(".decl")) {
+      lines.set(at, declaration(line));
+    } else if (dice.chance(0.3)) {
+      lines.add(rule(line, program));
+    } else {
+      lines.set(at, rule(line, program));
+    }
+    return String.join("\n", lines);
+  }
+
+  private String declaration(String line) {
+    if (dice.chance(0.5)) {
+      return line.contains("min ") ? line.replace("min ", "max ") : line.replace("max ", "min ");
+    }
+    return line + " .output " + line.substring(".decl ".length(), line.indexOf('('));
+  }
+
+  private String rule(String rule, String program) {
+    List<String> variables = VARIABLE.matcher(rule).results().map(MatchResult::group).toList();
+    String heads = rule.substring(0, rule.indexOf(ARROW));
+    String body = rule.substring(heads.length() + ARROW.length(), rule.length() - 1);
+    String one = dice.pick(variables);
+    String other = dice.pick(variables);
+    switch (dice.between(0, 8)) {
+      case 0 -> heads = changeOne(VARIABLE, heads, _ -> one);
+      case 1 -> heads += ", " + exchange(any(ATOM, heads), one, other);
+      case 2 -> heads += ", " + changeOne(ATOM, any(ATOM, heads), this::shuffled);
+      case 3 -> body = exchange(body, one, other);
+      case 4 -> body = changeOne(ATOM, body, this::shuffled);
+      case 5 ->
+          body = changeOne(VARIABLE, body, old -> dice.pick(List.of(one, "_", "1", old + " - 1")));
+      case 6 ->
+          body +=
+              ", "
+                  + one
+                  + dice.pick(List.of(" < ", " <= ", " != ", " = "))
+                  + dice.pick(List.of(other, other + " + 1", "3"));
+      case 7 ->
+          body += ", " + dice.pick(List.of("", "!")) + anAtomOf(program, List.of(one, other, "_"));
+      default -> body += ", 6 / (" + one + " - " + dice.between(0, 40) + ") != 7";
+    }
+    return heads + ARROW + body + ".";
+  }
+
+  private String anAtomOf(String program, List<String> terms) {
+    String atom = any(ATOM, program.replaceAll("\\.decl.*", ""));
+    return withArguments(atom, old -> old.stream().map(_ -> dice.pick(terms)).toList());
+  }
+
+  private String shuffled(String atom) {
+    return withArguments(
+        atom,
+        old -> {
+          List<String> arguments = new ArrayList<>(old);
+          Collections.swap(
+              arguments, dice.between(0, old.size() - 1), dice.between(0, old.size() - 1));
+          return arguments;
+        });
+  }
+
+  static String withArguments(String atom, UnaryOperator<List<String>> change) {
+    int open = atom.indexOf('(') + 1;
+    List<String> arguments =
+        List.of(atom.substring(open, atom.length() - 1).split(", (?![^(]*\\))", -1));
+    return atom.substring(0, open) + String.join(", ", change.apply(arguments)) + ")";
+  }
+
+  private static String exchange(String text, String one, String other) {
+    return VARIABLE
+        .matcher(text)
+        .replaceAll(found ->
+            found.group().equals(one) ? other : found.group().equals(other) ? one : found.group());
+  }
+
+  private String any(Pattern pattern, String text) {
+    List<String> all = pattern.matcher(text).results().map(MatchResult::group).toList();
+    return all.isEmpty() ? text : dice.pick(all);
+  }
+
+  private String changeOne(Pattern pattern, String text, UnaryOperator<String> change) {
+    List<MatchResult> all = pattern.matcher(text).results().toList();
+    if (all.isEmpty()) {
+      return text;
+    }
+    MatchResult found = dice.pick(all);
+    return text.substring(0, found.start())
+        + change.apply(found.group())
+        + text.substring(found.end());
+  }
+}
