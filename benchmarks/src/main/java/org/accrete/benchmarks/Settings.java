@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.accrete.benchmarks.sharing.Scenario;
-import org.accrete.cli.command.Commands;
+import org.accrete.cli.command.Converters;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -35,7 +35,7 @@ final class Settings {
   @Option(
       names = "--rows",
       paramLabel = "N",
-      converter = Commands.Count.class,
+      converter = Converters.Count.class,
       description = "Input rows; the last three workloads take a fraction. Default: 100M.")
   long rows = 100_000_000;
 
@@ -45,7 +45,7 @@ final class Settings {
   @Option(
       names = "--hub",
       paramLabel = "N",
-      converter = Commands.Count.class,
+      converter = Converters.Count.class,
       description = "How many of the power-law graph's edges leave one vertex.")
   long hub;
 
@@ -58,21 +58,21 @@ final class Settings {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      converter = Commands.Positive.class,
+      converter = Converters.Positive.class,
       description = "Default: 4.")
   int nodes = 4;
 
   @Option(
       names = "--threads",
       paramLabel = "T",
-      converter = Commands.Positive.class,
+      converter = Converters.Positive.class,
       description = "In each node. Peers get as many as all nodes together. Default: 4.")
   int threads = 4;
 
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      converter = Commands.Bytes.class,
+      converter = Converters.Bytes.class,
       description = "Of each node. Default: 4G.")
   long memoryBytes = 4L << 30;
 
@@ -97,7 +97,7 @@ final class Settings {
   @Option(
       names = "--repeats",
       paramLabel = "N",
-      converter = Commands.Positive.class,
+      converter = Converters.Positive.class,
       description = "Runs of each sort, after the first, which builds the indexes. Default: 3.")
   int repeats = 3;
 
@@ -121,7 +121,7 @@ final class Settings {
   @Option(
       names = "--time-limit",
       paramLabel = "SECONDS",
-      converter = Commands.Positive.class,
+      converter = Converters.Positive.class,
       description = "For any one run. Default: 600.")
   int timeLimitSeconds = 600;
 

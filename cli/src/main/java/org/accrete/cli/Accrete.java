@@ -6,7 +6,6 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
-import org.accrete.cli.command.Commands;
 import org.accrete.cli.command.Root;
 import picocli.CommandLine;
 

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options of every command that starts nodes. */
-final class NodeSize {
+public final class NodeSize {
   @Option(
       names = {"--threads", "-j", "--jobs"},
       paramLabel = "T",
@@ -19,7 +19,7 @@ final class NodeSize {
   @Option(
       names = "--memory",
       paramLabel = "SIZE",
-      converter = Commands.Bytes.class,
+      converter = Converters.Bytes.class,
       description = "The bound on each node, such as 4G. Default: its share of half the machine.")
   private @Nullable Long memoryBytes;
 
@@ -30,7 +30,7 @@ final class NodeSize {
   private @Nullable Integer partitions;
 
   /** The settings, with whatever was given in place of their own values. */
-  Layout.Settings over(Layout.Settings settings) {
+  public Layout.Settings over(Layout.Settings settings) {
     if (memoryBytes != null && memoryBytes < Machine.LEAST_NODE_BYTES) {
       throw Failure.badInput("--memory must be at least " + Units.bytes(Machine.LEAST_NODE_BYTES));
     }

@@ -82,7 +82,7 @@ public final class Root {
   }
 
   /** The cluster that the user named, by option or in the environment. */
-  @Nullable String cluster() {
+  public @Nullable String cluster() {
     return cluster != null ? cluster : System.getenv("ACCRETE_CLUSTER");
   }
 

@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * @param folder present for a local cluster, even one that was named by an address
  */
 public record Whereabouts(List<String> addresses, boolean tls, Optional<ClusterFolder> folder) {
-  static final Pattern ADDRESS =
+  public static final Pattern ADDRESS =
       Pattern.compile("([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+\\]):([0-5]?[0-9]{1,4}|6[0-5][0-9]{3})");
 
   public static Whereabouts of(@Nullable String cluster) throws IOException {

@@ -1,2 +1,5 @@
-/** One class for each command, listed in {@link org.accrete.cli.command.Commands}. */
+/**
+ * What commands have in common. Each is a class in a package below, listed in {@link
+ * org.accrete.cli.Commands}.
+ */
 package org.accrete.cli.command;

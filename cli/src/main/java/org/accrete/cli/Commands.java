@@ -1,0 +1,80 @@
+package org.accrete.cli;
+
+import java.time.Duration;
+import java.util.List;
+import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.Root;
+import org.accrete.cli.command.cluster.ClusterCommand;
+import org.accrete.cli.command.cluster.ConsoleCommand;
+import org.accrete.cli.command.cluster.CredentialsCommand;
+import org.accrete.cli.command.cluster.NodeCommand;
+import org.accrete.cli.command.cluster.TokenCommand;
+import org.accrete.cli.command.data.DatasetsCommand;
+import org.accrete.cli.command.data.DropCommand;
+import org.accrete.cli.command.data.GenerateCommand;
+import org.accrete.cli.command.data.LoadCommand;
+import org.accrete.cli.command.query.CancelCommand;
+import org.accrete.cli.command.query.CheckCommand;
+import org.accrete.cli.command.query.DemoCommand;
+import org.accrete.cli.command.query.ExplainCommand;
+import org.accrete.cli.command.query.FetchCommand;
+import org.accrete.cli.command.query.QueriesCommand;
+import org.accrete.cli.command.query.QueryCommand;
+import org.accrete.cli.command.query.RulesCommand;
+import org.accrete.cli.command.query.RunCommand;
+import org.accrete.cli.command.query.SnapshotCommand;
+import org.accrete.cli.command.query.StatusCommand;
+import org.accrete.cli.command.query.WaitCommand;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+
+/** Every command, in the order in which help lists them. */
+final class Commands {
+  private static final List<Class<?>> ALL =
+      List.of(
+          DemoCommand.class,
+          RunCommand.class,
+          CheckCommand.class,
+          ExplainCommand.class,
+          RulesCommand.class,
+          ClusterCommand.class,
+          ConsoleCommand.class,
+          LoadCommand.class,
+          GenerateCommand.class,
+          DatasetsCommand.class,
+          DropCommand.class,
+          QueryCommand.class,
+          QueriesCommand.class,
+          StatusCommand.class,
+          WaitCommand.class,
+          CancelCommand.class,
+          FetchCommand.class,
+          SnapshotCommand.class,
+          NodeCommand.class,
+          CredentialsCommand.class,
+          TokenCommand.class,
+          CompletionCommand.class);
+
+  private Commands() {}
+
+  /** If the arguments begin with a command, the parser knows only that one, and starts sooner. */
+  static CommandLine parser(Root root, String... arguments) {
+    List<Class<?>> named =
+        ALL.stream()
+            .filter(each ->
+                arguments.length > 0
+                    && each.getAnnotation(Command.class).name().equals(arguments[0]))
+            .toList();
+    CommandLine line = new CommandLine(root);
+    (named.isEmpty() ? ALL : named).forEach(line::addSubcommand);
+    CommandLine generate = line.getSubcommands().get("generate");
+    if (generate != null) {
+      GenerateCommand.addKinds(generate.getCommandSpec());
+    }
+    return line.setCaseInsensitiveEnumValuesAllowed(true)
+        .setExpandAtFiles(false)
+        .setUsageHelpWidth(100)
+        .setUsageHelpLongOptionsMaxWidth(28)
+        .registerConverter(Duration.class, Converters::time);
+  }
+}

@@ -1,0 +1,125 @@
+package org.accrete.cli.command.cluster;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Map;
+import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.command.Whereabouts;
+import org.accrete.cli.local.ClusterFolder;
+import org.accrete.cli.local.LocalCluster;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.terminal.Units;
+import org.accrete.client.Client;
+import org.accrete.cluster.api.ClusterStatus;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "cluster",
+    description = "Start, watch, resize and stop a cluster.",
+    subcommands = {
+      ClusterStartCommand.class,
+      ClusterCommand.Status.class,
+      ClusterCommand.Stop.class,
+      ClusterCommand.Add.class,
+      ClusterCommand.Drain.class
+    })
+public final class ClusterCommand {
+  /** These commands also take the {@code --dir} that started the cluster. */
+  abstract static class OfCluster extends Subcommand {
+    @Option(names = "--dir", paramLabel = "DIR", description = "The same as --cluster DIR.")
+    private @Nullable String dir;
+
+    final Whereabouts whereabouts() throws IOException {
+      return Whereabouts.of(dir != null ? dir : root().cluster());
+    }
+
+    final LocalCluster local(String otherwise) throws IOException {
+      ClusterFolder folder =
+          whereabouts()
+              .folder()
+              .orElseThrow(() -> Failure.badInput("this is not a local cluster. " + otherwise));
+      return new LocalCluster(folder.path());
+    }
+  }
+
+  @Command(
+      name = "status",
+      description = "Show the nodes, and whether everything has two copies.",
+      footer = "%nExample:%n  accrete cluster status --cluster /tmp/cluster --json")
+  static final class Status extends OfCluster {
+    @Override
+    public Integer call() throws IOException {
+      ClusterStatus status = whereabouts().connect().cluster();
+      return done(status, Reports.cluster(status));
+    }
+  }
+
+  @Command(
+      name = "stop",
+      description = "Stop a local cluster's processes. Its data stays.",
+      footer = "%nExample:%n  accrete cluster stop --dir /tmp/cluster")
+  static final class Stop extends OfCluster {
+    @Override
+    public Integer call() throws IOException {
+      int stopped = local("Stop each node where it was started.").stop();
+      return done(Map.of("stopped", stopped), "Stopped " + Units.several(stopped, "node") + ".");
+    }
+  }
+
+  @Command(
+      name = "add",
+      description = "Add workers to a local cluster, even while queries run.",
+      footer = "%nExample:%n  accrete cluster add --dir /tmp/cluster --nodes 2")
+  static final class Add extends OfCluster {
+    @Option(
+        names = "--nodes",
+        paramLabel = "N",
+        converter = Converters.Positive.class,
+        description = "How many. Default: 1.")
+    private int nodes = 1;
+
+    @Override
+    public Integer call() throws IOException {
+      LocalCluster cluster =
+          local("Start `accrete node` on the new machine, and it joins by itself.");
+      cluster.amend(cluster.folder().layout().settings(), nodes);
+      ClusterStatus status = cluster.start(terminal());
+      return done(status, Reports.cluster(status));
+    }
+  }
+
+  @Command(
+      name = "drain",
+      description = "Move a node's partitions to the others, and wait until it can be stopped.",
+      footer = "%nExample:%n  accrete cluster drain rack7-3:7400")
+  static final class Drain extends OfCluster {
+    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+
+    @Parameters(paramLabel = "NODE", description = "Its id in `cluster status`.")
+    private String node;
+
+    @Override
+    public Integer call() throws IOException, InterruptedException {
+      Client client = whereabouts().connect();
+      client.drain(node);
+      while (true) {
+        ClusterStatus status = client.cluster();
+        int left =
+            status.nodes().stream()
+                .filter(each -> each.id().equals(node))
+                .mapToInt(ClusterStatus.Member::held)
+                .sum();
+        if (left == 0 && status.underReplicated() == 0) {
+          return done(status, node + " is drained, and can be stopped.");
+        }
+        terminal().progress("Draining: " + node + " still has " + Units.several(left, "partition"));
+        Thread.sleep(BETWEEN_LOOKS);
+      }
+    }
+  }
+}

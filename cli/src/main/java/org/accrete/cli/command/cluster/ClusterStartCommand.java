@@ -1,0 +1,117 @@
+package org.accrete.cli.command.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.NodeSize;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.local.ClusterFolder;
+import org.accrete.cli.local.Layout;
+import org.accrete.cli.local.LocalCluster;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.terminal.Units;
+import org.accrete.cluster.api.ClusterStatus;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "start",
+    description = "Start a cluster on this machine, or restart those of its nodes that are down.",
+    footer =
+        """
+
+        Examples:
+          accrete cluster start --dir /tmp/cluster --nodes 4 --threads 4 --memory 4G
+          accrete cluster start --dir /tmp/cluster\
+        """)
+final class ClusterStartCommand extends Subcommand {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Holds the nodes' data, logs and ports.")
+  private @Nullable String dir;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      converter = Converters.Positive.class,
+      description = "How many processes.")
+  private @Nullable Integer nodes;
+
+  @Option(
+      names = "--nodes-per-host",
+      paramLabel = "K",
+      converter = Converters.Positive.class,
+      description = "Treat each K nodes as one machine, which may be lost as a whole. Default: 1.")
+  private int nodesPerHost = 1;
+
+  @Option(
+      names = "--allow",
+      paramLabel = "FOLDER",
+      description = "Let `load --on-nodes` read here.")
+  private List<Path> allowed = new ArrayList<>();
+
+  @Option(names = "--tls", description = "Encrypt all traffic, as a cluster of real machines does.")
+  private boolean tls;
+
+  @Mixin private NodeSize size;
+
+  @Override
+  public Integer call() throws IOException {
+    String named = dir != null ? dir : root().cluster();
+    if (named == null) {
+      throw Failure.badInput("give the cluster a folder with --dir DIR.");
+    }
+    ClusterFolder folder = new ClusterFolder(Path.of(named));
+    LocalCluster cluster = folder.exists() ? reopen(folder) : create(folder);
+    ClusterStatus status = cluster.start(terminal());
+    if (terminal().json()) {
+      Reports.weakness(status).ifPresent(terminal()::warn);
+    }
+    terminal().result(status, Reports.cluster(status));
+    terminal().note("To use it: export ACCRETE_CLUSTER=" + cluster.folder().path());
+    return DONE;
+  }
+
+  private LocalCluster create(ClusterFolder folder) throws IOException {
+    if (nodes == null) {
+      throw Failure.badInput(
+          "there is no cluster in " + folder.path() + " yet. Give --nodes N to make one.");
+    }
+    Layout.Settings settings = settings(Layout.Settings.sharing(nodes), nodesPerHost, tls);
+    LocalCluster cluster = new LocalCluster(folder.path());
+    cluster.create(nodes, settings);
+    return cluster;
+  }
+
+  private LocalCluster reopen(ClusterFolder folder) throws IOException {
+    Layout layout = folder.layout();
+    Layout.Settings before = layout.settings();
+    if (nodes != null && nodes != layout.nodes().size()) {
+      throw Failure.badInput(
+          "%s already holds a cluster of %s. Leave out --nodes to restart it, or use `cluster add`."
+              .formatted(folder.path(), Units.several(layout.nodes().size(), "node")));
+    }
+    if ((tls && !before.tls()) || (nodesPerHost > 1 && nodesPerHost != before.nodesPerHost())) {
+      throw Failure.badInput("--tls and --nodes-per-host cannot change. Use a new --dir.");
+    }
+    LocalCluster cluster = new LocalCluster(folder.path());
+    cluster.amend(settings(before, before.nodesPerHost(), before.tls()), 0);
+    return cluster;
+  }
+
+  private Layout.Settings settings(Layout.Settings usual, int perHost, boolean encrypted) {
+    List<String> folders =
+        allowed.isEmpty()
+            ? usual.allowedFolders()
+            : allowed.stream().map(each -> each.toAbsolutePath().toString()).toList();
+    return size.over(
+        new Layout.Settings(
+            usual.threads(), usual.memoryBytes(), perHost, usual.partitions(), encrypted, folders));
+  }
+}

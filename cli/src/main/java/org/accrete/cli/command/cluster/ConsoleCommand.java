@@ -1,0 +1,48 @@
+package org.accrete.cli.command.cluster;
+
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cluster.api.Invitation;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "console",
+    description = "Open the console in a browser, signed in as you.",
+    footer =
+        """
+
+        The link does not hold your token. It works once, within five minutes.
+
+        Example:
+          accrete console --cluster /tmp/cluster\
+        """)
+public final class ConsoleCommand extends Subcommand {
+  @Option(names = "--no-browser", description = "Only print the link.")
+  private boolean onlyPrint;
+
+  @Override
+  public Integer call() throws IOException {
+    Invitation invitation = connect().invite();
+    if (!onlyPrint && invitation.url().matches("https?://.*")) {
+      browse(invitation.url());
+    }
+    return done(invitation, invitation.url());
+  }
+
+  private void browse(String url) {
+    boolean mac = System.getProperty("os.name").startsWith("Mac");
+    if (!mac && System.getenv("DISPLAY") == null && System.getenv("WAYLAND_DISPLAY") == null) {
+      return;
+    }
+    try {
+      new ProcessBuilder(mac ? "open" : "xdg-open", url)
+          .redirectOutput(Redirect.DISCARD)
+          .redirectError(Redirect.DISCARD)
+          .start();
+    } catch (IOException _) {
+      terminal().note("No browser could be started. Open this link yourself:");
+    }
+  }
+}

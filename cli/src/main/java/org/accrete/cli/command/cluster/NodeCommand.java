@@ -1,0 +1,186 @@
+package org.accrete.cli.command.cluster;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.cli.command.NodeSize;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.command.Whereabouts;
+import org.accrete.cli.local.Home;
+import org.accrete.cli.local.Layout;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cluster.MemoryPlan;
+import org.accrete.cluster.NodeProcess;
+import org.accrete.cluster.NodeSettings;
+import org.accrete.cluster.StartFailure;
+import org.accrete.cluster.security.Credentials;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "node",
+    description = "Run one node in the foreground, on a real machine.",
+    footer =
+        """
+
+        Every node needs a copy of the same credentials; see `accrete credentials`.
+
+        Example:
+          accrete node --data /scratch/accrete --listen 0.0.0.0:7400 --advertise rack1-1 \\
+              --coordinators rack1-1:7400,rack2-1:7400,rack3-1:7400 --credentials /etc/accrete\
+        """)
+public final class NodeCommand extends Subcommand {
+  @Option(
+      names = "--data",
+      paramLabel = "DIR",
+      required = true,
+      description = "This node's own folder.")
+  private Path data;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      required = true,
+      description = "For clients and other nodes.")
+  private String listen;
+
+  @Option(
+      names = "--coordinators",
+      paramLabel = "A,B,C",
+      required = true,
+      split = ",",
+      hideParamSyntax = true,
+      description = "The HOST:PORT of the nodes that coordinate: usually 3, on different hosts.")
+  private List<String> coordinators;
+
+  @Option(
+      names = "--advertise",
+      paramLabel = "NAME",
+      description = "The HOST or HOST:PORT by which others reach this node.")
+  private @Nullable String advertise;
+
+  @Option(
+      names = "--host-id",
+      paramLabel = "ID",
+      description = "Nodes with the same one may be lost together. Default: the advertised host.")
+  private @Nullable String hostId;
+
+  @Option(
+      names = "--credentials",
+      paramLabel = "DIR",
+      description = "Default: $ACCRETE_CREDENTIALS, or ~/.accrete/credentials, made if need be.")
+  private @Nullable Path credentials;
+
+  @Option(
+      names = "--expect-nodes",
+      paramLabel = "N",
+      description = "Take no work until so many nodes have joined.")
+  private int expectedNodes;
+
+  @Option(
+      names = "--allow",
+      paramLabel = "FOLDER",
+      description = "Let `load --on-nodes` read here.")
+  private List<Path> allowed = new ArrayList<>();
+
+  @Option(names = "--tls", description = "Use TLS even on loopback.")
+  private boolean tls;
+
+  @Option(
+      names = "--insecure-plaintext",
+      description = "Use no TLS even off loopback. Anyone on the network can then take over.")
+  private boolean plaintext;
+
+  @Mixin private NodeSize size;
+
+  /** For the launcher, which asks for these before it starts the node's own JVM. */
+  @Option(names = "--print-jvm-flags", hidden = true)
+  private boolean printFlags;
+
+  /** For temporary clusters: the process whose end is also this one's. */
+  @Option(names = "--exit-with", hidden = true)
+  private @Nullable Long parent;
+
+  @Override
+  public Integer call() throws IOException, StartFailure, InterruptedException {
+    Layout.Settings sized = size.over(Layout.Settings.sharing(1));
+    if (printFlags) {
+      terminal()
+          .print(String.join(" ", MemoryPlan.of(sized.memoryBytes()).jvmFlags(sized.threads())));
+      return DONE;
+    }
+    if (parent != null) {
+      exitWith(ProcessHandle.of(parent));
+    }
+    NodeProcess node = NodeProcess.start(settings(sized));
+    Runtime.getRuntime().addShutdownHook(new Thread(node::close));
+    node.await();
+    return DONE;
+  }
+
+  private static void exitWith(Optional<ProcessHandle> parent) {
+    Thread.startVirtualThread(() -> {
+      parent.ifPresent(process -> process.onExit().join());
+      Runtime.getRuntime().halt(Failure.FAILED);
+    });
+  }
+
+  private NodeSettings settings(Layout.Settings sized) throws IOException {
+    coordinators.forEach(each -> requireAddress("--coordinators", each));
+    String advertised = advertised();
+    NodeSettings.Encryption encryption =
+        tls
+            ? NodeSettings.Encryption.ALWAYS
+            : plaintext
+                ? NodeSettings.Encryption.INSECURE_PLAINTEXT
+                : NodeSettings.Encryption.OFF_LOOPBACK;
+    return new NodeSettings(
+        data.toAbsolutePath(),
+        listen,
+        advertised,
+        coordinators,
+        hostId != null ? hostId : NodeName.host(advertised),
+        sized.threads(),
+        sized.memoryBytes(),
+        Math.max(expectedNodes, coordinators.size()),
+        sized.partitions(),
+        credentials != null ? credentials : usualCredentials(),
+        encryption,
+        allowed);
+  }
+
+  private String advertised() throws IOException {
+    requireAddress("--listen", listen);
+    String port = listen.substring(listen.lastIndexOf(':'));
+    if (advertise == null) {
+      return NodeName.of(listen, coordinators);
+    }
+    String address = advertise.matches(".*:[0-9]+") ? advertise : advertise + port;
+    requireAddress("--advertise", address);
+    return address;
+  }
+
+  /** Nodes that share a home folder, on one machine or over NFS, need no setting up. */
+  private Path usualCredentials() throws IOException {
+    Path folder = Home.credentialsFor(coordinators);
+    boolean encrypted = tls || !(plaintext || Home.isLoopback(listen));
+    Credentials usual = new Credentials(folder);
+    if (!usual.exist() || (encrypted && !usual.haveTls())) {
+      CredentialsCommand.create(folder, encrypted);
+      terminal()
+          .warn(
+              "Made credentials in " + folder + ". Every node of the cluster needs the same ones.");
+    }
+    return folder;
+  }
+
+  private static void requireAddress(String option, String address) {
+    if (!Whereabouts.ADDRESS.matcher(address).matches()) {
+      throw Failure.badInput(option + ": '" + address + "' is not HOST:PORT");
+    }
+  }
+}

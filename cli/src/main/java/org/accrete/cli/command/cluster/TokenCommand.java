@@ -1,0 +1,39 @@
+package org.accrete.cli.command.cluster;
+
+import java.io.IOException;
+import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cluster.api.Token;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "token",
+    description = "Make an analyst's token. For the operator.",
+    footer =
+        """
+
+        The analyst sets ACCRETE_TOKEN to it, and can then cancel and drop only their own work.
+
+        Example:
+          accrete token vera --days 365\
+        """)
+public final class TokenCommand extends Subcommand {
+  @Parameters(paramLabel = "ANALYST", description = "The name that their work goes by.")
+  private String analyst;
+
+  @Option(
+      names = "--days",
+      paramLabel = "N",
+      converter = Converters.Positive.class,
+      description = "Default: it never expires.")
+  private @Nullable Integer days;
+
+  @Override
+  public Integer call() throws IOException {
+    Token token = connect().token(analyst, days);
+    return done(token, token.token());
+  }
+}

@@ -1,0 +1,20 @@
+package org.accrete.cli.command.data;
+
+import java.io.IOException;
+import java.util.List;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.terminal.Reports;
+import org.accrete.cluster.api.Dataset;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "datasets",
+    description = "List the data sets and their relations.",
+    footer = "%nExample:%n  accrete datasets --json")
+public final class DatasetsCommand extends Subcommand {
+  @Override
+  public Integer call() throws IOException {
+    List<Dataset> datasets = connect().datasets();
+    return done(new Dataset.Listing(datasets), Reports.datasets(datasets));
+  }
+}

@@ -1,0 +1,139 @@
+package org.accrete.cli.command.data;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.base.rows.RowSource;
+import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.files.OutputFiles;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.TextGrid;
+import org.accrete.cli.terminal.Units;
+import org.accrete.client.Meter;
+import org.accrete.client.Parallel;
+import org.accrete.formats.Outputs;
+import org.accrete.formats.RowWriter;
+import org.accrete.workloads.Kind;
+import org.accrete.workloads.Recipe;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "generate",
+    description = "Make synthetic data, as files or on the workers straight into a data set.",
+    footer =
+        """
+
+        Examples:
+          accrete generate universe --seed 1 --rows 100M --dataset sky
+          accrete generate graph --seed 2 --rows 10M --hub 1000000 -D facts
+        """)
+public final class GenerateCommand extends Subcommand {
+  @Parameters(paramLabel = "KIND", description = "One of those below.")
+  private String kind;
+
+  @Option(
+      names = "--seed",
+      paramLabel = "N",
+      description = "The same seed gives the same rows. Default: 1.")
+  private long seed = 1;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Roughly how many, such as 100M. Default: 1M.")
+  private long rows = 1_000_000;
+
+  @Option(
+      names = "--dataset",
+      paramLabel = "DATASET",
+      description = "Make the rows in this data set.")
+  private @Nullable String dataset;
+
+  @Option(names = "--append", description = "Add to the data set's relations.")
+  private boolean append;
+
+  @Option(
+      names = {"-D", "--output-dir"},
+      paramLabel = "FACTS",
+      description = "Write NAME.facts files here instead.")
+  private @Nullable Path folder;
+
+  @Override
+  public Integer call() throws IOException {
+    Map<String, String> options = new LinkedHashMap<>();
+    for (OptionSpec given : spec().commandLine().getParseResult().matchedOptions()) {
+      if (given.userObject() instanceof org.accrete.workloads.Option option) {
+        options.put(option.name(), given.getValue());
+      }
+    }
+    Recipe recipe = new Recipe(kind, seed, rows, options);
+    List<RowSource> sources = recipe.sources();
+    if (dataset != null && folder == null) {
+      return LoadCommand.report(
+          dataset, append, loader -> loader.generate(recipe), connect(), terminal());
+    }
+    if (folder == null || dataset != null) {
+      throw Failure.badInput("say where the rows should go: either --dataset DATASET or -D FACTS.");
+    }
+    Files.createDirectories(folder);
+    Map<String, Long> written = new LinkedHashMap<>();
+    TextGrid text = new TextGrid();
+    for (RowSource source : sources) {
+      Path file = folder.resolve(source.heading().relation() + ".facts");
+      long count = write(source, file);
+      written.put(file.toString(), count);
+      text.row(file, Units.several(count, "row"));
+    }
+    return done(Map.of("files", written), text.toString());
+  }
+
+  private long write(RowSource source, Path file) throws IOException {
+    Meter meter = terminal().meter("Writing " + file);
+    AtomicLong written = new AtomicLong();
+    try (RowWriter writer = Outputs.create(file, source.heading(), Map.of())) {
+      Parallel.forEach(
+          source.splits(),
+          Parallel.threads(),
+          split ->
+              source.read(
+                  split,
+                  block -> {
+                    OutputFiles.write(writer::write, block);
+                    meter.update(written.addAndGet(block.rows()), (double) split / source.splits());
+                  }));
+      writer.commit();
+    }
+    return written.get();
+  }
+
+  /** Gives the command each generator's options, and lists the generators in its help. */
+  public static void addKinds(CommandSpec command) {
+    TextGrid kinds = new TextGrid();
+    for (Kind kind : Kind.values()) {
+      kinds.row("", kind.label(), kind.summary());
+      for (org.accrete.workloads.Option option : kind.options()) {
+        if (command.findOption(option.name()) == null) {
+          command.addOption(
+              OptionSpec.builder("--" + option.name())
+                  .type(String.class)
+                  .paramLabel("VALUE")
+                  .userObject(option)
+                  .description(option.description() + " (default: " + option.fallback() + ")")
+                  .build());
+        }
+      }
+    }
+    command.usageMessage().footerHeading("%nKinds:%n" + kinds);
+  }
+}

@@ -1,0 +1,154 @@
+package org.accrete.cli.command.query;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import org.accrete.base.columns.Digest;
+import org.accrete.base.rows.RowSource;
+import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.files.ProgramFile;
+import org.accrete.cli.local.Layout;
+import org.accrete.cli.local.Machine;
+import org.accrete.cli.local.TemporaryCluster;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.QueryWatcher;
+import org.accrete.cli.terminal.Reports;
+import org.accrete.client.Client;
+import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.cluster.api.Dataset;
+import org.accrete.cluster.api.Output;
+import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cluster.library.RuleLibrary;
+import org.accrete.workloads.Kind;
+import org.accrete.workloads.Recipe;
+import org.accrete.workloads.direct.Answer;
+import org.accrete.workloads.direct.Direct;
+import org.accrete.workloads.direct.Solution;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = "Trace galaxies' lineage on a local cluster, and kill a worker half way.",
+    footer = "%nIt takes about a minute, and leaves nothing behind.%n%nExample:%n  accrete demo")
+public final class DemoCommand extends Subcommand {
+  private static final int NODES = 4;
+  private static final long NODE_BYTES = 2L << 30;
+  private static final int MOST_THREADS_EACH = 4;
+  private static final long ROWS_PER_CORE = 1_500_000;
+  private static final String DATASET = "universe";
+  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+
+  /** What {@code --json} prints. */
+  record Outcome(boolean exact, String killed, QueryStatus query) {}
+
+  @Option(names = "--seed", paramLabel = "N", description = "Which universe. Default: 1.")
+  private long seed = 1;
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      converter = Converters.Count.class,
+      description = "Its size. Default: 1.5M for each core used.")
+  private @Nullable Long rows;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    int threads = Math.min(MOST_THREADS_EACH, Machine.threadsEach(NODES));
+    int cores = Math.min(NODES * threads, Machine.threadsEach(1));
+    long bytes = Math.min(NODE_BYTES, Machine.bytesEach(NODES));
+    Recipe recipe =
+        new Recipe(
+            Kind.UNIVERSE.label(), seed, rows != null ? rows : ROWS_PER_CORE * cores, Map.of());
+    List<RowSource> sources = recipe.sources();
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      say("1. Starting " + NODES + " nodes, each a process with its own folder and port.");
+      Client client =
+          cluster.startProcesses(
+              NODES, new Layout.Settings(threads, bytes, 1, 0, false, List.of()), terminal());
+
+      say("\n2. Making a universe of merging haloes, with two copies of every row.");
+      Dataset universe = client.load(DATASET, false, terminal().meter("Loading")).generate(recipe);
+      say(Reports.datasets(List.of(universe)).indent(3));
+
+      say("\n3. Which particles ended up in which galaxy? (`accrete rules lineage` shows how.)");
+      ProgramFile lineage = new ProgramFile(RuleLibrary.find("lineage").orElseThrow());
+      String query =
+          client.submit(new QueryOptions().submission(lineage, List.of(), DATASET, null)).id();
+      String killed = killWorkerDuring(client, query, recipe.rows() / 10);
+      Conclusion conclusion = Conclusion.await(client, terminal(), query);
+      if (!conclusion.complete()) {
+        return conclusion.report(false);
+      }
+      say(Reports.query(conclusion.status()).indent(3));
+
+      say("\n5. Working out the same answer with a hand-written traversal, in one process.");
+      boolean exact = matches(conclusion.status(), Direct.LINEAGE.solve(sources));
+      terminal()
+          .result(
+              new Outcome(exact, killed, conclusion.status()), verdict(exact, conclusion.status()));
+      return exact ? DONE : Failure.FAILED;
+    }
+  }
+
+  /** Strikes once the recursion is well under way, and returns the victim. */
+  private String killWorkerDuring(Client client, String query, long afterTuples)
+      throws InterruptedException {
+    ClusterStatus.Member victim =
+        client.cluster().nodes().stream()
+            .filter(node -> !node.coordinator())
+            .findFirst()
+            .orElseThrow();
+    QueryWatcher watcher = new QueryWatcher(terminal());
+    QueryStatus status = client.status(query);
+    while (!status.state().ended() && status.tuplesJoined() <= afterTuples) {
+      watcher.accept(status);
+      Thread.sleep(BETWEEN_LOOKS);
+      status = client.status(query);
+    }
+    ProcessHandle.of(victim.pid()).ifPresent(ProcessHandle::destroyForcibly);
+    say("   " + Reports.headline(status));
+    say(
+        "\n4. kill -9 "
+            + victim.pid()
+            + ": the worker "
+            + victim.id()
+            + " is gone, with all that it had in memory.");
+    return victim.id();
+  }
+
+  private boolean matches(QueryStatus status, Solution expected) {
+    boolean exact = true;
+    for (Map.Entry<String, Answer> entry : expected.outputs().entrySet()) {
+      Answer answer = entry.getValue();
+      Output output = status.outputs().get(entry.getKey());
+      say("     " + entry.getKey() + ": " + answer);
+      exact &=
+          output != null
+              && output.rows() == answer.rows()
+              && output.digest().equals(Digest.format(answer.digest()));
+    }
+    return exact;
+  }
+
+  private static String verdict(boolean exact, QueryStatus status) {
+    if (!exact) {
+      return "\nThe answers DIFFER. This is a bug in Accrete: please report it, with the seed.";
+    }
+    return status.recoveries().isEmpty()
+        ? "\nThe answer is exact, but it was complete before the worker died. Try more --rows."
+        : "\nThe answer is exact, although a worker died mid-query.";
+  }
+
+  /** The story is the demo's result, so it goes to standard output unless JSON does. */
+  private void say(String text) {
+    if (terminal().json()) {
+      terminal().note(text);
+    } else {
+      terminal().print(text);
+    }
+  }
+}

@@ -1,0 +1,104 @@
+package org.accrete.cli.command.query;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import org.accrete.base.rows.RowSource;
+import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.NodeSize;
+import org.accrete.cli.command.Subcommand;
+import org.accrete.cli.files.InputFiles;
+import org.accrete.cli.files.OutputFiles;
+import org.accrete.cli.files.ProgramFile;
+import org.accrete.cli.local.Layout;
+import org.accrete.cli.local.TemporaryCluster;
+import org.accrete.cli.terminal.Failure;
+import org.accrete.client.Client;
+import org.accrete.cluster.StartFailure;
+import org.accrete.cluster.api.Submission;
+import org.accrete.language.program.Program;
+import org.accrete.language.program.Relation;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "run",
+    description = "Run a program over files, with no cluster to set up.",
+    footer =
+        """
+
+        Examples:
+          accrete run paths.dl -F facts -D results
+          accrete run shortest-paths -F facts --fact 'source(1)' -D -
+          accrete run components -F facts -D results --nodes 4\
+        """)
+public final class RunCommand extends Subcommand {
+  private static final String DATASET = "input";
+
+  @Parameters(paramLabel = "PROGRAM", description = ProgramFile.HELP)
+  private String name;
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      converter = Converters.Positive.class,
+      description = "Use a temporary cluster of N processes, instead of this one.")
+  private @Nullable Integer nodes;
+
+  /** Soufflé's flags that change no answer, so that its users' scripts work as they are. */
+  @Option(
+      names = {"-c", "--compile"},
+      hidden = true)
+  @SuppressWarnings("UnusedVariable")
+  private boolean compile;
+
+  @Option(
+      names = {"-w", "--no-warn"},
+      hidden = true)
+  @SuppressWarnings("UnusedVariable")
+  private boolean noWarnings;
+
+  @Mixin private InputFiles input;
+  @Mixin private OutputFiles output;
+  @Mixin private QueryOptions options;
+  @Mixin private NodeSize size;
+
+  @Override
+  public Integer call() throws IOException, StartFailure {
+    ProgramFile file = ProgramFile.read(name);
+    Program program = file.program();
+    input.defaultToWorkingFolder();
+    output.defaultToWorkingFolder();
+    List<RowSource> sources = input.open(file);
+    Submission submission =
+        options.submission(file, List.of(), sources.isEmpty() ? null : DATASET, null);
+    Set<String> supplied = QueryOptions.supplied(program, submission);
+    for (Relation missing : InputFiles.missing(program, sources)) {
+      if (!supplied.contains(missing.name())) {
+        throw Failure.badInput(
+            "%s: there is no such file, and the program reads %s from it.\n  Give its folder with -F, or its rows with --fact."
+                .formatted(input.expected(missing), missing.name()));
+      }
+    }
+    output.prepare(terminal());
+    Layout.Settings settings = size.over(Layout.Settings.sharing(nodes == null ? 1 : nodes));
+    try (TemporaryCluster cluster = new TemporaryCluster()) {
+      Client client =
+          nodes == null
+              ? cluster.startHere(settings)
+              : cluster.startProcesses(nodes, settings, terminal());
+      if (!sources.isEmpty()) {
+        client.load(DATASET, false, terminal().meter("Reading")).upload(sources);
+      }
+      Conclusion conclusion = Conclusion.await(client, terminal(), client.submit(submission).id());
+      if (conclusion.complete()) {
+        conclusion.write(output, OutputFiles.Content.OWN_ANSWER);
+        conclusion.explainEmptiness(file, submission);
+      }
+      return conclusion.report(true);
+    }
+  }
+}
