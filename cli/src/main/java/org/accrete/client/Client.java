@@ -76,10 +76,6 @@ public final class Client {
     return connection.call(Request.get("datasets"), Dataset.Listing.class).datasets();
   }
 
-  public Dataset dataset(String name) {
-    return connection.call(Request.get("datasets/" + escape(name)), Dataset.class);
-  }
-
   public void drop(String dataset) {
     String path = "datasets/" + escape(dataset) + "?request_id=" + UUID.randomUUID();
     connection.call(Request.delete(path), 0);

@@ -5,7 +5,7 @@ import org.accrete.language.program.Fact;
 import org.accrete.language.program.Program;
 import org.accrete.language.program.ProgramError;
 import org.accrete.language.syntax.Parser;
-import org.accrete.language.syntax.Source;
+import org.accrete.language.syntax.SourceText;
 
 /** Turns text into a checked {@link Program}. The same text always gives the same program. */
 public final class Compiler {
@@ -18,7 +18,7 @@ public final class Compiler {
    * @throws ProgramError if the text is not a valid program
    */
   public static Program compile(String fileName, String text) {
-    return Checker.check(Parser.program(new Source(fileName, text)));
+    return Checker.check(Parser.program(new SourceText(fileName, text)));
   }
 
   /**
@@ -27,6 +27,6 @@ public final class Compiler {
    * @throws ProgramError if the text is not such a fact
    */
   public static Fact fact(Program program, String text) {
-    return Checker.fact(program, Parser.atom(new Source("fact", text)));
+    return Checker.fact(program, Parser.atom(new SourceText("fact", text)));
   }
 }

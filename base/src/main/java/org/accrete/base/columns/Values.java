@@ -4,7 +4,10 @@ import java.math.BigDecimal;
 import java.util.Locale;
 import java.util.regex.Pattern;
 
-/** Values as text. Whatever {@link #print} writes, {@link #parse} reads back to the same bits. */
+/**
+ * Values as text. Any number that {@link #print} writes, {@link #parseNumeric} reads back to the
+ * same bits.
+ */
 public final class Values {
   private static final Pattern DECIMAL =
       Pattern.compile("[+-]?+(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?+\\d++)?+");
@@ -22,11 +25,6 @@ public final class Values {
   }
 
   /** Throws {@link NumberFormatException}, with a message fit for users, if it is not a value. */
-  public static long parse(Type type, String text, Symbols symbols) {
-    return type == Type.SYMBOL ? symbols.intern(text) : parseNumeric(type, text);
-  }
-
-  /** As {@link #parse}, for the types that need no dictionary. */
   public static long parseNumeric(Type type, String text) {
     return type == Type.FLOAT
         ? Double.doubleToRawLongBits(parseFloat(text))

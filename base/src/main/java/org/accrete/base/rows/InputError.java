@@ -7,7 +7,7 @@ public final class InputError extends RuntimeException {
   private final String file;
   private final long line;
   private final int column;
-  private final String problem;
+
   private final String remedy;
 
   /** Lines and columns count from 1, and are 0 where they do not apply. A column is a field. */
@@ -23,7 +23,7 @@ public final class InputError extends RuntimeException {
     this.file = file;
     this.line = line;
     this.column = column;
-    this.problem = problem;
+
     this.remedy = remedy;
   }
 
@@ -41,10 +41,6 @@ public final class InputError extends RuntimeException {
 
   public int column() {
     return column;
-  }
-
-  public String problem() {
-    return problem;
   }
 
   public String remedy() {

@@ -19,7 +19,7 @@ final class ValuesTest {
         .forEach(bits -> {
           for (Type type : List.of(Type.NUMBER, Type.UNSIGNED, Type.FLOAT)) {
             if (type != Type.FLOAT || !Double.isNaN(Double.longBitsToDouble(bits))) {
-              assertEquals(bits, Values.parse(type, Values.print(type, bits, symbols), symbols));
+              assertEquals(bits, Values.parseNumeric(type, Values.print(type, bits, symbols)));
             }
           }
         });

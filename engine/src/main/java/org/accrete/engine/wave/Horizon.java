@@ -37,11 +37,25 @@ final class Horizon {
   private final int partitions;
   private final long carefulUntilNanos;
   private long rank;
+
+  /**
+   * How far the horizon lies beyond the best unfinished fact, which last had rank {@code least}.
+   */
   private double window;
+
   private long least = Long.MIN_VALUE;
+
+  /** The last stretch beyond the horizon that turned out to hold no facts. */
   private double lastGap;
+
+  /** The most firings of one wave, fading as waves go by. */
   private double peakFired;
+
+  /**
+   * Firings that may be in vain, and those that were. Each wave halves what the earlier ones added.
+   */
   private double tolerated;
+
   private double overtaken;
   private long lastNanos;
   private int retreats;
@@ -93,6 +107,12 @@ final class Horizon {
     rank = window >= 0x1p63 || reach < least ? Long.MAX_VALUE : reach;
   }
 
+  /**
+   * The next window. Too much waste narrows it, by half at most. It stays as it is while the front
+   * does, and otherwise widens the faster the less is wasted.
+   *
+   * @param used how far beyond the best fact the furthest firing was
+   */
   private double adjusted(Front front, double used, long nowNanos) {
     // Two empty stretches in a row tell the scale of the ranks; one may be a source's zero.
     double gap = rank == Long.MIN_VALUE ? 0 : distance(rank, front.least());

@@ -32,7 +32,7 @@ final class Dependencies {
           .flatMap(Dependencies::relations)
           .forEach(readsOf(rule.head().relation())::add);
     }
-    components = Components.of(List.copyOf(reads.keySet()), this::readsOf);
+    components = StronglyConnected.of(List.copyOf(reads.keySet()), this::readsOf);
     for (int index = 0; index < components.size(); index++) {
       for (String relation : components.get(index)) {
         componentOf.put(relation, index);

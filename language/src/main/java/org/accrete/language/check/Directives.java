@@ -8,7 +8,7 @@ import org.accrete.language.program.Directive;
 import org.accrete.language.syntax.Statement;
 import org.accrete.language.syntax.Token;
 
-/** Checks the parameters that every format shares, and fills in their defaults. */
+/** Checks the parameters that every format shares, and fills in the file's name. */
 final class Directives {
   private Directives() {}
 
@@ -33,8 +33,6 @@ final class Directives {
     }
     return new Directive(
         parameters.getOrDefault("filename", transfer.relation().text() + extension),
-        parameters.getOrDefault("delimiter", "true".equals(parameters.get("rfc4180")) ? "," : "\t"),
-        "true".equals(parameters.get("headers")),
         Collections.unmodifiableMap(parameters));
   }
 

@@ -6,8 +6,6 @@ import java.util.Map;
  * Where and how an {@code .input} or {@code .output} relation is read or written.
  *
  * @param filename as given, or else {@code NAME.facts} or {@code NAME.csv}
- * @param delimiter as given, or else a tab
  * @param parameters every parameter as written, in order, such as {@code IO} and {@code rfc4180}
  */
-public record Directive(
-    String filename, String delimiter, boolean headers, Map<String, String> parameters) {}
+public record Directive(String filename, Map<String, String> parameters) {}

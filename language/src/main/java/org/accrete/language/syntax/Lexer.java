@@ -25,20 +25,20 @@ final class Lexer {
   private static final String ESCAPES = "\"'\\abfnrtv";
   private static final String ESCAPED = "\"'\\\007\b\f\n\r\t\013";
 
-  private final Source source;
+  private final SourceText source;
   private final String text;
   private final Matcher matcher;
   private final List<Token> tokens = new ArrayList<>();
   private int offset;
 
-  private Lexer(Source source) {
+  private Lexer(SourceText source) {
     this.source = source;
     this.text = source.text();
     this.matcher = BLANK.matcher(text);
   }
 
   /** The last token is always {@link Kind#END}. */
-  static List<Token> tokens(Source source) {
+  static List<Token> tokens(SourceText source) {
     Lexer lexer = new Lexer(source);
     while (lexer.offset < lexer.text.length()) {
       lexer.step();

@@ -18,12 +18,12 @@ public final class Parser {
   private final FormulaParser formulas;
   private final List<Statement> statements = new ArrayList<>();
 
-  private Parser(Source source) {
+  private Parser(SourceText source) {
     tokens = new Tokens(source);
     formulas = new FormulaParser(tokens);
   }
 
-  public static List<Statement> program(Source source) {
+  public static List<Statement> program(SourceText source) {
     Parser parser = new Parser(source);
     while (!parser.tokens.at(Kind.END)) {
       parser.statement();
@@ -32,7 +32,7 @@ public final class Parser {
   }
 
   /** Parses text that holds one atom, with or without a final dot. */
-  public static Formula.Atom atom(Source source) {
+  public static Formula.Atom atom(SourceText source) {
     Parser parser = new Parser(source);
     Formula.Atom atom = parser.formulas.atom();
     parser.tokens.accept(".");

@@ -6,7 +6,7 @@ import org.accrete.language.program.Position;
 import org.accrete.language.program.ProgramError;
 
 /** A stretch of a program's text, from {@code start} up to but not including {@code end}. */
-public record Span(Source source, int start, int end) {
+public record Span(SourceText source, int start, int end) {
   private static final int QUOTED_CHARACTERS = 60;
 
   public Span to(Span last) {

@@ -19,7 +19,7 @@ final class Tokens {
   private int next;
   private int depth;
 
-  Tokens(Source source) {
+  Tokens(SourceText source) {
     tokens = Lexer.tokens(source);
     closer = new int[tokens.size()];
     holdsComma = new boolean[tokens.size()];

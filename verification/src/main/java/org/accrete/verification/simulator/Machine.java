@@ -80,7 +80,9 @@ final class Machine implements SimulatedNetwork.Endpoint {
             ? Optional.of(cluster.log.join(id, process))
             : Optional.empty();
     NodeSettings settings =
-        new NodeSettings(id, "simulated",
+        new NodeSettings(
+            id,
+            "simulated",
             host,
             cluster.layout.workers(),
             dice.bits(),

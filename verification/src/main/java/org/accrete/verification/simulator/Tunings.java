@@ -47,9 +47,11 @@ final class Tunings {
     int scale = setup.isBulky() ? 100 : 1;
     return new Tuning(
         new Timings(
-            usual.heartbeatNanos(),
-            usual.silenceNanos(),
-            small ? dice.oneOf(1, 2, 32) : usual.fanOut(), usual.helloNanos()).forCluster(layout.nodes(), 1),
+                usual.heartbeatNanos(),
+                usual.silenceNanos(),
+                small ? dice.oneOf(1, 2, 32) : usual.fanOut(),
+                usual.helloNanos())
+            .forCluster(layout.nodes(), 1),
         thresholds,
         new Chunking((int) dice.magnitude(200L * scale, 100_000)),
         small && dice.chance(0.4) ? new Routing(0) : Routing.DEFAULT,

@@ -13,6 +13,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
 import org.accrete.base.columns.Values;
 import org.accrete.cli.Accrete;
 import org.accrete.language.Compiler;
@@ -84,7 +85,7 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     Symbols symbols = new Symbols();
     Iterator<String> fields = List.of(line.split("\t", -1)).iterator();
     return relation.readTypes().stream()
-        .map(type -> Value.decode(type, Values.parse(type, fields.next(), symbols), symbols))
+        .map(type -> Value.decode(type, parse(type, fields.next(), symbols), symbols))
         .toList();
   }
 
@@ -92,5 +93,9 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     ByteArrayOutputStream said = new ByteArrayOutputStream();
     PrintStream stream = new PrintStream(said, true, UTF_8);
     assertEquals(0, Accrete.run(stream, stream, arguments), () -> said.toString(UTF_8));
+  }
+
+  private static long parse(Type type, String text, Symbols symbols) {
+    return type == Type.SYMBOL ? symbols.intern(text) : Values.parseNumeric(type, text);
   }
 }

@@ -1,38 +1,22 @@
 package org.accrete.verification.simulator;
 
 import static org.accrete.verification.simulator.Crowd.up;
-import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.EnumSet;
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.LinkedHashMap;
-import java.util.stream.Stream;
-import java.util.stream.IntStream;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import org.accrete.base.rows.Heading;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
-import org.accrete.control.api.Caller;
-import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.DatasetStatus;
-import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Service;
 import org.accrete.control.port.Tuning;
-import org.accrete.verification.programs.Dice;
-import org.accrete.verification.simulator.world.Pace;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
 import org.accrete.verification.simulator.world.Timeline;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -102,9 +86,10 @@ class ControlLinksTest {
               EnumSet.allOf(Traffic.class),
               SimulatedNetwork.Fate.HELD);
       pass(2 * SECOND);
-      cluster.machines.forEach(machine -> machine.visit(node -> {
-        var _ = node.service().datasets();
-      }));
+      cluster.machines.forEach(machine ->
+          machine.visit(node -> {
+            var _ = node.service().datasets();
+          }));
       pass(2 * SECOND);
       cut.heal();
       pass(2 * SECOND);

@@ -2,34 +2,22 @@ package org.accrete.verification.simulator;
 
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
-import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.accrete.base.rows.Heading;
-import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Service;
 import org.accrete.control.port.Tuning;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.simulator.world.Pace;
-import org.accrete.verification.simulator.world.SimulatedNetwork;
 import org.accrete.verification.simulator.world.Timeline;
-import org.junit.jupiter.api.AfterEach;
-import org.junit.jupiter.api.Test;
 
 /** A large simulated cluster on a good network, and the operator's view of it. */
 final class Crowd {
@@ -37,7 +25,9 @@ final class Crowd {
   final Cluster cluster;
 
   Crowd(int nodes, int nodesPerHost, Tuning tuning) {
-    cluster = new Cluster(timeline, new Layout(nodes, nodesPerHost, 3, 1, 0), Pace.BRISK, tuning, new Dice(1));
+    cluster =
+        new Cluster(
+            timeline, new Layout(nodes, nodesPerHost, 3, 1, 0), Pace.BRISK, tuning, new Dice(1));
   }
 
   /** Starts every node at once, and returns when the partitions are placed. */
@@ -60,7 +50,7 @@ final class Crowd {
     return cluster.machine(cluster.log.leader().orElseThrow());
   }
 
-    /** A coordinator that does not lead comes right after the leader in the tree. */
+  /** A coordinator that does not lead comes right after the leader in the tree. */
   Machine firstRelay() {
     return cluster.machine(
         cluster.coordinators.stream()
@@ -69,7 +59,7 @@ final class Crowd {
             .orElseThrow());
   }
 
-ClusterStatus until(Predicate<ClusterStatus> condition) {
+  ClusterStatus until(Predicate<ClusterStatus> condition) {
     for (long deadline = timeline.now() + 30 * SECOND; ; ) {
       ClusterStatus status = ask(Service::cluster);
       if (condition.test(status)) {

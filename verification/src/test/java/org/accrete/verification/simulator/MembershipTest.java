@@ -1,6 +1,5 @@
 package org.accrete.verification.simulator;
 
-import org.accrete.verification.simulator.world.SimulatedProcess;
 import static org.accrete.verification.simulator.Crowd.up;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
@@ -15,20 +14,15 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiPredicate;
-import java.util.function.Function;
-import java.util.function.Predicate;
-import org.accrete.base.rows.Heading;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
-import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterStatus;
 import org.accrete.control.api.DatasetStatus;
-import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Service;
 import org.accrete.control.port.Tuning;
 import org.accrete.verification.programs.Dice;
-import org.accrete.verification.simulator.world.Pace;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
+import org.accrete.verification.simulator.world.SimulatedProcess;
 import org.accrete.verification.simulator.world.Timeline;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

@@ -14,7 +14,7 @@ import java.util.function.Function;
  * The strongly connected components of a graph, by the path-based algorithm. It keeps a stack of
  * its own, since a chain of relations may be longer than the thread's is deep.
  */
-final class Components {
+final class StronglyConnected {
   private record Visit(int place, Iterator<String> successors) {}
 
   private static final int FINISHED = -1;
@@ -26,13 +26,13 @@ final class Components {
   private final Deque<Visit> path = new ArrayDeque<>();
   private final List<List<String>> found = new ArrayList<>();
 
-  private Components(Function<String, Set<String>> successors) {
+  private StronglyConnected(Function<String, Set<String>> successors) {
     this.successors = successors;
   }
 
   /** Each component comes after all those that it reaches. */
   static List<List<String>> of(List<String> vertices, Function<String, Set<String>> successors) {
-    Components search = new Components(successors);
+    StronglyConnected search = new StronglyConnected(successors);
     for (String vertex : vertices) {
       search.reach(vertex);
       while (!search.path.isEmpty()) {

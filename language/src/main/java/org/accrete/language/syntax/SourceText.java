@@ -5,12 +5,12 @@ import java.util.stream.IntStream;
 import org.accrete.language.program.Position;
 
 /** A program's text, which can tell the line and column of any offset. */
-public final class Source {
+public final class SourceText {
   private final String name;
   private final String text;
   private final int[] lineStarts;
 
-  public Source(String name, String text) {
+  public SourceText(String name, String text) {
     this.name = name;
     this.text = text.startsWith("\uFEFF") ? text.substring(1) : text;
     this.lineStarts =
