@@ -40,6 +40,7 @@ final class Libc {
 
   private static final MethodHandle CALLOC = link("calloc", JAVA_LONG, JAVA_LONG, JAVA_LONG);
   private static final MethodHandle FREE = link("free", FunctionDescriptor.ofVoid(JAVA_LONG));
+  private static final MethodHandle MEMSET = link("memset", JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MMAP =
       link("mmap", JAVA_LONG, JAVA_LONG, JAVA_LONG, JAVA_INT, JAVA_INT, JAVA_INT, JAVA_LONG);
   private static final MethodHandle MADVISE =
@@ -60,6 +61,11 @@ final class Libc {
       FREE.invokeExact(address);
       return 0;
     });
+  }
+
+  /** Unlike a segment's {@code fill}, this does not keep a stopped JVM waiting until it is done. */
+  static void clear(long address, long bytes) {
+    call(() -> (long) MEMSET.invokeExact(address, 0, bytes));
   }
 
   /** Zeroed huge pages that take no memory until they are touched, or 0 if there are none. */

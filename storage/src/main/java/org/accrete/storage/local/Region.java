@@ -77,7 +77,7 @@ final class Region {
           long page = (first / UNITS_PER_PAGE + (long) index) * Libc.HUGE_PAGE_BYTES;
           long from = Math.max(start, page);
           long to = Math.min(start + bytes, page + Libc.HUGE_PAGE_BYTES);
-          Libc.segment(base + from, to - from).fill((byte) 0);
+          Libc.clear(base + from, to - from);
         });
     return base + start;
   }
