@@ -1,6 +1,5 @@
 package org.accrete.cluster;
 
-import org.accrete.cluster.process.Build;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
@@ -10,6 +9,7 @@ import java.util.concurrent.Executors;
 import java.util.logging.Logger;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.NodeId;
+import org.accrete.cluster.process.Build;
 import org.accrete.cluster.process.DataFolder;
 import org.accrete.cluster.process.Halt;
 import org.accrete.cluster.process.Threads;
@@ -36,7 +36,9 @@ record Core(
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
     Node node =
         new Node(
-            new org.accrete.control.NodeSettings(self, Build.current(),
+            new org.accrete.control.NodeSettings(
+                self,
+                Build.current(),
                 settings.hostId(),
                 settings.threads(),
                 new SecureRandom().nextLong(),

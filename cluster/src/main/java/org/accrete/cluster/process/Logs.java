@@ -26,7 +26,7 @@ public final class Logs {
     handler.setLevel(Level.ALL);
     handler.setFormatter(new Line());
     Logger root = Logger.getLogger("");
-    root.addHandler(handler);
+    root.addHandler(new QueuedHandler(handler));
     root.setLevel(debug ? Level.INFO : Level.OFF);
     OURS.setLevel(debug ? Level.FINE : level);
   }
