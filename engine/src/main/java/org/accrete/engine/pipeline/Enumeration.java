@@ -1,5 +1,6 @@
 package org.accrete.engine.pipeline;
 
+import java.util.Arrays;
 import java.util.Collection;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Step;
@@ -35,15 +36,40 @@ final class Enumeration extends Expansion {
       if (!started) {
         start(input.registers[step.from()][current], end);
       }
-      if (precedes(value, end)) {
-        parents[count] = current;
-        values[count++] = value;
-        long next = type == Type.FLOAT ? bits(real(value) + real(stride)) : value + stride;
-        value = precedes(value, next) ? next : end;
-      } else {
+      int first = count;
+      count = type == Type.FLOAT ? listReals(end, values, first) : listWholes(end, values, first);
+      Arrays.fill(parents, first, count, current);
+      if (!precedes(value, end)) {
         current++;
         started = false;
       }
+    }
+    return count;
+  }
+
+  /** Distances and strides are unsigned here, so that none overflows. */
+  private int listWholes(long end, long[] values, int first) {
+    if (!precedes(value, end)) {
+      return first;
+    }
+    long distance = rising ? end - value : value - end;
+    long later = stride == 0 ? 0 : Long.divideUnsigned(distance - 1, rising ? stride : -stride);
+    boolean fits = Long.compareUnsigned(later, values.length - first) < 0;
+    int count = fits ? first + (int) later + 1 : values.length;
+    long next = value;
+    for (int row = first; row < count; row++, next += stride) {
+      values[row] = next;
+    }
+    value = fits ? end : next;
+    return count;
+  }
+
+  private int listReals(long end, long[] values, int first) {
+    int count = first;
+    while (count < values.length && precedes(value, end)) {
+      values[count++] = value;
+      long next = bits(real(value) + real(stride));
+      value = precedes(value, next) ? next : end;
     }
     return count;
   }
