@@ -323,6 +323,11 @@ final class Evaluation implements AutoCloseable {
     return !caughtUp;
   }
 
+  /** The same as of the last wave, which costs nothing to ask. */
+  boolean wasRedoing() {
+    return !caughtUp && madePendingAgain > 0;
+  }
+
   @Override
   public void close() {
     rotation.close();

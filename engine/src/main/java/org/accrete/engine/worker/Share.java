@@ -82,6 +82,11 @@ final class Share implements AutoCloseable {
         && nowNanos - bornNanos < LIGHT_GENERATIONS * around.sizing().generationNanos();
   }
 
+  /** Whether it has yet to get back to where it was before this epoch. */
+  boolean isRedoing() {
+    return evaluation == null ? !assignment.mayFire() : evaluation.wasRedoing();
+  }
+
   int step(int budgetRows) {
     long startNanos = around.scheduler().nanos();
     int work =

@@ -23,6 +23,9 @@ import org.accrete.engine.wave.WaveMessage.Wave;
  * has had least goes next. A stage that has been idle gains no claim by it, but it does go first.
  */
 public final class Worker implements Agent {
+  /** A stage that is making up for a fault gets this many shares, since that time is promised. */
+  private static final int REDOING_SHARES = 4;
+
   private static final class Turn {
     final Share share;
     long had;
@@ -106,7 +109,8 @@ public final class Worker implements Agent {
     }
     for (Turn turn : turns) {
       turn.had = Math.max(turn.had, served);
-      boolean yields = light > 0 && !turn.share.isLight(nowNanos);
+      boolean redoing = turn.share.isRedoing();
+      boolean yields = light > 0 && !redoing && !turn.share.isLight(nowNanos);
       if (yields && courtesy.restNanos(nowNanos) > 0) {
         resting = true;
         continue;
@@ -117,7 +121,7 @@ public final class Worker implements Agent {
           courtesy.worked(nowNanos, around.scheduler().nanos(), light, turns.size() - light);
         }
         served = turn.had;
-        turn.had += (long) work * stagesOfSameAnalyst(turn);
+        turn.had += (long) work * stagesOfSameAnalyst(turn) * (redoing ? 1 : REDOING_SHARES);
         return work;
       }
     }
