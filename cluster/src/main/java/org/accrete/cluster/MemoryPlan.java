@@ -29,7 +29,10 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
         "-Xmx" + heapBytes / MEBIBYTE + "m",
         "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
         "-XX:+UseG1GC",
-        "-XX:ActiveProcessorCount=" + Math.max(2, threads),
+        // The node counts processors again to choose its threads, and must come to the same number.
+        "-XX:ActiveProcessorCount=" + threads,
+        // Looking up a name holds a carrier thread, and must not hold up every other dial.
+        "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(2, threads),
         // Each loop over a vector is compiled once, and not again inside each of its callers.
         "-XX:FreqInlineSize=70",
         "-XX:InlineSmallCode=700",

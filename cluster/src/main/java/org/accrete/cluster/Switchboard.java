@@ -57,6 +57,11 @@ final class Switchboard implements Network.Receiver, LinkWatcher {
   }
 
   @Override
+  public boolean isCrowded() {
+    return node.isCrowded();
+  }
+
+  @Override
   public long longestRestNanos() {
     return node.router().longestRestNanos();
   }

@@ -30,6 +30,8 @@ import org.jspecify.annotations.Nullable;
  * state from before it started, whatever was on its disk and whoever sends it one.
  */
 final class Dispatcher {
+  private static final int FEW_NODES = 8;
+
   private final Identity self;
   private final Relay relay;
   private final Engine engine;
@@ -39,6 +41,7 @@ final class Dispatcher {
   private Roster roster = instructions.roster();
   private volatile Manifest manifest = Manifest.UNKNOWN;
   private volatile List<Long> running = List.of();
+  private volatile boolean crowded;
   private List<Seats> seats = List.of();
   private volatile Consumer<NodeId> departed = _ -> {};
   private boolean admitted;
@@ -71,6 +74,10 @@ final class Dispatcher {
   /** Whether the query had a stage running when this node last heard. Safe for any thread. */
   boolean wasRunning(long query) {
     return running.contains(query);
+  }
+
+  boolean isCrowded() {
+    return crowded;
   }
 
   /** Whether the leader may be waiting for this node's next report. */
@@ -116,6 +123,7 @@ final class Dispatcher {
       seats = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
     }
     running = state.all(Stage.class).stream().map(Stage::query).toList();
+    crowded = running.size() > 1 && next.live().size() > FEW_NODES;
     manifest = instructions.manifest(state, briefedVersion);
     storage.update(manifest);
     if (!next.placement().isEmpty()) {

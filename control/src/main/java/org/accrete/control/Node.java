@@ -146,6 +146,14 @@ public final class Node implements Network.Receiver {
     router.receive(from, traffic, frame);
   }
 
+  /**
+   * Whether several stages are running on more than a few nodes. Then one's packets take time from
+   * another, whereas a stage that is alone pays for them with time that it would spend waiting.
+   */
+  public boolean isCrowded() {
+    return dispatcher.isCrowded();
+  }
+
   public Router router() {
     return router;
   }

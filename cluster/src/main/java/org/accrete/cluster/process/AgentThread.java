@@ -12,8 +12,12 @@ import org.accrete.base.world.Agent;
  * sets {@code asleep} before it reads {@code woken}, so at least one sees the other.
  */
 final class AgentThread {
-  /** About what it costs to sleep and be woken: spinning longer wastes a shared core. */
-  private static final long SPIN_NANOS = 30_000;
+  /**
+   * About what it costs to sleep and be woken: spinning longer wastes a shared core. On the only
+   * core it would just keep out the thread that has work to give.
+   */
+  private static final long SPIN_NANOS =
+      Runtime.getRuntime().availableProcessors() > 1 ? 30_000 : 0;
 
   private final Agent agent;
   private final Thread thread;

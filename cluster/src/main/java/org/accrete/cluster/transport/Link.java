@@ -50,6 +50,7 @@ final class Link {
       LinkWatcher watcher,
       AtomicLong queuedBytes,
       LongAdder bytesSent,
+      PacketBudget budget,
       Duration longestIdle) {}
 
   private final Shared shared;
@@ -82,7 +83,7 @@ final class Link {
       overflowed.set(true);
     }
     queueTurn();
-    if (!queue.isSmall()) {
+    if (!queue.mayWait()) {
       rest.end();
     }
   }
@@ -99,7 +100,7 @@ final class Link {
   }
 
   private void turn() {
-    if (queue.isSmall() && !queue.isEmpty() && rest.holds()) {
+    if (queue.mayWait() && !queue.isEmpty() && rest.holds()) {
       return;
     }
     turnQueued.set(false);
@@ -129,7 +130,9 @@ final class Link {
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
       rest.wrote(
-          bytes.readableBytes(), lane == Lane.FACTS ? shared.watcher().longestRestNanos() : 0);
+          bytes.readableBytes(),
+          shared.watcher().isCrowded() ? shared.budget().spend(wroteAtNanos) : 0,
+          lane == Lane.FACTS ? shared.watcher().longestRestNanos() : 0);
       shared.bytesSent().add(bytes.readableBytes());
       open.writeAndFlush(bytes, open.voidPromise());
     }

@@ -16,6 +16,9 @@ public interface LinkWatcher {
   /** Whether a link to the peer should stay open while it is idle. */
   boolean isNeighbour(NodeId peer);
 
+  /** Whether this node must for now keep to a budget of packets. */
+  boolean isCrowded();
+
   /** The longest that facts may be held back, to share a packet with others. */
   long longestRestNanos();
 }

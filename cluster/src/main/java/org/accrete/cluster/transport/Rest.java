@@ -29,8 +29,10 @@ final class Rest {
     this.resume = resume;
   }
 
-  void wrote(int bytes, long longestNanos) {
-    untilNanos = System.nanoTime() + Math.min(longestNanos, bytes * NANOS_PER_BYTE);
+  /** The write earns a rest of {@code longestNanos} at most, but a debt is always sat out. */
+  void wrote(int bytes, long debtNanos, long longestNanos) {
+    long earnedNanos = Math.min(longestNanos, bytes * NANOS_PER_BYTE);
+    untilNanos = System.nanoTime() + Math.max(debtNanos, earnedNanos);
   }
 
   boolean holds() {

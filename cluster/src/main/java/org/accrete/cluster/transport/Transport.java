@@ -23,6 +23,9 @@ public final class Transport implements Network, AutoCloseable {
   /** Longer than any lane lets data go unacknowledged. */
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(15);
 
+  /** With its acknowledgement, a packet costs the two ends up to a tenth of a millisecond. */
+  private static final int WRITES_PER_CORE_SECOND = 1_000;
+
   private record Destination(NodeId peer, Lane lane) {}
 
   private record Listening(Receiver receiver, Link.Shared shared) {}
@@ -33,6 +36,9 @@ public final class Transport implements Network, AutoCloseable {
   private final Sockets sockets;
   private final Map<Destination, Link> links = new ConcurrentHashMap<>();
   private final LongAdder bytesSent = new LongAdder();
+  private final PacketBudget budget =
+      new PacketBudget(
+          WRITES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors(), System.nanoTime());
   private volatile @Nullable Listening listening;
 
   /**
@@ -71,7 +77,7 @@ public final class Transport implements Network, AutoCloseable {
     listening =
         new Listening(
             receiver,
-            new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent, longestIdle));
+            new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent, budget, longestIdle));
 
     sockets.listen(
         address,

@@ -65,6 +65,11 @@ final class Endpoint implements LinkWatcher, AutoCloseable {
   }
 
   @Override
+  public boolean isCrowded() {
+    return true;
+  }
+
+  @Override
   public long longestRestNanos() {
     return 1_000_000;
   }

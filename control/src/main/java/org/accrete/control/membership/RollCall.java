@@ -28,6 +28,9 @@ final class RollCall {
   /** A query bears a silence of this fraction of its age, since it hardly shows. */
   private static final int AGE_PER_SILENCE = 16;
 
+  /** A leader that has learnt to be patient is probably short of time, so it calls less often. */
+  private static final int CALLS_PER_SILENCE = 12;
+
   private record Verdict(String host, long silentSince, long at) {}
 
   private final Supplier<Roster> roster;
@@ -122,7 +125,7 @@ final class RollCall {
   private void call(long now, long limit) {
     Roster members = roster.get();
     calling = true;
-    callAt = now + timings.rollNanos();
+    callAt = now + Math.max(timings.rollNanos(), limit / CALLS_PER_SILENCE);
     whole =
         members.hosts(members.liveIds().stream()) > members.copies()
             && members.epoch().redundant()

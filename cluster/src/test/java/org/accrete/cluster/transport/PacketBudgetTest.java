@@ -1,0 +1,59 @@
+package org.accrete.cluster.transport;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.UnpooledByteBufAllocator;
+import java.util.Collections;
+import java.util.PriorityQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.base.world.Network.Traffic;
+import org.junit.jupiter.api.Test;
+
+class PacketBudgetTest {
+  private static final long MILLISECOND = 1_000_000;
+  private static final long SECOND = 1_000 * MILLISECOND;
+
+  private final PacketBudget budget = new PacketBudget(1_000, 0);
+
+  @Test
+  void linksThatAlwaysHaveMoreKeepToTheBudgetTogether() {
+    PriorityQueue<Long> due = new PriorityQueue<>(Collections.nCopies(23, 0L));
+    int writes = 0;
+    for (long now; (now = due.remove()) < 10 * SECOND; writes++) {
+      due.add(now + Math.max(MILLISECOND / 20, budget.spend(now)));
+    }
+    assertEquals(10_000, writes, 100);
+  }
+
+  @Test
+  void neitherATrickleNorABurstAfterItIsHeldBack() {
+    for (long now = 0; now < SECOND; now += 2 * MILLISECOND) {
+      assertEquals(0, budget.spend(now));
+    }
+    for (int link = 0; link < 40; link++) {
+      assertEquals(0, budget.spend(SECOND));
+    }
+  }
+
+  @Test
+  void aFloodLeavesOnlyAShortDebt() {
+    for (int write = 0; write < 100_000; write++) {
+      assertTrue(budget.spend(0) <= PacketBudget.LONGEST_REST_NANOS);
+    }
+    assertEquals(0, budget.spend(2 * PacketBudget.LONGEST_REST_NANOS));
+  }
+
+  @Test
+  void aHeartbeatNeverWaitsAndTakesTheWavesWithIt() {
+    SendQueue queue = new SendQueue(new AtomicLong());
+    queue.offer(Traffic.WAVES, new byte[10]);
+    assertTrue(queue.mayWait());
+    queue.offer(Traffic.CONTROL, new byte[10]);
+    assertFalse(queue.mayWait());
+    queue.take(UnpooledByteBufAllocator.DEFAULT).release();
+    assertTrue(queue.isEmpty());
+    assertTrue(queue.mayWait());
+  }
+}
