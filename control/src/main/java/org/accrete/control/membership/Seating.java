@@ -180,7 +180,7 @@ public final class Seating {
             .filter(seats -> !seats.holders().equals(repaired.get(seats.partition()).holders()))
             .toList();
     gainful =
-        Placement.busiestWorker(target, live) < Placement.busiestWorker(repaired, live)
+        Placement.isWorthAnEpoch(repaired, target, live)
             || live.stream().anyMatch(Member::draining);
     aimedAtMillis = journal.millis();
     enrolled = false;
@@ -204,13 +204,15 @@ public final class Seating {
     return spared;
   }
 
-  /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
+  /**
+   * Moves partitions off nodes that have proved slow, unless lost copies are being made. It does not
+   * wait for other moves to end, since in a run of faults they never do.
+   */
   private void weigh() {
     if (speeds.learn(state.all(Stage.class), context.progress(), state.roster().live())
-        && moving.isEmpty()
         && census.underReplicated() == 0) {
       speeds
-          .worthActingOn(state.roster())
+          .worthActingOn(moving.isEmpty() ? state.roster().placement() : target, state.roster().live())
           .ifPresent(rated -> {
             rated.forEach(journal::put);
             membersChanged(Set.of(), false);

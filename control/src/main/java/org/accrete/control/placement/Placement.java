@@ -14,7 +14,7 @@ import org.accrete.control.state.Seats;
  * Places partitions.
  *
  * <p>A partition's owner and backup are on different hosts whenever there are two. Nodes own
- * partitions in proportion to their workers and their speed. One owner's backups are scattered
+ * partitions in proportion to their {@link Weights} and their speed. One owner's backups are scattered
  * evenly over the other hosts' nodes, and so are one host's, so that when either dies its work is
  * too.
  */
@@ -28,6 +28,8 @@ public final class Placement {
 
   private static final int ENOUGH_PARTITIONS = 1200;
 
+  private static final double LEAST_GAIN_AMONG_MANY = 1.4;
+
   private Placement() {}
 
   /**
@@ -35,7 +37,9 @@ public final class Placement {
    * among the surviving nodes, so all workers still have equal shares after a loss.
    */
   public static int partitionsFor(List<Member> live) {
-    List<Member> nodes = SeatCounts.willing(live);
+    List<Member> willing = SeatCounts.willing(live);
+    Weights weights = new Weights(willing);
+    List<Member> nodes = willing.stream().filter(node -> !weights.isSpared(node)).toList();
     int workers = nodes.stream().mapToInt(node -> node.identity().workers()).sum();
     int step = isSmall(nodes) ? Math.max(1, nodes.size() - 1) : 1;
     int fewest =
@@ -43,7 +47,7 @@ public final class Placement {
             ? FEWEST_PARTITIONS
             : Math.min(PARTITIONS_PER_NODE * nodes.size(), ENOUGH_PARTITIONS);
     int each = Math.max(PARTITIONS_PER_WORKER, Math.ceilDiv(fewest, workers));
-    return workers * Math.ceilDiv(each, step) * step;
+    return workers * Math.ceilDiv(each, step) * step + willing.size() - nodes.size();
   }
 
   /** Whether equal shares, also after a loss, matter more here than shares by speed. */
@@ -118,6 +122,15 @@ public final class Placement {
     SeatCounts fresh = new SeatCounts(live);
     owners.forEach(fresh::countOwner);
     return fresh.withBackups(balanced);
+  }
+
+  /**
+   * Whether running stages would gain more from the handovers than they would lose. Among many
+   * nodes one more adds little, and having just started it is at first the slowest of them.
+   */
+  public static boolean isWorthAnEpoch(List<Seats> now, List<Seats> then, List<Member> live) {
+    double leastGain = isSmall(live) ? 1 : LEAST_GAIN_AMONG_MANY;
+    return busiestWorker(now, live) > leastGain * busiestWorker(then, live);
   }
 
   /** The most partitions that any worker has for its speed, which is what a stage waits for. */

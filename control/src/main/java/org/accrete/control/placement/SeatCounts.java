@@ -20,16 +20,16 @@ final class SeatCounts {
 
   private static final class Holder {
     final Member member;
-    final int workers;
+    final int weight;
     final Map<NodeId, Integer> backedBy = new HashMap<>();
     final Map<String, Integer> backsByHost = new HashMap<>();
     int owned;
     int backed;
     int share = -1;
 
-    Holder(Member member) {
+    Holder(Member member, int weight) {
       this.member = member;
-      this.workers = member.identity().workers();
+      this.weight = weight;
     }
 
     int backedBy(Holder backup) {
@@ -39,15 +39,16 @@ final class SeatCounts {
 
   private final Map<NodeId, Holder> live = new LinkedHashMap<>();
   private final List<Holder> willing;
-  private final Map<String, Integer> workersByHost = new HashMap<>();
+  private final Map<String, Integer> weightByHost = new HashMap<>();
   private final Map<String, Integer> ownedByHost = new LinkedHashMap<>();
-  private final int workers;
+  private final int weight;
 
   SeatCounts(List<Member> members) {
-    members.forEach(member -> live.put(member.id(), new Holder(member)));
+    Weights weights = new Weights(willing(members));
+    members.forEach(member -> live.put(member.id(), new Holder(member, weights.of(member))));
     willing = willing(members).stream().map(member -> holder(member.id())).toList();
-    willing.forEach(node -> workersByHost.merge(node.member.host(), node.workers, Integer::sum));
-    workers = willing.stream().mapToInt(node -> node.workers).sum();
+    willing.forEach(node -> weightByHost.merge(node.member.host(), node.weight, Integer::sum));
+    weight = willing.stream().mapToInt(node -> node.weight).sum();
   }
 
   /** Those that are not draining, unless all are. */
@@ -74,7 +75,7 @@ final class SeatCounts {
   NodeId takeOwner() {
     Holder least =
         Collections.min(
-            willing, Comparator.comparingDouble(node -> (node.owned + 0.5) / node.workers));
+            willing, Comparator.comparingDouble(node -> (node.owned + 0.5) / node.weight));
     countOwner(least.member.id());
     return least.member.id();
   }
@@ -88,11 +89,11 @@ final class SeatCounts {
     if (backup == null || backup.member.draining() || ownerId.equals(backupId)) {
       return false;
     }
-    int here = workersByHost.getOrDefault(owner.member.host(), 0);
-    int others = workers - (here < workers ? here : owner.workers);
-    return (here == workers || apart(owner, backup))
+    int here = weightByHost.getOrDefault(owner.member.host(), 0);
+    int others = weight - (here < weight ? here : owner.weight);
+    return (here == weight || apart(owner, backup))
         && backup.backed < share(backup)
-        && owner.backedBy(backup) < Math.ceilDiv(owner.owned * backup.workers, others);
+        && owner.backedBy(backup) < Math.ceilDiv(owner.owned * backup.weight, others);
   }
 
   /** Adds a backup to each partition that needs one. The owners must have been counted. */
@@ -105,7 +106,7 @@ final class SeatCounts {
   double busiestWorker() {
     return live.values().stream()
         .mapToDouble(node ->
-            Math.ceilDiv(node.owned, node.workers)
+            Math.ceilDiv(node.owned, node.member.identity().workers())
                 * (double) Member.USUAL_SPEED
                 / node.member.speed())
         .max()
@@ -138,11 +139,11 @@ final class SeatCounts {
             .filter(allowed)
             .min(
                 Comparator.comparingDouble(
-                        (Holder node) -> (double) owner.backedBy(node) / node.workers)
+                        (Holder node) -> (double) owner.backedBy(node) / node.weight)
                     .thenComparingDouble(node ->
                         (double) node.backsByHost.getOrDefault(owner.member.host(), 0)
-                            / node.workers)
-                    .thenComparingDouble(node -> (node.backed + 0.5) / node.workers))
+                            / node.weight)
+                    .thenComparingDouble(node -> (node.backed + 0.5) / node.weight))
             .map(node -> node.member.id());
     least.ifPresent(backup -> countBackup(owner.member.id(), backup));
     return least;
@@ -153,11 +154,11 @@ final class SeatCounts {
     if (backup.share < 0) {
       double share = 0;
       for (Map.Entry<String, Integer> host : ownedByHost.entrySet()) {
-        int others = workers - workersByHost.getOrDefault(host.getKey(), 0);
+        int others = weight - weightByHost.getOrDefault(host.getKey(), 0);
         if (others == 0) {
           return Integer.MAX_VALUE;
         } else if (!host.getKey().equals(backup.member.host())) {
-          share += (double) host.getValue() * backup.workers / others;
+          share += (double) host.getValue() * backup.weight / others;
         }
       }
       backup.share = (int) Math.ceil(share - ROUNDING_ERROR);

@@ -26,13 +26,14 @@ final class Shares {
     this.placement = placement;
     this.owners = new ArrayList<>(placement.stream().map(Seats::owner).toList());
     owners.forEach(owner -> surplus.merge(owner, 1, Integer::sum));
-    long capacity = willing.stream().mapToLong(Member::capacity).sum();
+    Weights weights = new Weights(willing);
+    long capacity = willing.stream().mapToLong(weights::capacity).sum();
     Map<NodeId, Double> loadWithOneMore = new HashMap<>();
     int left = placement.size();
     for (Member node : willing) {
-      int share = (int) (placement.size() * (long) node.capacity() / capacity);
+      int share = (int) (placement.size() * weights.capacity(node) / capacity);
       // A node without any partition would never show that it had become faster.
-      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / node.capacity());
+      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / weights.capacity(node));
       surplus.merge(node.id(), -share, Integer::sum);
       left -= share;
     }

@@ -16,11 +16,6 @@ public record Member(Identity identity, boolean live, boolean draining, int spee
     this(identity, live, draining, USUAL_SPEED);
   }
 
-  /** What its share of the partitions is in proportion to. */
-  public int capacity() {
-    return identity.workers() * speed;
-  }
-
   public NodeId id() {
     return identity.id();
   }

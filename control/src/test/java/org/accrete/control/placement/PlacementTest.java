@@ -152,6 +152,35 @@ class PlacementTest {
     assertEquals(3, Placement.busiestWorker(Placement.fresh(24, members), members));
   }
 
+  @Test
+  void amongManyNodesACoordinatorWithOneWorkerHasOnlyATokenShare() {
+    for (int nodes : List.of(16, 24, 200, 1000)) {
+      List<Member> members = Members.of(nodes, 1, 1);
+      List<Seats> fresh = fresh(members);
+      List<Seats> returned = Placement.balanced(repaired(fresh, members.subList(1, nodes)), members);
+      for (List<Seats> placement : List.of(fresh, returned)) {
+        for (NodeId node : Members.ids(0, 1, 2)) {
+          assertEquals(1, placement.stream().filter(seats -> seats.owner().equals(node)).count());
+          assertTrue(placement.stream().filter(seats -> seats.followers().contains(node)).count() <= 2);
+        }
+        assertEquals((fresh.size() - 3.0) / (nodes - 3), Placement.busiestWorker(placement, members));
+      }
+    }
+  }
+
+  @Test
+  void oneReturningNodeIsWorthAnEpochOnlyAmongFew() {
+    assertTrue(isWorthAnEpoch(8, 1));
+    assertFalse(isWorthAnEpoch(24, 1));
+    assertTrue(isWorthAnEpoch(24, 8));
+  }
+
+  private static boolean isWorthAnEpoch(int nodes, int returning) {
+    List<Member> members = Members.of(nodes, 1, 1);
+    List<Seats> now = repaired(fresh(members), members.subList(0, nodes - returning));
+    return Placement.isWorthAnEpoch(now, Placement.balanced(now, members), members);
+  }
+
   private static List<Seats> fresh(List<Member> members) {
     return Placement.fresh(Placement.partitionsFor(members), members);
   }

@@ -7,16 +7,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
-import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
 import org.accrete.engine.port.Progress.NodeLoad;
 import org.junit.jupiter.api.Test;
 
 class SpeedsTest {
   private static final long SECOND = 1_000_000_000;
+
+  /** Not a coordinator, whose share would be small anyway. */
+  private static final int ODD = 3;
 
   private final Speeds speeds = new Speeds();
   private final List<Member> members = Members.of(20, 1, 1);
@@ -27,8 +28,8 @@ class SpeedsTest {
     learn(10, 1000, 3 * SECOND);
     List<Member> rated = verdict(members, even).orElseThrow();
     List<Seats> weighed = Placement.balanced(even, rated);
-    assertEquals(6, ownedByFirst(even));
-    assertEquals(2, ownedByFirst(weighed));
+    assertEquals(6, ownedByOdd(even));
+    assertEquals(2, ownedByOdd(weighed));
     learn(10, 1000, 3 * SECOND);
     assertEquals(Optional.empty(), verdict(rated, weighed));
   }
@@ -47,7 +48,7 @@ class SpeedsTest {
   void theSlowestNodeKeepsAPartition() {
     learn(10, 1000, 100 * SECOND);
     List<Member> rated = verdict(members, even).orElseThrow();
-    assertEquals(1, ownedByFirst(Placement.balanced(even, rated)));
+    assertEquals(1, ownedByOdd(Placement.balanced(even, rated)));
   }
 
   @Test
@@ -67,21 +68,21 @@ class SpeedsTest {
     assertFalse(speeds.learn(List.of(new NodeLoad(Members.id(0), 10, 0, 1000, 0)), members));
   }
 
-  /** The first node works as given, and each of the others takes a second for 1,000 rows. */
+  /** The odd node works as given, and each of the others takes a second for 1,000 rows. */
   private void learn(int stages, long rows, long nanos) {
     List<NodeLoad> loads =
         IntStream.range(0, members.size())
             .mapToObj(n ->
-                new NodeLoad(Members.id(n), n == 0 ? rows : 1000, 0, n == 0 ? nanos : SECOND, 0))
+                new NodeLoad(Members.id(n), n == ODD ? rows : 1000, 0, n == ODD ? nanos : SECOND, 0))
             .toList();
     IntStream.range(0, stages).forEach(_ -> assertTrue(speeds.learn(loads, members)));
   }
 
   private Optional<List<Member>> verdict(List<Member> live, List<Seats> placement) {
-    return speeds.worthActingOn(new Roster(new Epoch(1, Members.id(0), 1, true), live, placement));
+    return speeds.worthActingOn(placement, live);
   }
 
-  private static long ownedByFirst(List<Seats> placement) {
-    return placement.stream().filter(seats -> seats.owner().equals(Members.id(0))).count();
+  private static long ownedByOdd(List<Seats> placement) {
+    return placement.stream().filter(seats -> seats.owner().equals(Members.id(ODD))).count();
   }
 }
