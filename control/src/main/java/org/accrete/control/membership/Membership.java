@@ -224,7 +224,7 @@ public final class Membership {
           .briefAbsenceNanos(joiner.id(), journal.millis())
           .ifPresent(nanos -> detector.misjudged(joiner.id(), nanos));
     }
-    journal.put(earlier.map(was -> new Member(joiner, true, was.draining(), was.speed())).orElseGet(() -> new Member(joiner, true, false)));
+    journal.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
     journal.announce("node " + joiner.id() + " joined");
     detector.forget(joiner.id());
     rollCall.forget(joiner.id());
@@ -237,7 +237,7 @@ public final class Membership {
     if (member.draining() && !seating.seats(member.id())) {
       journal.remove(member);
     } else {
-      journal.put(new Member(member.identity(), false, member.draining(), member.speed()));
+      journal.put(new Member(member.identity(), false, member.draining()));
     }
     detector.forget(loss.node());
     rollCall.forget(loss.node());

@@ -204,15 +204,13 @@ public final class Seating {
     return spared;
   }
 
-  /**
-   * Moves partitions off nodes that have proved slow, unless lost copies are being made. It does not
-   * wait for other moves to end, since in a run of faults they never do.
-   */
+  /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
   private void weigh() {
     if (speeds.learn(state.all(Stage.class), context.progress(), state.roster().live())
+        && moving.isEmpty()
         && census.underReplicated() == 0) {
       speeds
-          .worthActingOn(moving.isEmpty() ? state.roster().placement() : target, state.roster().live())
+          .worthActingOn(state.roster())
           .ifPresent(rated -> {
             rated.forEach(journal::put);
             membersChanged(Set.of(), false);

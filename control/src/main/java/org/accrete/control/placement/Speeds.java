@@ -10,6 +10,7 @@ import java.util.function.LongFunction;
 import java.util.function.ToDoubleFunction;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
 import org.accrete.control.state.Stage;
 import org.accrete.engine.port.Progress;
@@ -87,11 +88,12 @@ public final class Speeds {
   }
 
   /** The live members with their new speeds, if a placement by those would be much quicker. */
-  public Optional<List<Member>> worthActingOn(List<Seats> now, List<Member> live) {
+  public Optional<List<Member>> worthActingOn(Roster roster) {
     if (stagesSinceMove < stagesBetweenMoves) {
       return Optional.empty();
     }
-    List<Member> rated = live.stream().map(this::rated).toList();
+    List<Member> rated = roster.live().stream().map(this::rated).toList();
+    List<Seats> now = roster.placement();
     double best = Placement.busiestWorker(Placement.balanced(now, rated), rated);
     if (Placement.busiestWorker(now, rated) <= WORTHWHILE_GAIN * best) {
       return Optional.empty();

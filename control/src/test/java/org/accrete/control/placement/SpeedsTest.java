@@ -7,7 +7,9 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
+import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Member;
+import org.accrete.control.state.Roster;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.Seats;
 import org.accrete.engine.port.Progress.NodeLoad;
@@ -79,7 +81,7 @@ class SpeedsTest {
   }
 
   private Optional<List<Member>> verdict(List<Member> live, List<Seats> placement) {
-    return speeds.worthActingOn(placement, live);
+    return speeds.worthActingOn(new Roster(new Epoch(1, Members.id(0), 1, true), live, placement));
   }
 
   private static long ownedByOdd(List<Seats> placement) {
