@@ -65,6 +65,7 @@ class EnumerationTest {
   }
 
   private static BigInteger exact(Type type, long bits) {
-    return new BigInteger(type == Type.UNSIGNED ? Long.toUnsignedString(bits) : Long.toString(bits));
+    return new BigInteger(
+        type == Type.UNSIGNED ? Long.toUnsignedString(bits) : Long.toString(bits));
   }
 }
