@@ -1,26 +1,30 @@
 package org.accrete.verification.reference;
 
+import java.util.List;
+import java.util.Locale;
+import org.accrete.base.columns.Type;
+
 /** The shapes of program that the planner's rewrites look for, as {@link Mutator} can read them. */
 enum Motif {
   COMPONENTS(
       """
-      .decl cc(x: number, min c: number) .output cc
+      .decl cc(x: ID, min c: ID) .output cc
       cc(x, x), cc(y, y) :- edge(x, y).
       cc(y, c) :- cc(x, c), edge(x, y).
       cc(x, c) :- cc(y, c), edge(x, y).
       """),
   SEEDED_COMPONENTS(
       """
-      .decl cc(x: number, min c: number) .output cc
-      .decl link(x: number, y: number)
+      .decl cc(x: ID, min c: ID) .output cc
+      .decl link(x: ID, y: ID)
       link(x, y), link(y, x) :- edge(x, y).
       cc(x, c) :- seed(x, c).
       cc(y, min(c, y)) :- cc(x, c), link(x, y).
       """),
   GATED_COMPONENTS(
       """
-      .decl cc(x: number, min c: number) .output cc
-      .decl road(x: number, y: number, g: number)
+      .decl cc(x: ID, min c: ID) .output cc
+      .decl road(x: ID, y: ID, g: ID)
       road(x, y, g) :- edge(x, y), edge(g, x).
       road(y, x, g) :- road(x, y, g).
       cc(x, c) :- seed(x, c).
@@ -28,8 +32,8 @@ enum Motif {
       """),
   LINEAGE(
       """
-      .decl traced(h: number) .output traced
-      .decl shared(h: number, a: number, count p: number) .output shared
+      .decl traced(h: ID) .output traced
+      .decl shared(h: ID, a: ID, count p: ID) .output shared
       traced(h) :- start(h).
       traced(a) :- shared(_, a, n), n >= 2.
       shared(h, a, p) :- traced(h), member(p, s, h), member(p, s - 1, a).
@@ -37,21 +41,21 @@ enum Motif {
       """),
   BAND(
       """
-      .decl traced(g: number, h: number) .output traced
+      .decl traced(g: ID, h: ID) .output traced
       traced(h, h) :- start(h).
       traced(g, a) :- traced(g, h), member(p, s, h), member(p, t, a), t < s, t >= s - 2.
       """),
   SHIFT(
       """
-      .decl traced(h: number) .output traced
+      .decl traced(h: ID) .output traced
       traced(h) :- start(h).
       traced(a) :- traced(h), member(p, s + 1, h), member(p, s, a).
       """),
   BEST_CANDIDATE(
       """
-      .decl traced(h: number)
-      .decl asked(g: number, p: number)
-      .decl arrival(g: number, p: number, min s: number) .output arrival
+      .decl traced(h: ID)
+      .decl asked(g: ID, p: ID)
+      .decl arrival(g: ID, p: ID, min s: number) .output arrival
       traced(h) :- start(h).
       traced(a) :- traced(h), member(p, s, h), member(p, s - 1, a).
       asked(g, p) :- start(g), member(p, _, g).
@@ -59,17 +63,17 @@ enum Motif {
       """),
   CLOSURE(
       """
-      .decl before(x: number, y: number)
-      .decl found(g: number, a: number) .output found
+      .decl before(x: ID, y: ID)
+      .decl found(g: ID, a: ID) .output found
       before(x, y) :- edge(x, y), y != 1.
       before(x, z) :- before(x, y), before(y, z).
       found(g, a) :- start(g), before(g, a).
       """),
   FILTERED_WALK(
       """
-      .decl link(x: number, y: number)
-      .decl step(x: number, y: number)
-      .decl reach(x: number) .output reach
+      .decl link(x: ID, y: ID)
+      .decl step(x: ID, y: ID)
+      .decl reach(x: ID) .output reach
       link(x, y) :- edge(x, y), x != 2.
       reach(x) :- start(x).
       step(x, y) :- reach(x), link(x, y).
@@ -77,8 +81,8 @@ enum Motif {
       """),
   DISTANCES(
       """
-      .decl far(g: number, x: number, min d: number)
-      .decl near(g: number, count x: number) .output near
+      .decl far(g: ID, x: ID, min d: number)
+      .decl near(g: ID, count x: ID) .output near
       far(x, x, 0) :- edge(x, _).
       far(g, y, d + 1) :- far(g, x, d), edge(x, y).
       near(g, x) :- start(g), far(g, x, d), d < 3.
@@ -86,10 +90,10 @@ enum Motif {
 
   private static final String INPUTS =
       """
-      .decl edge(x: number, y: number) .input edge
-      .decl seed(x: number, c: number) .input seed
-      .decl member(p: number, s: number, h: number) .input member
-      .decl start(h: number) .input start
+      .decl edge(x: ID, y: ID) .input edge
+      .decl seed(x: ID, c: ID) .input seed
+      .decl member(p: ID, s: number, h: ID) .input member
+      .decl start(h: ID) .input start
       """;
 
   final String rules;
@@ -98,7 +102,12 @@ enum Motif {
     this.rules = rules;
   }
 
-  static String withInputs(String rules) {
-    return INPUTS + rules;
+  /** A symbol cannot be compared with a number. */
+  List<Type> idTypes() {
+    return rules.contains("!=") ? List.of(Type.UNSIGNED, Type.FLOAT) : List.of(Type.values());
+  }
+
+  static String program(String rules, Type idType) {
+    return (INPUTS + rules).replace("ID", idType.name().toLowerCase(Locale.ROOT));
   }
 }

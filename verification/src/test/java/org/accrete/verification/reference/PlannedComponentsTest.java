@@ -123,7 +123,7 @@ class PlannedComponentsTest {
         SEEDS + "cc(y, c) :- cc(x, c), " + EITHER_WAY + ", seed(y, _).",
         SEEDS + "cc(y, min(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
         "cc(x, c + 5) :- seed(x, c). cc(y, min(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
-SEEDS + OVER_LINKS + ".input link"
+        SEEDS + OVER_LINKS + ".input link"
       })
   void pathsTakeFewJoinsWhateverTheirIds(String rules) {
     int length = 20_000;
