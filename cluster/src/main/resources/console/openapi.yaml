@@ -144,7 +144,7 @@ paths:
       requestBody:
         content:
           application/json:
-            schema: {type: object, required: [schema, folder], properties: {schema: &program {$ref: "#/components/schemas/Program"}, folder: *string}}
+            schema: {type: object, required: [schema, folder], properties: {schema: &program {$ref: "#/components/schemas/Program"}, folder: *string, compare_every_byte: {type: boolean}}}
       responses: *source
 
   /api/v1/check:
@@ -268,7 +268,7 @@ components:
           schema:
             type: object
             properties:
-              kind: {enum: [invalid, unauthenticated, forbidden, not_found, failed, unavailable, stalled]}
+              kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, failed, unavailable, stalled]}
               message: *string
               diagnostics:
                 type: array

@@ -81,7 +81,7 @@ public final class Failures {
   private static int exitCode(ClusterError refusal) {
     return switch (refusal.kind()) {
       case INVALID, NOT_FOUND, UNAUTHENTICATED, FORBIDDEN -> BAD_INPUT;
-      case FAILED -> FAILED;
+      case FAILED, CONFLICT -> FAILED;
       case UNAVAILABLE, STALLED -> UNAVAILABLE;
     };
   }

@@ -56,9 +56,18 @@ public final class Loader {
     return delegate(Request.post("sources/generated", recipe));
   }
 
-  /** Has the nodes read files that all of them can see. */
+  /** Has the nodes read files that all of them see, or of which they have equal copies. */
   public Dataset readOnNodes(Load.ServerFiles files) {
-    return delegate(Request.post("sources/files", files));
+    try {
+      return delegate(Request.post("sources/files", files));
+    } catch (ClusterError error) {
+      if (error.kind() != Problem.Kind.CONFLICT) {
+        throw error;
+      }
+      Load.ServerFiles compared = new Load.ServerFiles(files.schema(), files.folder(), true);
+      return new Loader(connection, dataset, append, meter)
+          .delegate(Request.post("sources/files", compared));
+    }
   }
 
   private Dataset delegate(Request describe) {

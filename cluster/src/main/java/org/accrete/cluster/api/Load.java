@@ -1,6 +1,7 @@
 package org.accrete.cluster.api;
 
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A load that has begun. Nothing of it can be seen until it is committed.
@@ -27,8 +28,14 @@ public record Load(String id) {
   /**
    * {@code POST /api/v1/sources/files}: each {@code .input} of a program, read on the nodes from a
    * folder that the operator allows and that all of them see.
+   *
+   * @param compareEveryByte for a second try, after a task has met a {@link Problem.Kind#CONFLICT}
    */
-  public record ServerFiles(ProgramText schema, String folder) {}
+  public record ServerFiles(ProgramText schema, String folder, @Nullable Boolean compareEveryByte) {
+    public ServerFiles(ProgramText schema, String folder) {
+      this(schema, folder, null);
+    }
+  }
 
   /**
    * What a source holds, and its rows cut into tasks: the answer for {@link ServerFiles}, and for a

@@ -17,6 +17,8 @@ public record Problem(Kind kind, String message, List<Diagnostic> diagnostics) {
     UNAUTHENTICATED(401),
     FORBIDDEN(403),
     NOT_FOUND(404),
+    /** The nodes' copies of an input may differ: load it again, comparing every byte. */
+    CONFLICT(409),
     /** The operation was tried and failed, for instance on a full disk. */
     FAILED(500),
     /** No answer now: try again, here or at another node. */

@@ -116,6 +116,7 @@ public final class Api implements Handler {
       case FORBIDDEN -> Reply.of(Problem.Kind.FORBIDDEN, message);
       case FAILED -> Reply.of(Problem.Kind.FAILED, message);
       case UNAVAILABLE -> Reply.of(Problem.Kind.UNAVAILABLE, withObstacle(message));
+      case CONFLICT -> Reply.of(Problem.Kind.CONFLICT, message);
       case STALLED -> Reply.of(Problem.Kind.STALLED, withObstacle(message));
     };
   }

@@ -27,6 +27,7 @@ import org.accrete.language.Compiler;
 import org.accrete.language.program.Directive;
 import org.accrete.language.program.Relation;
 import org.accrete.workloads.Recipe;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Cuts generators and server-side files into tasks. A task describes its rows completely, so any
@@ -43,7 +44,12 @@ final class Sources {
   record Generator(Recipe recipe, int relation) implements Origin {}
 
   /** One {@code .input} directive. {@code opening} keeps two loads from sharing a file listing. */
-  record Input(String folder, Heading heading, Map<String, String> options, String opening)
+  record Input(
+      String folder,
+      Heading heading,
+      Map<String, String> options,
+      boolean compareEveryByte,
+      String opening)
       implements Origin {}
 
   /**
@@ -70,9 +76,29 @@ final class Sources {
 
   private record Opened(Optional<RowSource> source, List<Path> files, Fingerprint fingerprint) {}
 
+  /** Opens an origin once, however many tasks ask at the same time: it may read every file. */
+  private final class Opening {
+    private @Nullable Opened opened;
+
+    synchronized Opened of(Origin origin) {
+      if (opened == null) {
+        opened =
+            switch (origin) {
+              case Generator(Recipe recipe, int relation) ->
+                  new Opened(
+                      recipe.sources().stream().skip(relation).findFirst(),
+                      List.of(),
+                      Fingerprint.OF_NO_FILES);
+              case Input input -> openFiles(input);
+            };
+      }
+      return opened;
+    }
+  }
+
   private final NodeId self;
   private final AllowedFolders allowed;
-  private final Recent<Origin, Opened> opened = new Recent<>();
+  private final Recent<Origin, Opening> openings = new Recent<>();
 
   Sources(NodeId self, AllowedFolders allowed) {
     this.self = self;
@@ -93,7 +119,13 @@ final class Sources {
       List<String> columns = input.columns().stream().map(Relation.Column::name).toList();
       Heading heading = new Heading(input.name(), columns, input.types());
       for (Directive directive : input.inputs()) {
-        origins.add(new Input(files.folder(), heading, directive.parameters(), opening));
+        origins.add(
+            new Input(
+                files.folder(),
+                heading,
+                directive.parameters(),
+                Boolean.TRUE.equals(files.compareEveryByte()),
+                opening));
       }
     }
     Load.Source source = cut(origins);
@@ -130,18 +162,11 @@ final class Sources {
   Split open(Load.Task task) {
     Ticket ticket = ticket(task);
     Opened found = open(ticket.origin());
-    Optional<String> difference = found.fingerprint().differenceFrom(ticket.files());
-    if (ticket.origin() instanceof Input input && difference.isPresent()) {
-      throw Refusal.failed(
-          ("the files of %s in %s differ in %s between nodes %s and %s, so nothing was loaded. Use"
-                  + " a folder that all machines share, or copy the files again with their times"
-                  + " (rsync -a), and leave them unchanged during the load.")
-              .formatted(
-                  input.heading().relation(),
-                  input.folder(),
-                  difference.get(),
-                  self,
-                  ticket.cutter()));
+    if (ticket.origin() instanceof Input input) {
+      String which =
+          "the files of %s in %s on nodes %s and %s"
+              .formatted(input.heading().relation(), input.folder(), self, ticket.cutter());
+      found.fingerprint().mustMatch(ticket.files(), which);
     }
     RowSource source =
         found
@@ -152,21 +177,14 @@ final class Sources {
   }
 
   private Opened open(Origin origin) {
-    Opened found =
-        opened.get(
-            origin,
-            () ->
-                switch (origin) {
-                  case Generator(Recipe recipe, int relation) ->
-                      new Opened(
-                          recipe.sources().stream().skip(relation).findFirst(),
-                          List.of(),
-                          Fingerprint.OF_NO_FILES);
-                  case Input input -> openFiles(input);
-                });
+    Opened found = opening(origin).of(origin);
     // A file may have been swapped for a link since it was listed.
     found.files().forEach(allowed::check);
     return found;
+  }
+
+  private synchronized Opening opening(Origin origin) {
+    return openings.get(origin, Opening::new);
   }
 
   private Opened openFiles(Input input) {
@@ -181,7 +199,7 @@ final class Sources {
             ? Optional.empty()
             : Optional.of(Inputs.open(files, input.heading(), input.options())),
         files,
-        Fingerprint.of(files));
+        Fingerprint.of(files, input.compareEveryByte()));
   }
 
   private static Ticket ticket(Load.Task task) {

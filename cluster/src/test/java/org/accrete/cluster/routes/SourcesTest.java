@@ -40,7 +40,7 @@ class SourcesTest {
     write("b", ROW.repeat(SMALL), 0);
     List<Load.Task> tasks = cut();
     write("b", ROW.repeat(row) + OTHER_ROW + ROW.repeat(SMALL - row - 1), 0);
-    assertRefused(tasks, "differ in content between nodes second:1 and first:1");
+    assertRefused(tasks, "on nodes second:1 and first:1 differ in content");
   }
 
   @Test
@@ -52,13 +52,23 @@ class SourcesTest {
   }
 
   @Test
-  void aLargeInputIsComparedByItsTimes() throws IOException {
+  void samplesOfALargeInputAreTrustedOnlyIfItsTimesAgree() throws IOException {
     write("a", ROW.repeat(LARGE), 0);
     List<Load.Task> tasks = cut();
     write("a", ROW.repeat(LARGE), 0);
     assertEquals(LARGE, run(tasks));
-    write("a", ROW.repeat(LARGE - 1) + OTHER_ROW, 1);
-    assertRefused(tasks, "differ in time of last change");
+    write("a", ROW.repeat(LARGE), 1);
+    assertEquals(Refusal.Kind.CONFLICT, assertThrows(Refusal.class, () -> run(tasks)).kind());
+  }
+
+  @Test
+  void everyByteOfALargeInputIsComparedOnRequest() throws IOException {
+    write("a", ROW.repeat(LARGE), 0);
+    List<Load.Task> tasks = cut(true);
+    write("a", ROW.repeat(LARGE), 1);
+    assertEquals(LARGE, run(tasks));
+    write("a", ROW.repeat(LARGE - 1) + OTHER_ROW, 0);
+    assertRefused(tasks, "differ in content");
   }
 
   @Test
@@ -87,9 +97,13 @@ class SourcesTest {
   }
 
   private List<Load.Task> cut() throws IOException {
+    return cut(false);
+  }
+
+  private List<Load.Task> cut(boolean everyByte) throws IOException {
     ProgramText schema =
         new ProgramText("r.dl", ".decl r(x: number)\n.input r(filename=\"*.facts\")");
-    return node("first:1").cut(new Load.ServerFiles(schema, folder.toString())).tasks();
+    return node("first:1").cut(new Load.ServerFiles(schema, folder.toString(), everyByte)).tasks();
   }
 
   private long run(List<Load.Task> tasks) throws IOException {

@@ -16,6 +16,8 @@ public final class Refusal extends RuntimeException {
     NOT_FOUND,
     /** It belongs to another analyst. */
     FORBIDDEN,
+    /** The nodes' copies of an input may differ: load it again, comparing every byte. */
+    CONFLICT,
     /** The operation failed, and repeating it as it is will not help. */
     FAILED,
     /** No answer now. The request may or may not have taken effect: repeat it. */
