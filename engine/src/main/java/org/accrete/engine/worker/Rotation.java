@@ -37,6 +37,7 @@ final class Rotation implements AutoCloseable {
 
   private final Outbox outbox;
   private final Meter meter;
+  private final Stowage stowage;
   private final boolean onlyAppends;
   private final List<Partition> partitions;
 
@@ -56,6 +57,7 @@ final class Rotation implements AutoCloseable {
 
     this.outbox = outbox;
     this.meter = meter;
+    stowage = new Stowage(around.memory().pager(), holdings);
     title = blueprint.plan().title();
     channels = blueprint.channels();
     onlyAppends =
@@ -129,8 +131,7 @@ final class Rotation implements AutoCloseable {
   }
 
   private boolean isShort() {
-    return meter.effort > (long) LIGHT_STEPS * around.sizing().stepRows()
-        && around.memory().pager().isShort();
+    return meter.effort > (long) LIGHT_STEPS * around.sizing().stepRows() && stowage.isShort();
   }
 
   /** Only work that has credit earns a visit, so a stage that has lost some is seen to be stuck. */

@@ -12,6 +12,9 @@ import org.accrete.engine.port.Rewind;
  * time. So when memory is short, they are done for one partition after another, in memory.
  */
 final class Stowage {
+  /** A stage that would fit this many times over is left where it is. */
+  private static final int SMALL_STAGES = 4;
+
   private final Pager pager;
   private final Collection<Holding> holdings;
 
@@ -20,16 +23,26 @@ final class Stowage {
     this.holdings = holdings;
   }
 
+  /**
+   * Whether memory is short, and these partitions are enough to matter. A small stage that took
+   * turns would spend its time waiting for the visits of large ones.
+   */
+  boolean isShort() {
+    return pager.isShort()
+        && holdings.stream().mapToLong(each -> each.footprint.bytes()).sum()
+            > pager.roomBytes() / SMALL_STAGES;
+  }
+
   /** Does a step of restoring, and says whether there was one. */
   boolean restore() {
     Holding next = holdings.stream().filter(each -> !each.isRestored()).findFirst().orElse(null);
     if (next == null) {
       return false;
-    } else if (pager.isShort() && makeRoomFor(next)) {
+    } else if (isShort() && makeRoomFor(next)) {
       return true;
     }
     next.restore();
-    if (next.isRestored() && pager.isShort()) {
+    if (next.isRestored() && isShort()) {
       // The rewind will probably not concern it, and then need not read it in again.
       next.partition.requeue();
     }
@@ -40,7 +53,7 @@ final class Stowage {
   long rewind(List<Rewind> rewinds) {
     long again = 0;
     for (Holding holding : holdings) {
-      if (pager.isShort() && holding.partition.isScannedBy(rewinds)) {
+      if (isShort() && holding.partition.isScannedBy(rewinds)) {
         holding.footprint.beginPagingIn(false);
         for (boolean moving = true; moving; ) {
           moving = makeRoomFor(holding) || holding.pageIn();
@@ -53,7 +66,7 @@ final class Stowage {
 
   /** Sends at most one piece of the partition's checkpoint, and says whether it did. */
   boolean checkpoint(Holding holding, ByteSink buffer, long nowNanos) {
-    if (holding.streamer.mustStartAfresh(nowNanos) && pager.isShort()) {
+    if (holding.streamer.mustStartAfresh(nowNanos) && isShort()) {
       if (holdings.stream().anyMatch(each -> each.streamer.isSavingAll())) {
         return false;
       }
