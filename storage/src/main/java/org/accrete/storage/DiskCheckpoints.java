@@ -1,6 +1,5 @@
 package org.accrete.storage;
 
-import org.accrete.storage.files.Writeback;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.Objects.requireNonNull;
 
@@ -20,6 +19,7 @@ import java.util.zip.CRC32C;
 import org.accrete.base.world.Disk;
 import org.accrete.base.world.Network;
 import org.accrete.engine.port.Checkpoints;
+import org.accrete.storage.files.Writeback;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each piece is checksummed
  * together with its position, and a stream takes no more pieces after a failed write or a restart,
- * when its end may have been lost. The build is checksummed too, since another could misread a piece.
+ * when its end may have been lost. The build is checksummed too, since another could misread a
+ * piece.
  */
 final class DiskCheckpoints implements Checkpoints {
   private static final String FOLDER = "checkpoints";
@@ -37,8 +38,8 @@ final class DiskCheckpoints implements Checkpoints {
   private static final long CLOSED = -1;
 
   private final Disk disk;
- private final Writeback writeback;
- private final byte[] build;
+  private final Writeback writeback;
+  private final byte[] build;
 
   /** Where each stream's next piece goes. */
   private final NavigableMap<Stream, Long> ends =
@@ -48,8 +49,8 @@ final class DiskCheckpoints implements Checkpoints {
               .thenComparingLong(Stream::id));
 
   DiskCheckpoints(Disk disk, Writeback writeback, String build) {
- this.build = build.getBytes(UTF_8);
- this.writeback = writeback;
+    this.build = build.getBytes(UTF_8);
+    this.writeback = writeback;
     this.disk = disk;
     try {
       disk.list(FOLDER).stream()
@@ -80,7 +81,9 @@ final class DiskCheckpoints implements Checkpoints {
   @Override
   public void supersedeEarlier(Stream stream) {
     List<Stream> earlier =
-        streams(stream.stage(), stream.partition()).stream().filter(each -> each.id() < stream.id()).toList();
+        streams(stream.stage(), stream.partition()).stream()
+            .filter(each -> each.id() < stream.id())
+            .toList();
     if (!earlier.isEmpty()) {
       earlier.forEach(ends::remove);
       writeback.replace(earlier.stream().map(DiskCheckpoints::name).toList(), name(stream));
@@ -119,8 +122,8 @@ final class DiskCheckpoints implements Checkpoints {
   }
 
   private int checksum(long position, byte[] piece) {
- CRC32C checksum = new CRC32C();
- checksum.update(build);
+    CRC32C checksum = new CRC32C();
+    checksum.update(build);
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
     checksum.update(piece);
     return (int) checksum.getValue();

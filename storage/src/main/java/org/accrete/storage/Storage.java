@@ -1,8 +1,5 @@
 package org.accrete.storage;
 
-import org.accrete.engine.port.Checkpoints;
-import org.accrete.storage.files.Writeback;
-import org.accrete.base.table.Unread;
 import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
@@ -15,16 +12,19 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 import org.accrete.base.world.Disk;
 import org.accrete.base.world.Network;
 import org.accrete.base.world.NodeId;
 import org.accrete.base.world.Scheduler;
+import org.accrete.engine.port.Checkpoints;
 import org.accrete.engine.port.Decisions.Durable;
 import org.accrete.engine.port.Parts;
 import org.accrete.storage.download.Borrowed;
 import org.accrete.storage.files.Fullness;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.files.Writeback;
 import org.accrete.storage.manifest.Holdings;
 import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.message.Chunking;
@@ -43,14 +43,16 @@ public final class Storage implements Parts {
   private final PartFiles files;
   private final Fullness fullness;
   private final Checkpoints checkpoints;
- private final StorageAgent agent;
+  private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
   private final AtomicBoolean updateQueued = new AtomicBoolean();
   private final AtomicLong queuedFrameBytes = new AtomicLong();
 
   /** Starts the agent. Only checkpoints that this {@code build} wrote will be read. */
-  public Storage(NodeId self, String build,
+  public Storage(
+      NodeId self,
+      String build,
       Scheduler scheduler,
       Network network,
       Disk disk,
@@ -59,8 +61,8 @@ public final class Storage implements Parts {
     world = new Surroundings(self, scheduler, network, chunking);
     fullness = new Fullness(world, disk);
     Writeback writeback = new Writeback(disk, scheduler::nanos, scheduler::blocking);
- checkpoints = new DiskCheckpoints(disk, writeback, build);
- files = new PartFiles(disk, fullness, writeback);
+    checkpoints = new DiskCheckpoints(disk, writeback, build);
+    files = new PartFiles(disk, fullness, writeback);
     local = new LocalParts(world, files);
     agent = new StorageAgent(world, files, local, fullness, writeback, memory);
     world.start(agent);
@@ -104,7 +106,7 @@ public final class Storage implements Parts {
 
   @Override
   public Optional<MemorySegment> open(Part part, Unread unread) {
-Optional<MemorySegment> mapping = local.mapping(part, unread);
+    Optional<MemorySegment> mapping = local.mapping(part, unread);
     if (mapping.isEmpty() && queuedDemands.add(part)) {
       world.post(() -> {
         queuedDemands.remove(part);

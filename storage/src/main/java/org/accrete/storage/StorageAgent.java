@@ -1,18 +1,16 @@
 package org.accrete.storage;
 
-import org.accrete.storage.files.Writeback;
-import org.accrete.base.table.Unread;
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 import org.accrete.base.world.Agent;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Decisions.Durable;
 import org.accrete.storage.download.Borrowed;
-import org.accrete.storage.download.Download;
 import org.accrete.storage.download.Downloads;
 import org.accrete.storage.download.Intake;
 import org.accrete.storage.download.Reads;
@@ -22,6 +20,7 @@ import org.accrete.storage.files.Fullness;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.files.Patrol;
+import org.accrete.storage.files.Writeback;
 import org.accrete.storage.manifest.Holdings;
 import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.manifest.ManifestView;
@@ -52,13 +51,18 @@ final class StorageAgent implements Agent {
   private final Patrol patrol;
   private final LocalParts local;
   private final Fullness fullness;
- private final Writeback writeback;
+  private final Writeback writeback;
   private volatile Holdings holdings =
       new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
   StorageAgent(
-      Surroundings world, PartFiles files, LocalParts local, Fullness fullness, Writeback writeback, Memory memory) {
- this.writeback = writeback;
+      Surroundings world,
+      PartFiles files,
+      LocalParts local,
+      Fullness fullness,
+      Writeback writeback,
+      Memory memory) {
+    this.writeback = writeback;
     this.local = local;
     this.fullness = fullness;
     this.world = world;
@@ -77,7 +81,7 @@ final class StorageAgent implements Agent {
   public int step() {
     int events = world.runPosted(EVENTS_PER_STEP);
     patrol.advance();
- writeback.advance();
+    writeback.advance();
     if (patrol.hasListed()) {
       publications.advance();
       supply.advance();
@@ -123,7 +127,7 @@ final class StorageAgent implements Agent {
   }
 
   void demand(Part part, Unread unread) {
-intake.demand(part, unread);
+    intake.demand(part, unread);
   }
 
   void publish(Part part, MemorySegment bytes, CompletableFuture<Durable> outcome) {

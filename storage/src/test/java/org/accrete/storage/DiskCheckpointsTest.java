@@ -1,9 +1,8 @@
 package org.accrete.storage;
 
-import org.accrete.storage.files.Writeback;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import org.accrete.engine.port.Checkpoints;
 import org.accrete.engine.port.Checkpoints.Stream;
+import org.accrete.storage.files.Writeback;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,7 +72,8 @@ class DiskCheckpointsTest {
     checkpoints.append(later, new byte[1]);
     checkpoints.supersedeEarlier(later);
     assertEquals(List.of(later), checkpoints.streams(5, 3));
-    assertEquals(List.of(STREAM, later), new DiskCheckpoints(disk, writeback, "this").streams(5, 3));
+    assertEquals(
+        List.of(STREAM, later), new DiskCheckpoints(disk, writeback, "this").streams(5, 3));
     background.forEach(Runnable::run);
     assertEquals(List.of(later), new DiskCheckpoints(disk, writeback, "this").streams(5, 3));
     assertFalse(disk.unsynced.contains(disk.list("checkpoints").getFirst()));

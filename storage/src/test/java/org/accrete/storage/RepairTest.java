@@ -1,28 +1,28 @@
 package org.accrete.storage;
 
-import java.lang.foreign.MemorySegment;
-import org.accrete.base.memory.NativeMemory;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.table.TableWriter;
-import org.accrete.base.table.TableImage;
-import org.accrete.base.table.Unread;
-import java.lang.foreign.ValueLayout;
-import java.util.Collections;
-import java.util.Arrays;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
+import org.accrete.base.columns.RowBlock;
+import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
+import org.accrete.base.memory.NativeMemory;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.TableImage;
+import org.accrete.base.table.TableWriter;
+import org.accrete.base.table.Unread;
 import org.accrete.storage.download.Borrowed;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.Manifest;
@@ -151,7 +151,8 @@ class RepairTest {
     assertEquals(List.of(0, 1), cluster.holders(part));
   }
 
-  @Test void aSilentHolderDoesNotMakeAPartUnavailable() {
+  @Test
+  void aSilentHolderDoesNotMakeAPartUnavailable() {
     cluster.place(2, 3);
     cluster.node(0).kill();
     cluster.node(1).kill();

@@ -107,7 +107,9 @@ final class StorageCluster {
   }
 
   Part invent(byte[] content) {
-    Part part = new Part(nextTable++, 0, 0, 1, content.length, Checksums.of(MemorySegment.ofArray(content)));
+    Part part =
+        new Part(
+            nextTable++, 0, 0, 1, content.length, Checksums.of(MemorySegment.ofArray(content)));
     contents.put(part, content);
     open.add(part.table());
     announce();
@@ -226,7 +228,8 @@ final class StorageCluster {
     }
 
     private Storage boot() {
-      return new Storage(id, "test", this, this, disk, new NativeMemory(), new Chunking(CHUNK_BYTES));
+      return new Storage(
+          id, "test", this, this, disk, new NativeMemory(), new Chunking(CHUNK_BYTES));
     }
 
     private void tick(Agent agent) {

@@ -1,6 +1,5 @@
 package org.accrete.storage.download;
 
-import org.accrete.base.table.Unread;
 import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
@@ -11,6 +10,7 @@ import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 import org.accrete.base.world.NodeId;
 import org.accrete.storage.download.Download.Urgency;
 import org.accrete.storage.files.LocalParts;
@@ -125,7 +125,7 @@ public final class Intake {
     final boolean needsFsync;
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Urgency urgency = Urgency.REPAIR;
-    
+
     /** What none of its readers touches, if it has any. */
     @Nullable Unread unread;
 
@@ -171,7 +171,7 @@ public final class Intake {
           download = downloads.start(part, urgency, this);
         }
       } else if (unread != null) {
-local.map(part, unread);
+        local.map(part, unread);
       } else if (!local.isSound(part)) {
         local.verify(part);
       }

@@ -1,6 +1,5 @@
 package org.accrete.storage.download;
 
-import org.accrete.base.table.Unread;
 import static java.util.Objects.requireNonNull;
 import static org.accrete.storage.message.Surroundings.SECOND;
 
@@ -12,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.accrete.base.memory.Memory;
 import org.accrete.base.memory.MemoryExhausted;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 import org.accrete.storage.files.LocalParts;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,9 @@ public final class Reads {
         }
       } else if (local.has(part)) {
         local.map(part, Unread.NONE);
-        local.mapping(part, Unread.NONE).ifPresent(bytes -> outcome.complete(new Borrowed(bytes, () -> {})));
+        local
+            .mapping(part, Unread.NONE)
+            .ifPresent(bytes -> outcome.complete(new Borrowed(bytes, () -> {})));
       } else {
         download = downloads.start(part, Download.Urgency.DEMANDED, this);
       }

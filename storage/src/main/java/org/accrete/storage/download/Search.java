@@ -23,6 +23,9 @@ final class Search {
   /** Asking everyone opens a link to every node, so replicas that are only slow get some time. */
   private static final int ROUNDS_FOR_REPLICAS = 6;
 
+  /** A large cluster has more links to open, and bears a silent replica for longer. */
+  private static final int NODES_PER_EXTRA_ROUND = 150;
+
   private final Surroundings world;
   private final ManifestView view;
   private final Part part;
@@ -43,9 +46,10 @@ final class Search {
     if (rounds > 0 && !denied && world.nanos() - nextRoundNanos < 0) {
       return;
     }
+    int patience = ROUNDS_FOR_REPLICAS + view.manifest().hosts().size() / NODES_PER_EXTRA_ROUND;
     askedAll =
         rounds > 0
-            && (askedAll || awaited.isEmpty() || rounds >= ROUNDS_FOR_REPLICAS)
+            && (askedAll || awaited.isEmpty() || rounds >= patience)
             && view.isCommitted(part);
     awaited.clear();
     awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.replicas(part.partition()));

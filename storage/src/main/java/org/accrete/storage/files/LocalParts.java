@@ -1,6 +1,5 @@
 package org.accrete.storage.files;
 
-import org.accrete.base.table.Unread;
 import static org.accrete.storage.message.Surroundings.SECOND;
 
 import java.io.IOException;
@@ -14,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.message.Surroundings;
 
@@ -22,8 +22,8 @@ import org.accrete.storage.message.Surroundings;
  *
  * <p>Invariant: a part is {@linkplain #isSound sound} only if this process has both seen its bytes
  * match its name and fsynced it (but see {@link ManifestView#needsFsync}), and is handed to the
- * engine only through a mapping that matched too, in all the columns that it will read. At most one errand changes or checks a file at a
- * time.
+ * engine only through a mapping that matched too, in all the columns that it will read. At most one
+ * errand changes or checks a file at a time.
  */
 public final class LocalParts {
   private static final System.Logger LOG = System.getLogger(LocalParts.class.getName());
@@ -79,7 +79,9 @@ public final class LocalParts {
       mappings.remove(part, mapping);
       return Optional.empty();
     }
-    return Optional.ofNullable(mapping).filter(each -> unread.hasAll(each.unchecked())).map(Mapping::bytes);
+    return Optional.ofNullable(mapping)
+        .filter(each -> unread.hasAll(each.unchecked()))
+        .map(Mapping::bytes);
   }
 
   public boolean isSound(Part part) {
@@ -148,7 +150,10 @@ public final class LocalParts {
         });
   }
 
-  /** Like {@link #verify}, and leaves a {@link #mapping}. The unread columns of a sound file are left to the patrol, or to their first reader. */
+  /**
+   * Like {@link #verify}, and leaves a {@link #mapping}. The unread columns of a sound file are
+   * left to the patrol, or to their first reader.
+   */
   public void map(Part part, Unread unread) {
     Mapping before = mappings.get(part);
     if (before != null && unread.hasAll(before.unchecked())) {

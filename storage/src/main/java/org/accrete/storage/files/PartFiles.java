@@ -1,6 +1,5 @@
 package org.accrete.storage.files;
 
-import org.accrete.base.table.Unread;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.HexFormat;
@@ -10,6 +9,7 @@ import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.accrete.base.table.Checksums;
 import org.accrete.base.table.Part;
+import org.accrete.base.table.Unread;
 import org.accrete.base.world.Disk;
 import org.accrete.storage.message.Chunking;
 
@@ -28,10 +28,10 @@ public final class PartFiles {
 
   private final Disk disk;
   private final Fullness fullness;
- private final Writeback writeback;
+  private final Writeback writeback;
 
   public PartFiles(Disk disk, Fullness fullness, Writeback writeback) {
- this.writeback = writeback;
+    this.writeback = writeback;
     this.fullness = fullness;
     this.disk = disk;
   }

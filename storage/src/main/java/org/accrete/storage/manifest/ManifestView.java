@@ -80,8 +80,8 @@ public final class ManifestView {
   }
 
   /**
-   * An index goes to two hosts like any table, but reaches their disks some seconds later. If
-   * both lose power before then, its checksums fail and it is built again.
+   * An index goes to two hosts like any table, but reaches their disks some seconds later. If both
+   * lose power before then, its checksums fail and it is built again.
    */
   public boolean needsFsync(Part part) {
     return !manifest.indexes().contains(part.table());
