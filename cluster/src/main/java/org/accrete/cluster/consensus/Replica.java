@@ -91,6 +91,7 @@ final class Replica implements AutoCloseable {
         term(),
         last.getTerm(),
         last.getIndex(),
+        division.getRaftLog().getFlushIndex(),
         leaderless);
   }
 

@@ -8,7 +8,8 @@ import java.util.Comparator;
  * @param life drawn at random each time that it opens its log
  * @param witnessed whether it has heard enough terms to follow anyone
  * @param proven see {@link Quorums}
- * @param leaderless whether it knows no leader, or finds it dead or silent
+ * @param syncedIndex the last entry that is safe on its disk
+ * @param leaderless whether it knows no leader, or finds it dead, silent or in {@link Lag}
  */
 record Standing(
     long life,
@@ -17,6 +18,7 @@ record Standing(
     long term,
     long lastTerm,
     long lastIndex,
+    long syncedIndex,
     boolean leaderless) {
 
   static final Comparator<Standing> BY_LOG =

@@ -28,6 +28,7 @@ import org.accrete.base.world.NodeId;
 final class Watch {
   private static final Logger LOG = Logger.getLogger(Watch.class.getName());
   private static final Duration SILENCE = Duration.ofMillis(1200);
+  private static final Duration LONGEST_LAG = Duration.ofSeconds(4);
   private static final long ROUND_NANOS = 100_000_000;
   private static final long HURRIED_ROUND_NANOS = 10_000_000;
   private static final long FRESH_NANOS = 3 * ROUND_NANOS;
@@ -44,6 +45,8 @@ final class Watch {
   private final Map<NodeId, CompletableFuture<?>> admitting = new HashMap<>();
   private volatile long awakeSinceNanos = System.nanoTime();
   private volatile long lastRoundNanos = System.nanoTime();
+  private final Lag lag = new Lag();
+  private volatile boolean leaderLags;
   private Optional<NodeId> reported = Optional.empty();
 
   Watch(Fellows fellows, Replica replica) {
@@ -56,7 +59,7 @@ final class Watch {
   }
 
   Standing standing() {
-    return replica.standing(replica.leader().map(this::isLost).orElse(true));
+    return replica.standing(leaderLags || replica.leader().map(this::isLost).orElse(true));
   }
 
   /** What may be keeping the group from having a leader, in words for the operator. */
@@ -102,8 +105,9 @@ final class Watch {
     lastRoundNanos = now;
     fellows.others().forEach(other -> once(asking, other, () -> ask(other)));
     stepDownIfDeposed();
-    Standing own = standing();
     Optional<NodeId> leader = replica.leader();
+    leaderLags = leader.map(fresh()::get).filter(it -> lags(it, now)).isPresent();
+    Standing own = standing();
     if (leader.isPresent() && !leader.equals(reported)) {
       reported = leader;
       LOG.info(leader.get() + " leads the coordinators in term " + own.term());
@@ -112,11 +116,16 @@ final class Watch {
       admit(fellows.self(), own);
       fresh().forEach(this::admit);
     } else if (shouldStand(own) && replica.standForElection()) {
-      LOG.info(leader.map(lost -> lost + " is lost").orElse("no leader") + ": calling an election");
+      String fault = leaderLags ? " is held up by its disk" : " is lost";
+      LOG.info(leader.map(lost -> lost + fault).orElse("no leader") + ": calling an election");
     }
     boolean settling =
         (own.leaderless() || !own.proven()) && missing().size() < fellows.quorums().majority();
     return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
+  }
+
+  private boolean lags(Standing leader, long now) {
+    return lag.observe(leader, standing(), now) > LONGEST_LAG.toNanos() * fellows.slack();
   }
 
   /** Ends when it is time to ask again. An answer that comes later still counts. */
