@@ -199,10 +199,11 @@ final class Strata {
           name -> stratum.relations().contains(name) ? Scope.inRound(name, next) : name;
       List<String> growing = stratum.relations().stream().map(names).toList();
       Scope scope = new Scope(worklist, stratum.relations().getFirst(), growing, round);
-      worklist.define(
-          lower(stratum, scope, names).stream()
-              .map(each -> each.as(new Definition.Free()))
-              .toList());
+      List<Definition> lowered = new ArrayList<>(lower(stratum, scope, names));
+      for (int at = 0; round > 0 && at < lowered.size(); at++) {
+        lowered.set(at, resuming(lowered.get(at), Scope.inRound(group.get(at).name(), round)));
+      }
+      worklist.define(lowered.stream().map(each -> each.as(new Definition.Free())).toList());
       if (!worklist.needAll(demands.stream().map(name -> Scope.inRound(name, next)).toList())) {
         return;
       }
@@ -215,6 +216,20 @@ final class Strata {
         return;
       }
     }
+  }
+
+  /**
+   * Starts from what the last round sealed, or each would walk the whole depth again. A count
+   * cannot, since its witnesses are not kept.
+   */
+  private Definition resuming(Definition relation, String earlier) {
+    if (relation.merge() == Merge.COUNT || worklist.known(earlier).isEmpty()) {
+      return relation;
+    }
+    List<Clause> clauses = new ArrayList<>(relation.clauses());
+    clauses.add(Clause.copying(relation.name(), earlier, relation.types()));
+    return new Definition(
+        relation.name(), relation.types(), relation.merge(), relation.form(), clauses);
   }
 
   private long groupsAskedFor(List<String> demands, int round) {
