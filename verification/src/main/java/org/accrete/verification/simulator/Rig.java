@@ -2,6 +2,7 @@ package org.accrete.verification.simulator;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,7 @@ import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Service;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
+import org.accrete.control.state.Seats;
 import org.accrete.language.program.Relation;
 import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
@@ -83,6 +85,15 @@ public final class Rig {
         .map(machine -> machine.id)
         .filter(node -> !cluster.coordinators.contains(node))
         .toList();
+  }
+
+  /** The holders of some partition, without whom the coordinators still have a majority. */
+  public List<NodeId> twoHolders() {
+    return state().roster().placement().stream()
+        .map(Seats::holders)
+        .filter(both -> !Collections.disjoint(both, workers()))
+        .findFirst()
+        .orElseThrow();
   }
 
   /** What the coordinators have committed. */

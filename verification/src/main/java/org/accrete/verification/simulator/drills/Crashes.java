@@ -2,12 +2,8 @@ package org.accrete.verification.simulator.drills;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
-import java.util.Collections;
-import java.util.List;
 import java.util.Map;
-import org.accrete.base.world.NodeId;
 import org.accrete.control.api.QueryStatus;
-import org.accrete.control.state.Seats;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.Mishap;
 import org.accrete.verification.simulator.Rig;
@@ -56,14 +52,8 @@ final class Crashes {
         """;
     long query = rig.submit(Jobs.laborious(text, Map.of(), 200));
     rig.pass(30 * SECOND);
-    List<NodeId> holders =
-        rig.state().roster().placement().stream()
-            .map(Seats::holders)
-            .filter(both -> !Collections.disjoint(both, rig.workers()))
-            .findFirst()
-            .orElseThrow();
     double undone = rig.status(query).stages().getLast().seconds();
-    holders.forEach(holder -> rig.strike(Mishap.EMPTY_DISK, holder, SECOND));
+    rig.twoHolders().forEach(holder -> rig.strike(Mishap.EMPTY_DISK, holder, SECOND));
     rig.limit("seconds lost and not reported", undone - mostLost(rig.finish(query)), 0);
   }
 

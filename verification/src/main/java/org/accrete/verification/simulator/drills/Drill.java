@@ -27,6 +27,10 @@ public enum Drill {
   SNAPSHOT_OF_NOTHING_NEW(Equipment.slow(4), Snapshots::askedWhileNothingIsNew),
   SNAPSHOT_AT_A_DEAF_NODE(Equipment.slow(5), Snapshots::askedAtADeafNode),
   SNAPSHOT_AND_WRONG_CLOCKS(Equipment.slow(4), Snapshots::keptByLeadersWithWrongClocks),
+  SNAPSHOT_WITHOUT_HOLDERS(Equipment.slow(6), Snapshots::whoseHoldersAreAway),
+
+  SECOND_CRASH(Equipment.slow(6), Rewinds::interruptedByASecondCrash),
+  NARROWED_JOIN(Equipment.slow(5), Rewinds::pastFactsThatHaveYetToFire),
 
   RACING_WAVES(
       Equipment.of(5).at(Pace.INSTANT).withGenerationsOf(MILLISECOND), Windows::whileAWaveIsOut),

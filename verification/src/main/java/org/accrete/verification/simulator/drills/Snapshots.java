@@ -74,6 +74,15 @@ final class Snapshots {
     rig.read(handed);
   }
 
+  static void whoseHoldersAreAway(Rig rig) {
+    long query = longQuery(rig);
+    rig.pass(30 * SECOND);
+    Answer handed = rig.ask(service -> service.snapshot(query));
+    rig.twoHolders().forEach(holder -> rig.strike(Mishap.KILL, holder, 10 * SECOND));
+    rig.pass(15 * SECOND);
+    rig.read(handed);
+  }
+
   private static long longQuery(Rig rig) {
     long query = rig.submit(Jobs.paths(Jobs.tree(rig.dice(), 100, 1), 1_000));
     rig.pass(5 * SECOND);

@@ -6,7 +6,6 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.accrete.base.wire.Codec;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.state.Stage;
@@ -93,10 +92,7 @@ final class Windows {
   }
 
   private static boolean closesACut(Frame frame) {
-    return frame.traffic() == Traffic.CHECKPOINTS
-        && Codec.decode(CheckpointMessage.class, frame.bytes())
-            instanceof CheckpointMessage.Piece piece
-        && piece.closesCut();
+    return Pieces.in(frame).filter(CheckpointMessage.Piece::closesCut).isPresent();
   }
 
   private static boolean unitesLinks(Rig rig) {

@@ -23,8 +23,8 @@ enum Flaw {
   SURVIVORS_DO_NOT_FIRE_AGAIN(
       engine(
           "partition/Partition",
-          "int point = missedPoint(rewinds);",
-          "int point = restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false;"),
+          "missedPoint(rewinds); int earlier",
+          "restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false; int earlier"),
       engine(
           "partition/Partition",
           "public void restore(Standing standing) {",
@@ -85,8 +85,8 @@ enum Flaw {
       engine("partition/Partition", "Math.min(covers, missedPoint(rewinds))", "covers"),
       engine(
           "partition/Partition",
-          "int point = missedPoint(rewinds);",
-          "int point = rewinds.getLast().point(); covers = Math.min(covers, point);")),
+          "missedPoint(rewinds); int earlier",
+          "rewinds.getLast().point(); covers = Math.min(covers, point); int earlier")),
 
   NARROWED_ROWS_REMEMBERED_AS_SENT(
       engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
@@ -178,19 +178,18 @@ enum Flaw {
   /** The n-th to try. Many flaws need a storm or a drill. */
   Scenario scenario(long n) {
     return switch (this) {
-      case DRAINS_WHILE_A_SENDER_BUFFERS,
-          PENDING_AGAIN_NOT_CHECKPOINTED,
-          MISSED_REWINDS_FORGOTTEN,
-          BEHIND_ONLY_WHILE_COVERING_LESS,
-          NARROWED_ROWS_REMEMBERED_AS_SENT ->
-          Setup.withFaults(4 * n);
+      case DRAINS_WHILE_A_SENDER_BUFFERS -> Setup.withFaults(4 * n);
+      case PENDING_AGAIN_NOT_CHECKPOINTED, MISSED_REWINDS_FORGOTTEN -> Drill.SECOND_CRASH.seeded(n);
+      case NARROWED_ROWS_REMEMBERED_AS_SENT -> Drill.NARROWED_JOIN.seeded(n);
+      case SNAPSHOT_GOES_WITH_ITS_HOLDERS -> Drill.SNAPSHOT_WITHOUT_HOLDERS.seeded(n);
       case BACKLOGS_ARE_NOT_CHECKPOINTED, A_WORKER_WITH_A_BACKLOG_IS_IDLE ->
           Setup.withFaults(28 * n + 24);
       case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Drill.RACING_WAVES.seeded(n);
       case LINKS_STOP_AT_THE_SEAL -> Drill.LINKS_SEAL.seeded(n);
       case PILE_FORGETS_THAT_ROWS_MOVED, CUT_ENDS_AMONG_MOVED_ROWS -> Drill.PILE_SETTLES.seeded(n);
       case NOTHING_IS_CHECKPOINTED -> Drill.ONE_CRASH.seeded(n);
-      case LONG_FIRINGS_ARE_NOT_PARKED -> Drill.LONG_FIRING.seeded(n);
+      case LONG_FIRINGS_ARE_NOT_PARKED, ROWS_PAST_A_SIDING_ARE_DROPPED ->
+          Drill.LONG_FIRING.seeded(n);
       case TESTED_COUNT_JOINS_AT_EVERY_RISE -> Drill.RISING_COUNT.seeded(n);
       case STAGE_GIVEN_UP_IS_NOT_REPORTED -> Drill.STAGE_GIVEN_UP.seeded(n);
       case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
