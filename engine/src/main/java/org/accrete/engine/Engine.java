@@ -1,5 +1,6 @@
 package org.accrete.engine;
 
+import org.accrete.engine.sealing.Gatherer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -101,8 +102,7 @@ public final class Engine implements Network.Receiver {
             listeners,
             (to, message) ->
                 network.send(to, Traffic.WAVES, Codec.encode(WaveMessage.class, message)),
-            decisions,
-            scheduler::nanos,
+            decisions, new Gatherer(parts, memory, sizing.fewRows()), scheduler::nanos,
             sizing.generationNanos());
     wavesWaker = scheduler.start("waves", waves);
     keeper =

@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.language.plan.Route;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -125,8 +126,10 @@ final class Stages {
     Store store = stage.plan().stores().get(index);
     Seal seal = store.seal().orElseThrow();
 
+    boolean isGathered = store.mayBeGathered() && written.parts().size() == 1;
+    Route route = isGathered ? new Route.Anywhere() : store.route();
     journal.putTable(
-        new Table(table, store.sealedTypes(), store.route(), seal.key(), written.statistics()),
+        new Table(table, store.sealedTypes(), route, seal.key(), written.statistics()),
         written.parts().stream().map(Decisions.Durable::part).toList());
     Showing showing = state.get(Showing.class, stage.query());
     // A sealed preview was not merged with its snapshots, and may be behind them.

@@ -43,6 +43,11 @@ public record Sizing(
         symbolBytes);
   }
 
+  /** So many rows are sealed in no time. */
+  public int fewRows() {
+    return stepRows / 8;
+  }
+
   public static Sizing standard() {
     long heapBytes = Runtime.getRuntime().maxMemory();
     long heapPerThread = heapBytes / Runtime.getRuntime().availableProcessors();

@@ -158,6 +158,6 @@ public final class Sealing {
       boolean isCopy = stores.get(store).route() instanceof Route.Everywhere && partition > 0;
       written.put(store, isCopy ? new Written(part.parts(), Statistics.EMPTY) : part);
     });
-    return new Harvest(written, faults);
+    return new Harvest(written, List.of(), faults);
   }
 }

@@ -1,5 +1,9 @@
 package org.accrete.engine.wave;
 
+import org.jspecify.annotations.Nullable;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.engine.sealing.Harvest;
+import org.accrete.engine.sealing.Gatherer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -22,7 +26,7 @@ import org.accrete.engine.wave.WaveMessage.Wave;
  *
  * <p>Invariant: a conclusion rests only on waves of this epoch that were answered for every
  * partition. First every partition says what it covers, and the least becomes the rewind point.
- * Once that is committed, waves watch for the fixpoint; then for every partition to be sealed.
+ * Once that is committed, waves watch for the fixpoint; then for every partition to be sealed, unless the answer is small enough for the {@link Gatherer}.
  */
 final class Conductor {
   private static final long SECOND_NANOS = 1_000_000_000L;
@@ -40,6 +44,7 @@ final class Conductor {
   private final long generationNanos;
   private final long usageGapNanos;
   private final Decisions decisions;
+  private final Gatherer gatherer;
   private final Chronicle chronicle;
   private final Consumer<Progress> publish;
   private final Quiescence termination = new Quiescence();
@@ -49,6 +54,7 @@ final class Conductor {
   private Phase phase = Phase.RECOVERING;
   private Generations generations;
   private Gather gather = Gather.NOTHING;
+  private @Nullable CompletableFuture<Harvest> gathered;
   private long waves;
   private long effort = -1;
   private long effortNanos;
@@ -61,6 +67,7 @@ final class Conductor {
       StageOrder order,
       long generationNanos,
       Decisions decisions,
+      Gatherer gatherer,
       Chronicle chronicle,
       Consumer<Progress> publish,
       long nowNanos) {
@@ -72,6 +79,7 @@ final class Conductor {
     this.usageGapNanos =
         2 * generationNanos * Math.ceilDiv(orders.members().size(), NODES_PER_USAGE_GAP);
     this.decisions = decisions;
+    this.gatherer = gatherer;
     this.chronicle = chronicle;
     this.publish = publish;
     pacer = new Pacer(generationNanos, orders.members().size(), nowNanos);
@@ -143,7 +151,7 @@ final class Conductor {
       settleSnapshot(wave, report, nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);
-        case RUNNING -> watch(report, nowNanos);
+        case RUNNING -> watch(wave, report, nowNanos);
         case SEALING -> seal(wave, report, nowNanos);
       }
     }
@@ -156,11 +164,13 @@ final class Conductor {
     pacer.rest(nowNanos, SECOND_NANOS);
   }
 
-  private void watch(Report report, long nowNanos) {
+  private void watch(Wave wave, Report report, long nowNanos) {
     if (termination.observe(report.activity().idle(), report.activity().all())) {
-      phase = Phase.SEALING;
-      pacer.hurry(nowNanos);
+      conclude(wave, report, nowNanos);
       return;
+    }
+    if (termination.promising() && gather == Gather.NOTHING && isSmallAnswer(report)) {
+      gather = Gather.ROWS;
     }
     generations.observe(report.activity().older(), nowNanos - chronicle.startNanos, nowNanos);
     horizon.observe(report.load().front(), nowNanos);
@@ -175,6 +185,25 @@ final class Conductor {
       decisions.stuck(order.id(), epoch);
       effortNanos += SECOND_NANOS;
     }
+  }
+
+  /** Every later wave finds the fixpoint too, so a gathered answer's decision is repeated. */
+  private void conclude(Wave wave, Report report, long nowNanos) {
+    if (gathered == null && wave.gather() == Gather.ROWS && isSmallAnswer(report)) {
+      gathered = gatherer.publish(order, partitions, report.harvest());
+    }
+    if (gathered == null || gathered.isCompletedExceptionally()) {
+      phase = Phase.SEALING;
+      pacer.hurry(nowNanos);
+    } else {
+      long stage = order.id();
+      var _ = gathered.thenAccept(all -> decisions.sealed(stage, epoch, all.stores(), all.faults()));
+      pacer.rest(nowNanos, SECOND_NANOS);
+    }
+  }
+
+  private boolean isSmallAnswer(Report report) {
+    return gatherer.suits(order.plan().stores(), report.load().rowsByStore());
   }
 
   private void seal(Wave wave, Report report, long nowNanos) {

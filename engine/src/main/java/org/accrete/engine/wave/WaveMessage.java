@@ -16,6 +16,8 @@ public sealed interface WaveMessage {
     NOTHING,
     USAGE,
     SNAPSHOT,
+    /** Those of a small answer, in case this wave confirms the fixpoint. */
+    ROWS,
     SEALED
   }
 

@@ -1,5 +1,6 @@
 package org.accrete.engine.wave;
 
+import org.accrete.engine.sealing.Gatherer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -42,7 +43,8 @@ public final class Waves implements Agent {
   private final List<Consumer<Wave>> workers;
   private final BiConsumer<NodeId, WaveMessage> post;
   private final Decisions decisions;
-  private final LongSupplier clock;
+  private final Gatherer gatherer;
+private final LongSupplier clock;
   private final long generationNanos;
   private final Queue<WaveMessage> mailbox = new ConcurrentLinkedQueue<>();
   private final Map<Long, Poll> polls = new LinkedHashMap<>();
@@ -61,14 +63,14 @@ public final class Waves implements Agent {
       NodeId self,
       List<Consumer<Wave>> workers,
       BiConsumer<NodeId, WaveMessage> post,
-      Decisions decisions,
-      LongSupplier clock,
+      Decisions decisions, Gatherer gatherer, LongSupplier clock,
       long generationNanos) {
     this.self = self;
     this.workers = workers;
     this.post = post;
     this.decisions = decisions;
-    this.clock = clock;
+    this.gatherer = gatherer;
+this.clock = clock;
     this.generationNanos = generationNanos;
   }
 
@@ -154,7 +156,7 @@ public final class Waves implements Agent {
     Consumer<Progress> publish = seen -> progress.put(stage.id(), seen);
     conductors.put(
         stage.id(),
-        new Conductor(current, stage, generationNanos, decisions, chronicle, publish, nowNanos));
+        new Conductor(current, stage, generationNanos, decisions, gatherer, chronicle, publish, nowNanos));
   }
 
   private void spread(Wave wave) {

@@ -78,7 +78,7 @@ final class Holding implements AutoCloseable {
         new Publisher(
             around.parts(),
             around.scheduler()::compute,
-            around.sizing().stepRows() / 8,
+            around.sizing().fewRows(),
             () -> !closed);
     streamer =
         new Streamer(

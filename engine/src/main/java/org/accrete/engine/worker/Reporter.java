@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import org.accrete.engine.sealing.Gatherer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -97,11 +98,15 @@ final class Reporter {
       return Report.of(
           Roll.covering(holding.partition.number(), covers, holding.takenOver), Harvest.NONE);
     }
-    if (wave.gather() == Gather.USAGE) {
+    if (wave.gather() == Gather.USAGE || wave.gather() == Gather.ROWS) {
       holding.requireIntactInput();
     }
     holding.partition.drained(wave.drained());
-    Report report = Report.of(Roll.ANSWERED, Harvest.NONE);
+    Harvest rows =
+        wave.gather() == Gather.ROWS
+            ? Gatherer.pick(order.plan().stores(), holding.partition, around.sizing().fewRows(), assignment.symbols)
+            : Harvest.NONE;
+    Report report = Report.of(Roll.ANSWERED, rows);
     if (wave.phase() == Phase.SEALING) {
       report =
           report.plus(

@@ -24,8 +24,12 @@ public record Seal(String name, List<Integer> key, Role role, Optional<Reduction
   /** Lives as long as its query, and has full statistics. */
   public record Working() implements Role {}
 
-  /** As {@link Working}, and its rows so far are an output relation's, so snapshots show them. */
-  public record Output(String relation) implements Shown {}
+  /**
+   * As {@link Working}, and its rows so far are an output relation's, so snapshots show them.
+   *
+   * @param isLast no later stratum reads it, so its rows may lie anywhere
+   */
+  public record Output(String relation, boolean isLast) implements Shown {}
 
   /**
    * As {@link Working}, and each value that a key ever has is one that the output relation will

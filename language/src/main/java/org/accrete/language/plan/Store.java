@@ -54,6 +54,15 @@ public record Store(
     }
   }
 
+  /** Whether its table may be one part instead of following the route, if the rows are few. */
+  public boolean mayBeGathered() {
+    return route instanceof Route.Hashed
+        && !readTypes().contains(Type.SYMBOL)
+        && seal.filter(each -> each.reduction().isEmpty())
+            .filter(each -> each.role() instanceof Seal.Output output && output.isLast())
+            .isPresent();
+  }
+
   /** The types of the table that it becomes. */
   public List<Type> sealedTypes() {
     return seal.flatMap(each ->

@@ -48,6 +48,7 @@ final class Strata {
   private final Worklist worklist;
   private final List<Rule> rules;
   private final Set<String> recursive = new HashSet<>();
+  private final Set<String> readLater = new HashSet<>();
   private final Map<String, Relation> relations = new HashMap<>();
   private final Map<String, List<Fact>> facts = new HashMap<>();
 
@@ -58,6 +59,12 @@ final class Strata {
         .filter(Stratum::recursive)
         .forEach(each -> recursive.addAll(each.relations()));
     program.relations().forEach(relation -> relations.put(relation.name(), relation));
+    for (Stratum stratum : program.strata()) {
+      stratum.rules().stream()
+          .flatMap(rule -> Translation.of(rule, name -> name).body().relations())
+          .filter(name -> !stratum.relations().contains(name))
+          .forEach(readLater::add);
+    }
     for (Fact fact : program.facts()) {
       facts.computeIfAbsent(fact.relation(), _ -> new ArrayList<>()).add(fact);
     }
@@ -287,12 +294,13 @@ final class Strata {
     };
   }
 
-  private static Definition.Form form(Relation relation) {
+  private Definition.Form form(Relation relation) {
     if (!isAnswer(relation)) {
       return new Definition.Free();
     }
+    boolean isLast = !readLater.contains(relation.name());
     return new Definition.Stored(
-        relation.isOutput() ? new Seal.Output(relation.name()) : new Seal.Working());
+        relation.isOutput() ? new Seal.Output(relation.name(), isLast) : new Seal.Working());
   }
 
   private Relation relation(String name) {

@@ -18,7 +18,7 @@ public final class Seals {
   public boolean isFirstNews(Frame frame) {
     return frame.traffic() == Traffic.WAVES
         && Codec.decode(WaveMessage.class, frame.bytes()) instanceof WaveMessage.Wave wave
-        && wave.phase() == Phase.SEALING
+        && (wave.phase() == Phase.SEALING || wave.gather() == WaveMessage.Gather.ROWS)
         && heardOf.add(new Seal(wave.id().stage(), wave.id().epoch()));
   }
 }

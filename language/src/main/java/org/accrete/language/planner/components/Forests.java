@@ -120,7 +120,7 @@ final class Forests {
   /** Where vertices are their own seeds, the name of a tree is a label of all its members. */
   private Seal.Role roleOfMembers() {
     return problem.seeds().isEmpty()
-            && problem.labels().role() instanceof Seal.Output(String relation)
+            && problem.labels().role() instanceof Seal.Output(String relation, _)
         ? new Seal.Preview(relation, problem.labels().merge())
         : new Seal.Working();
   }
