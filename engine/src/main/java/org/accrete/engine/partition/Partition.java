@@ -269,8 +269,7 @@ public final class Partition implements Site, AutoCloseable {
 
   /** Whether undergoing those rewinds would go through all the facts of some store. */
   public boolean isScannedBy(List<Rewind> rewinds) {
-    int point = missedPoint(rewinds);
-    return origins.stream().anyMatch(origin -> origin.isScannedBy(point));
+    return origins.stream().anyMatch(origin -> origin.isScannedBy(missedPoint(rewinds)));
   }
 
   /** Puts restored facts that are pending in order now, which otherwise the rewind would do. */
