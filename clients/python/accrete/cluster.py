@@ -102,7 +102,7 @@ class Cluster:
         """Has the nodes read the inputs of `schema` from a folder that they all see and allow."""
         source = {"schema": self._program(schema), "folder": os.path.abspath(folder)}
         with Bar(progress) as bar:
-            return Loader(self._connection, dataset, append, bar).have_nodes_make("files", source)
+            return Loader(self._connection, dataset, append, bar).have_nodes_read(source)
 
     def generate(self, dataset, kind, rows, *, seed=1, progress=None, **options):
         """Has the nodes make synthetic data: see `accrete generate --help`."""

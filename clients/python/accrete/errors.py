@@ -28,6 +28,10 @@ class Forbidden(AccreteError):
     """The token is bad, or the work is someone else's."""
 
 
+class Conflict(AccreteError):
+    """The nodes' copies of an input may differ. `load_on_nodes` then compares every byte."""
+
+
 class Unavailable(AccreteError):
     """No node could answer in time. A load or a submission may still have taken effect."""
 
@@ -40,7 +44,14 @@ class QueryCancelled(QueryFailed):
     """Someone cancelled the query."""
 
 
-_BY_STATUS = {400: InputError, 401: Forbidden, 403: Forbidden, 404: NotFound, 503: Unavailable}
+_BY_STATUS = {
+    400: InputError,
+    401: Forbidden,
+    403: Forbidden,
+    404: NotFound,
+    409: Conflict,
+    503: Unavailable,
+}
 
 
 def from_problem(status, problem):

@@ -5,7 +5,7 @@ import uuid
 from concurrent.futures import ThreadPoolExecutor
 
 from .connection import path
-from .errors import AccreteError
+from .errors import AccreteError, Conflict
 
 _THREADS = 8
 
@@ -36,6 +36,12 @@ class Loader:
 
         pieces = [(table, rows) for table in tables if table.rows for rows in table.slices()]
         return self._run([table.schema for table in tables], pieces, store)
+
+    def have_nodes_read(self, files):
+        try:
+            return self.have_nodes_make("files", files)
+        except Conflict:
+            return self.have_nodes_make("files", {**files, "compare_every_byte": True})
 
     def have_nodes_make(self, kind, description):
         """`kind` is a source of the API: files or generated."""

@@ -2,6 +2,7 @@
 
 import gzip
 import random
+import os
 import re
 
 import numpy as np
@@ -103,6 +104,26 @@ def test_nodes_read_only_allowed_folders(cluster, allowed, tmp_path):
     assert cluster.query(program, "inside")["copy"].tolist() == [(5,)]
     with pytest.raises(accrete.Forbidden):
         cluster.load_on_nodes("outside", program, tmp_path)
+
+
+def test_large_copies_with_other_times_are_compared_and_loaded(cluster, allowed, monkeypatch):
+    folder = allowed / "copies"
+    folder.mkdir()
+    file = folder / "given.facts"
+    file.write_text("1000001\n" * 3_000_000)
+    post, compared = accrete.loading.Loader._post, []
+
+    def touching(loader, target, body, turn=0):
+        """Once one node has looked, the others find the file changed at another time."""
+        answer = post(loader, target, body, turn)
+        if target.endswith("files"):
+            compared.append(body.get("compare_every_byte", False))
+            os.utime(file, (len(compared), len(compared)))
+        return answer
+
+    monkeypatch.setattr(accrete.loading.Loader, "_post", touching)
+    loaded = cluster.load_on_nodes("copies", copying("x: number"), folder)
+    assert (compared, loaded["relations"][0]["rows"]) == ([False, True], 3_000_000)
 
 
 def test_rows_that_were_altered_on_the_way_are_refused(cluster, monkeypatch):
