@@ -91,7 +91,7 @@ public final class Benchmark implements Callable<Integer> {
         report.add(question.direct());
         Path input = temporary.scratch();
         if (settings.text || !settings.peers.isEmpty()) {
-          Exchange.write(input, question.sources(), settings.text ? ".facts" : ".parquet");
+          WorkloadFiles.write(input, question.sources(), settings.text ? ".facts" : ".parquet");
         }
         new Trial(question, input, testbed, settings, report, losses).run();
         for (Peer peer : peers(workload)) {

@@ -41,7 +41,7 @@ interface Peer {
       report.add(question.unfinished(name(), sort, times.wasted(), times.trouble().get()));
       return;
     }
-    Map<String, Answer> answers = Exchange.answers(output, question);
+    Map<String, Answer> answers = WorkloadFiles.answers(output, question);
     for (int run = 1; run < seconds.size(); run++) {
       Sort sort = run == 1 ? Sort.FIRST : Sort.KEPT;
       report.add(question.judge(name(), sort, seconds.get(run), null, null, answers, ""));

@@ -88,7 +88,7 @@ final class Trial {
     long start = System.nanoTime();
     Dataset loaded =
         settings.text
-            ? loader.upload(Exchange.open(files, question.sources()))
+            ? loader.upload(WorkloadFiles.open(files, question.sources()))
             : loader.generate(question.recipe());
     double seconds = Run.secondsSince(start);
     String size =

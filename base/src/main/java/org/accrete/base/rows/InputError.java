@@ -7,7 +7,6 @@ public final class InputError extends RuntimeException {
   private final String file;
   private final long line;
   private final int column;
-
   private final String remedy;
 
   /** Lines and columns count from 1, and are 0 where they do not apply. A column is a field. */
@@ -23,7 +22,6 @@ public final class InputError extends RuntimeException {
     this.file = file;
     this.line = line;
     this.column = column;
-
     this.remedy = remedy;
   }
 

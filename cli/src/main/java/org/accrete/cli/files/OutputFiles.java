@@ -6,13 +6,16 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.rows.Heading;
+import org.accrete.base.rows.RowSource;
 import org.accrete.cli.terminal.Failure;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.Meter;
 import org.accrete.client.Pages;
+import org.accrete.client.Parallel;
 import org.accrete.cluster.api.Output;
 import org.accrete.cluster.api.Schema;
 import org.accrete.formats.Outputs;
@@ -114,17 +117,39 @@ public final class OutputFiles {
   }
 
   /** Something that takes rows. */
-  public interface Sink {
+  private interface Sink {
     void write(RowBlock block) throws IOException;
   }
 
   /** For callbacks that may not throw IOException. */
-  public static void write(Sink sink, RowBlock block) {
+  private static void write(Sink sink, RowBlock block) {
     try {
       sink.write(block);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  /**
+   * Writes a whole source in parallel, in the format that the file's name implies, and says how
+   * many rows that was.
+   */
+  public static long write(RowSource source, Path file, Meter meter) throws IOException {
+    AtomicLong written = new AtomicLong();
+    try (RowWriter writer = Outputs.create(file, source.heading(), Map.of())) {
+      Parallel.forEach(
+          source.splits(),
+          Parallel.threads(),
+          split ->
+              source.read(
+                  split,
+                  block -> {
+                    write(writer::write, block);
+                    meter.update(written.addAndGet(block.rows()), (double) split / source.splits());
+                  }));
+      writer.commit();
+    }
+    return written.get();
   }
 
   /** The frame is Soufflé's. A lone relation goes without it, so that it can be piped. */

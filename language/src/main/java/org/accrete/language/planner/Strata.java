@@ -128,7 +128,10 @@ final class Strata {
     }
   }
 
-  /** Links that are read through their filters keep the order in which they were loaded. */
+  /**
+   * Tries to plan the stratum as components with its filters inlined. The links then keep the order
+   * in which they were loaded, and neighbours in that order are quick to unite.
+   */
   private boolean definesComponents(Stratum stratum, Filters filters) {
     Scope scope = new Scope(worklist, stratum.relations().getFirst(), stratum.relations(), 0);
     return stratum.recursive()

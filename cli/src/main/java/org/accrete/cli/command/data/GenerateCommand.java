@@ -6,7 +6,6 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.rows.RowSource;
 import org.accrete.cli.command.Converters;
 import org.accrete.cli.command.Subcommand;
@@ -14,10 +13,6 @@ import org.accrete.cli.files.OutputFiles;
 import org.accrete.cli.terminal.Failure;
 import org.accrete.cli.terminal.TextGrid;
 import org.accrete.cli.terminal.Units;
-import org.accrete.client.Meter;
-import org.accrete.client.Parallel;
-import org.accrete.formats.Outputs;
-import org.accrete.formats.RowWriter;
 import org.accrete.workloads.Kind;
 import org.accrete.workloads.Recipe;
 import org.jspecify.annotations.Nullable;
@@ -91,30 +86,11 @@ public final class GenerateCommand extends Subcommand {
     TextGrid text = new TextGrid();
     for (RowSource source : sources) {
       Path file = folder.resolve(source.heading().relation() + ".facts");
-      long count = write(source, file);
+      long count = OutputFiles.write(source, file, terminal().meter("Writing " + file));
       written.put(file.toString(), count);
       text.row(file, Units.several(count, "row"));
     }
     return done(Map.of("files", written), text.toString());
-  }
-
-  private long write(RowSource source, Path file) throws IOException {
-    Meter meter = terminal().meter("Writing " + file);
-    AtomicLong written = new AtomicLong();
-    try (RowWriter writer = Outputs.create(file, source.heading(), Map.of())) {
-      Parallel.forEach(
-          source.splits(),
-          Parallel.threads(),
-          split ->
-              source.read(
-                  split,
-                  block -> {
-                    OutputFiles.write(writer::write, block);
-                    meter.update(written.addAndGet(block.rows()), (double) split / source.splits());
-                  }));
-      writer.commit();
-    }
-    return written.get();
   }
 
   /** Gives the command each generator's options, and lists the generators in its help. */

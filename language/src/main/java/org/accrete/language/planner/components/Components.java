@@ -16,7 +16,7 @@ import org.accrete.language.planner.worklist.Worklist;
 final class Components {
   private static final double VERTICES_PER_LINK_IN_A_PLOT = 4;
 
-  /** What a giant leaves is few links up to this many times as many as are just propagated. */
+  /** The links that a giant leaves count as few up to this many times {@code propagatedEdges}. */
   private static final int FEW_LINKS_TO_PROPAGATED = 64;
 
   private final Worklist worklist;

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Expression.Register;
@@ -45,22 +46,20 @@ record Gates(List<Clause> links, List<Goal> exit, List<Goal> entry) {
 
   /** The links without the gates. */
   List<Clause> open() {
-    return links.stream()
-        .map(link ->
-            link.with(
-                link.head(),
-                Lists.without(link.body(), Lists.concat(at(exit, link, 0), at(entry, link, 1)))))
-        .toList();
+    return withBodies(link -> Lists.without(link.body(), gatesAt(link, 0, 1)));
   }
 
   /** The links whose ends both pass both gates. */
   List<Clause> inner() {
-    return links.stream()
-        .map(link ->
-            link.with(
-                link.head(),
-                Lists.concat(link.body(), Lists.concat(at(entry, link, 0), at(exit, link, 1)))))
-        .toList();
+    return withBodies(link -> Lists.concat(link.body(), gatesAt(link, 1, 0)));
+  }
+
+  private List<Clause> withBodies(Function<Clause, List<Goal>> body) {
+    return links.stream().map(link -> link.with(link.head(), body.apply(link))).toList();
+  }
+
+  private List<Goal> gatesAt(Clause link, int exitColumn, int entryColumn) {
+    return Lists.concat(at(exit, link, exitColumn), at(entry, link, entryColumn));
   }
 
   /** Takes labels one link on, from the vertices that none can enter. */

@@ -17,9 +17,9 @@ import org.accrete.language.planner.worklist.Worklist;
 import org.accrete.language.program.Operator;
 
 /**
- * Turns {@code t < s, t >= s - 2} into one clause with {@code t = s - 1} and one with {@code t = s
- * - 2}. As written, a join would pair each of a particle's snapshots with every other, and then
- * test.
+ * Turns a narrow band such as {@code t < s, t >= s - 2} into one clause for each value in it, here
+ * {@code t=s-1} and {@code t=s-2}. Each can then look its rows up. As written, a join would pair
+ * each of a particle's snapshots with every other, and only then test.
  *
  * <p>No fault is hidden: a test is dropped only if some clause still computes its sum. One that the
  * rule as written would not have met is dismissed by the rule's audit.

@@ -19,7 +19,7 @@ import org.accrete.language.planner.worklist.Worklist;
 public final class Closure {
   private Closure() {}
 
-  /** Returns any other group as it is. */
+  /** Returns the group as it is unless it is such a closure. */
   public static List<Definition> linearise(List<Definition> group, Worklist worklist) {
     Definition closure = group.getFirst();
     String name = closure.name();

@@ -33,7 +33,10 @@ public record Focus(
   /** A relation picks few values if the recursion reads this many rows for each of its own. */
   private static final int SELECTIVE = 8;
 
-  /** Returns any other group as it is. Its rules must not be able to fault: some go unevaluated. */
+  /**
+   * Returns the group as it is if it has no such column. Its rules must not be able to fault, since
+   * a row that is never derived would hide its fault.
+   */
   public List<Definition> apply(List<Definition> group) {
     Definition relation = group.getFirst();
     String name = relation.name();

@@ -162,6 +162,7 @@ final class JoinIndex {
         .lacksLargeIndex(probes, fired);
   }
 
+  /** The atom by which a fired fact enters the join, if it finds many rows there. */
   private Optional<Atom> entry() {
     return atoms().stream().filter(this::opensWide).findFirst();
   }
@@ -175,6 +176,7 @@ final class JoinIndex {
                 * extent.distinct(atom.columnsOf(key));
   }
 
+  /** A row of the index: the key, and then what the rest of the clause needs of the join. */
   private Atom row() {
     List<Register> bound = Goal.boundBy(joined);
     List<Register> columns = new ArrayList<>(key);

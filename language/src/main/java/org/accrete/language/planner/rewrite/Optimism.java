@@ -53,7 +53,10 @@ public record Optimism(Clause clause, List<Goal> asking, Goal.Match candidates, 
     return definition.with(clauses);
   }
 
-  /** A clause that can fault is left alone, since rows that are skipped would hide their faults. */
+  /**
+   * Sorts the clause's other goals into those that ask and those that check, if the shape fits. A
+   * clause that can fault is left alone, since rows that are skipped would hide their faults.
+   */
   private static Optional<Optimism> around(Clause clause, Goal.Match candidates) {
     List<Register> key = keyOf(clause);
     Register value = clause.head().variables().getLast();
@@ -104,6 +107,11 @@ public record Optimism(Clause clause, List<Goal> asking, Goal.Match candidates, 
         .isPresent();
   }
 
+  /**
+   * Defines four relations: the keys <em>asked</em> for, each one's <em>best</em> candidate, those
+   * of the best that <em>passed</em> the checks, and the keys that are <em>left</em>. Returns a
+   * clause that copies the third, and one that joins the fourth in full.
+   */
   private List<Clause> rewrite(Merge merge, Worklist worklist) {
     // The heads of one rule share its body, but each has keys and best candidates of its own.
     String version = StageBuilder.version("" + clause.head() + clause.body() + candidates);

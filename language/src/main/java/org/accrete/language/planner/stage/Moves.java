@@ -20,11 +20,12 @@ import org.accrete.language.planner.extent.Indexes;
 
 /** The ways to start a draft and to take it one goal further, each with its estimated cost. */
 public final class Moves {
-  /**
-   * Building, for each row. A kept index serves later queries too, so it counts as below a scan.
-   */
+  /** What it costs to put one row in an index, where reading a row costs 1. */
   private static final double BUILD = 8;
 
+  /**
+   * The same for an index that is kept. It serves later queries too, so it is preferred to a scan.
+   */
   private static final double BUILD_KEPT = 0.5;
 
   /** What waiting for one more stage is worth. */
@@ -33,10 +34,10 @@ public final class Moves {
   /** A projection is worth an index of its own when each row stands for this many. */
   static final double MANY_REPEATS = 4;
 
-  /** A probe reads an index widely if it asks for one key in this many. */
+  /** A probe reads an index widely if it asks for at least one key in this many. */
   private static final double WIDE = 32;
 
-  /** A query that has derived one row for this many of a relation is no lookup into it. */
+  /** A query that has already derived this fraction of a relation's rows is not a mere lookup. */
   private static final double HEAVY = 1024;
 
   /** Allows for large groups that a sample is too small to show. */
@@ -255,8 +256,7 @@ public final class Moves {
     }
     if (goal instanceof Goal.Match match && !index.key().containsAll(atom.columns())) {
       double group = index.rows() / index.keys();
-      // Reading a whole group to keep one row of it is quadratic in the large groups, so they
-      // count.
+      // Reading a whole group to keep one row is quadratic, so the large groups set the price.
       boolean searches =
           before.joinsDone() > 0 && !index.key().containsAll(atom.only(before::isBound).columns());
       double fanOut =

@@ -13,26 +13,18 @@ import org.accrete.base.rows.RowSource;
 import org.accrete.cli.files.OutputFiles;
 import org.accrete.client.Parallel;
 import org.accrete.formats.Inputs;
-import org.accrete.formats.Outputs;
-import org.accrete.formats.RowWriter;
 import org.accrete.language.Compiler;
 import org.accrete.language.program.Program;
 import org.accrete.workloads.direct.Answer;
 
 /** The files through which peers get their input and give back their answers. */
-final class Exchange {
-  private Exchange() {}
+final class WorkloadFiles {
+  private WorkloadFiles() {}
 
   static void write(Path folder, List<RowSource> sources, String ending) throws IOException {
     for (RowSource source : sources) {
       Path file = folder.resolve(source.heading().relation() + ending);
-      try (RowWriter writer = Outputs.create(file, source.heading(), Map.of())) {
-        Parallel.forEach(
-            source.splits(),
-            Parallel.threads(),
-            split -> source.read(split, block -> OutputFiles.write(writer::write, block)));
-        writer.commit();
-      }
+      OutputFiles.write(source, file, (_, _) -> {});
     }
   }
 
@@ -56,7 +48,7 @@ final class Exchange {
       answers.put(
           output,
           Inputs.open(folder.resolve(output), heading, Map.of("filename", "*.parquet"))
-              .map(Exchange::answer)
+              .map(WorkloadFiles::answer)
               .orElse(new Answer(0, 0)));
     }
     return answers;
