@@ -28,11 +28,10 @@ final class PacketBudget {
   /** Pays for one write, and says how long its link should rest. */
   long spend(long nowNanos) {
     long paidUntil =
-        paidUntilNanos.updateAndGet(
-            before ->
-                nowNanos
-                    + Math.clamp(
-                        before - nowNanos + nanosPerWrite, -SAVINGS_NANOS, LONGEST_REST_NANOS));
+        paidUntilNanos.updateAndGet(before ->
+            nowNanos
+                + Math.clamp(
+                    before - nowNanos + nanosPerWrite, -SAVINGS_NANOS, LONGEST_REST_NANOS));
     return Math.max(0, paidUntil - nowNanos);
   }
 }

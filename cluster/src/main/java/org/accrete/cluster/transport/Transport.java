@@ -77,7 +77,8 @@ public final class Transport implements Network, AutoCloseable {
     listening =
         new Listening(
             receiver,
-            new Link.Shared(sockets, hello, watcher, new AtomicLong(), bytesSent, budget, longestIdle));
+            new Link.Shared(
+                sockets, hello, watcher, new AtomicLong(), bytesSent, budget, longestIdle));
 
     sockets.listen(
         address,
