@@ -40,6 +40,22 @@ load, there was no election and no new epoch.
 - Ratis shuts a server down for good after a pause of a minute. That is switched off; a leader paused for
   70 s was back in 0.16 s.
 
+## A leader whose disk is backed up
+
+In a fault run on overloaded machines, a leader logged nothing for 13 s and acted on a kill 9.6 s late. No election
+was called, so its process was running and answering the other coordinators. The logs say no more than that, but only two things
+can stop a leader in that way, and both wait for its disk.
+
+- **Its own fsync.** Ratis commits nothing that the leader has not synced, even if both followers have. With 100 nodes on four hosts, we
+  capped the leader's disk at 15 MiB/s and began a load. Commits took 17, 97, 15 and 21 s, and nobody called an election.
+- **Its log file.** The thread that leads wrote each line itself. We did not see that block. A thread of its own now writes them (`QueuedHandler`).
+
+Coordinators now tell each other how far they have synced. A follower that has been ahead of the leader for 4 s takes it for lost (`Lag`), and
+the usual election follows if a majority agree. In the same trial another coordinator was leading a few seconds into the load.
+A limit on a commit's time alone would have been simpler, but when every disk is slow it would pass the lead round and round, at an epoch each time.
+
+We cannot prove that this is what happened in that run. A commit that takes over 2 s is now logged, so the next one will tell.
+
 ## Old, empty and damaged disks
 
 Raft assumes that a disk never forgets. Let A and B commit a load while C lags, roll B back, and take A

@@ -126,3 +126,48 @@ that soon, and the next six losses cost 1.3 to 1.5 s. If the query has finished 
 
 **The price.** A node that really freezes for over 250 ms, out of the blue and during a young query, is evicted where it used to be waited for. That costs the query an epoch, and the node is back within a second, or
 after its back-off if it does so repeatedly. And lookups that run beside an old query still wait 1.5 s.
+
+## A starved host
+
+At 1,000 nodes, twelve nodes of a host that had a third of its time stolen were evicted, each "silent for 6 s". To repeat that cheaply, we
+ran 100 nodes on four hosts, where the limit is 1.5 s, and pinned one host's 25 to two cores. Three things came out.
+
+**The nodes did stall, for up to 3.3 s.** We had guessed at handshakes, or heartbeats queueing behind data. The JVM's log showed collections,
+with about four fifths of the longest pauses spent waiting for the last thread to stop. A profile of just those waits found threads clearing large arrays and
+pages: work that cannot be interrupted, by a process that has a twelfth of a core. The engine's own pages are now cleared by the C library, which the JVM does not wait for. The
+arrays are not, so such a host still has such pauses.
+
+**The leader miscounted their silence.** An accused node passed its silence on to its host-mates, so that a lost host costs one epoch. But it also
+passed on what it had inherited. On a host where somebody is always late, one starting time went from node to node for ever, and once it was
+old enough any node that took 200 ms to answer went. The nodes had probably never been silent for 6 s. Now only an accusation's own silence is passed on, and only if nothing has
+been heard of the host since.
+
+**Separate stalls were added up as one dispute,** if each complaint came soon after the last. The simulator showed this once the other was mended.
+
+| | before | after |
+| --- | --- | --- |
+| `MembershipTest`: five nodes of a host stall for 0.4 to 0.8 s at a time, for 20 s; epochs | 29 with only the disputes mended, 10 with only the inheritance | 0 |
+| the pinned host: evictions | about 18 in four minutes, and 15 in three | 0 in four |
+| there, pauses over 0.5 s; the longest | 177 and 109; 3.3 s | 107; 2.7 s |
+
+Patience, which grows with the delays that are seen, does the rest. The last column was measured before the change to clearing.
+
+## The leader's links
+
+Three things made every node and the leader dial each other. `ControlLinksTest` counts the peers that the busiest node has used in the last three seconds.
+
+| peers, among 500 nodes and 1,000 | before | after |
+| --- | --- | --- |
+| all nodes start at once | 500, 1,000 | 334, 342 |
+| the tree's lowest links are held up for 4 s | 500, 1,000 | 330, 396 |
+| a coordinator's host is lost | 468, 833 | 86, 88 |
+| all nodes restart at once | 500, 1,000 | 341, 380 |
+
+- **Hellos.** A new node knows only the coordinators, so it must dial them, and it did so ten times a second. Workers now take random turns, about 80 a second in all, and
+  are admitted in eight groups. The price is that 1,000 nodes need 12 s to form, and one that returns waits 6 s on average.
+- **Probes.** The leader takes up suspicions about 32 nodes in each quarter of the limit, and 64 host-mates and children (`Allowance`). The rest are repeated anyway. A loss of
+  hundreds of nodes at once now takes several epochs. Probing through members was considered and not built: it only divides the links by the fan-out, and the leader would be taking another's word.
+- **Orphans.** The tree was ordered by address, so nearly all relays were on two hosts, and losing one left 800 nodes to turn to the leader. Relays are now on different hosts, and a node
+  whose parent is silent goes by way of its parent's sibling.
+
+The restart was a surprise: with all that done it still gave 676. The new processes answered probes meant for the old ones, which therefore went on being probed.
