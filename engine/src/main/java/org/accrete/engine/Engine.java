@@ -158,7 +158,7 @@ public final class Engine implements Network.Receiver {
     return waves.progress(stage);
   }
 
-  /** Whether this node, as a follower, has a whole checkpoint of every running stage. */
+  /** Whether this node, as a follower, has a recent checkpoint of every running stage. */
   public boolean holdsCheckpoints(int partition) {
     return assignments.keySet().stream().allMatch(stage -> keeper.holds(stage, partition));
   }

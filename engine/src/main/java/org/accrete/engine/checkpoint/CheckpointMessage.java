@@ -13,11 +13,19 @@ public sealed interface CheckpointMessage {
    * One numbered piece, from the owner.
    *
    * @param stored how many pieces the owner believes that the follower has
-   * @param closesCut with this piece the stream covers something new
    */
   @SuppressWarnings("ArrayRecordComponent")
-  record Piece(Stream stream, int number, int stored, boolean closesCut, byte[] bytes)
-      implements FromOwner {}
+  record Piece(Stream stream, int number, int stored, Effect effect, byte[] bytes)
+      implements FromOwner {
+    /** What the stream covers with this piece. */
+    public enum Effect {
+      NONE,
+      /** Something new. */
+      CLOSES_CUT,
+      /** Something new, and so recent that a handover would cost little. */
+      CATCHES_UP
+    }
+  }
 
   /**
    * The owner has heard nothing for a while. This follows the {@code sent} pieces down their link.

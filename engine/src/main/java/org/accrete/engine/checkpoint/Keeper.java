@@ -57,7 +57,7 @@ public final class Keeper implements Agent {
 
   private final AtomicLong queuedBytes = new AtomicLong();
   private final Map<Slot, Incoming> incoming = new HashMap<>();
-  private final Set<Slot> whole = ConcurrentHashMap.newKeySet();
+  private final Set<Slot> caughtUp = ConcurrentHashMap.newKeySet();
   private volatile @Nullable Orders orders;
   private @Nullable Orders applied;
   private @Nullable Set<Long> running;
@@ -80,9 +80,9 @@ public final class Keeper implements Agent {
     }
   }
 
-  /** Whether a whole cut of the partition has arrived since this node began to follow it. */
+  /** Whether this node has caught up with the partition since it began to follow it. */
   public boolean holds(long stage, int partition) {
-    return whole.contains(new Slot(stage, partition));
+    return caughtUp.contains(new Slot(stage, partition));
   }
 
   @Override
@@ -122,7 +122,8 @@ public final class Keeper implements Agent {
       checkpoints.retain(stages);
     }
     incoming.keySet().removeIf(slot -> !stages.contains(slot.stage()));
-    whole.removeIf(slot -> !stages.contains(slot.stage()) || !follows(current, slot.partition()));
+    caughtUp.removeIf(
+        slot -> !stages.contains(slot.stage()) || !follows(current, slot.partition()));
     applied = current;
     running = stages;
     return stages;
@@ -170,8 +171,10 @@ public final class Keeper implements Agent {
   private void appendInOrder(Slot slot, Incoming current) throws IOException {
     for (Piece next; (next = current.early.remove(current.stored)) != null; current.stored++) {
       checkpoints.append(current.stream, next.bytes());
-      if (next.closesCut()) {
-        whole.add(slot);
+      if (next.effect() == Piece.Effect.CATCHES_UP) {
+        caughtUp.add(slot);
+      }
+      if (next.effect() != Piece.Effect.NONE) {
         checkpoints.supersedeEarlier(current.stream);
       }
     }

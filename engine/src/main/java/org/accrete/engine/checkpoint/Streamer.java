@@ -48,7 +48,10 @@ public final class Streamer {
   private long streamBytes;
   private int pieces;
   private @Nullable Cut cut;
-  private boolean cutIsFirst;
+
+  private int cutsClosed;
+  private boolean replacesBackup;
+  private boolean forgoesWholeCopies;
   private int cutCovers;
   private long cutStartNanos;
   private long remindNanos;
@@ -67,10 +70,11 @@ public final class Streamer {
     retryNanos = nowNanos;
   }
 
-  public void follow(long currentEpoch, List<NodeId> followers) {
+  public void follow(long currentEpoch, List<NodeId> followers, boolean afterFault) {
     epoch = currentEpoch;
     storedByFollower.keySet().retainAll(followers);
     repeatedNanos.keySet().retainAll(followers);
+    replacesBackup |= afterFault && storedByFollower.isEmpty();
     if (storedByFollower.size() < followers.size() || followers.isEmpty()) {
       abandon();
       followers.forEach(follower -> storedByFollower.put(follower, 0));
@@ -103,9 +107,22 @@ public final class Streamer {
     }
   }
 
-  /** Whether a cut has been under way for so long that firing should wait for it. */
+  /** From now on it only adds to a checkpoint that the followers have already. */
+  public void forgoWholeCopies() {
+    forgoesWholeCopies = true;
+    if (cutsClosed == 0) {
+      abandon();
+    }
+  }
+
+  /**
+   * Whether a cut has been under way for so long that firing should wait for it. It does not wait
+   * for a lost backup to be replaced, or a crash would cost more the more there is to copy.
+   */
   public boolean lags(long nowNanos) {
-    return (cut != null || !unconfirmed.isEmpty()) && nowNanos - cutStartNanos > MAX_LAG_NANOS;
+    return !replacesBackup
+        && (cut != null || !unconfirmed.isEmpty())
+        && nowNanos - cutStartNanos > MAX_LAG_NANOS;
   }
 
   /** Whether the next step would save the whole partition, for a follower that has none of it. */
@@ -115,7 +132,7 @@ public final class Streamer {
 
   /** Whether a stream's first cut is being written. */
   public boolean isSavingAll() {
-    return cut != null && cutIsFirst;
+    return cut != null && cutsClosed == 0;
   }
 
   /** Sends at most one new piece, using {@code out} to build it, and says whether it did. */
@@ -131,15 +148,26 @@ public final class Streamer {
       return false;
     }
     boolean closed = cut.writePiece(out, pieceBytes);
-    cut = closed ? null : cut;
+    Piece.Effect effect = closed ? closeCut(nowNanos) : Piece.Effect.NONE;
     streamBytes += out.size();
     remindNanos = nowNanos + REMINDER_NANOS;
-    unconfirmed.add(new Piece(stream, pieces++, 0, closed, out.take()));
+    unconfirmed.add(new Piece(stream, pieces++, 0, effect, out.take()));
     storedByFollower.keySet().forEach(follower -> send(follower, unconfirmed.getLast()));
     return true;
   }
 
+  /** A stream's first cut holds the whole state, which may be long out of date when it closes. */
+  private Piece.Effect closeCut(long nowNanos) {
+    cut = null;
+    cutsClosed++;
+    boolean current = cutsClosed > 1 && nowNanos - cutStartNanos <= MAX_LAG_NANOS;
+    return current ? Piece.Effect.CATCHES_UP : Piece.Effect.CLOSES_CUT;
+  }
+
   private boolean cutIsDue(long nowNanos) {
+    if (stream == null && forgoesWholeCopies) {
+      return false;
+    }
     int saved = stream == null ? Rewind.NOTHING : cutCovers;
     return partition.covers() > saved && !storedByFollower.isEmpty() && nowNanos - retryNanos >= 0;
   }
@@ -151,11 +179,13 @@ public final class Streamer {
       stream = new Stream(stage, partition.number(), lastStreamId);
       streamBytes = 0;
       pieces = 0;
+      cutsClosed = 0;
       storedByFollower.replaceAll((_, _) -> 0);
       partition.checkpointed().forEach(Checkpointed::forgetSaved);
     }
+    replacesBackup &= cutsClosed == 0;
     cut = new Cut(partition);
-    cutIsFirst = pieces == 0;
+
     cutCovers = partition.covers();
     cutStartNanos = nowNanos;
   }
@@ -184,7 +214,7 @@ public final class Streamer {
     if (piece.number() >= stored) {
       post.accept(
           follower,
-          new Piece(piece.stream(), piece.number(), stored, piece.closesCut(), piece.bytes()));
+          new Piece(piece.stream(), piece.number(), stored, piece.effect(), piece.bytes()));
     }
   }
 
@@ -196,6 +226,7 @@ public final class Streamer {
   private void abandon() {
     stream = null;
     cut = null;
+    cutsClosed = 0;
     unconfirmed.clear();
   }
 }

@@ -99,6 +99,14 @@ public final class Blueprint {
                 && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance));
   }
 
+  /**
+   * Whether it is one pass that joins nothing, so that copying its rows costs as much as making
+   * them.
+   */
+  public boolean onlyMovesRows() {
+    return isOnePass() && plan.inputs().stream().noneMatch(table -> probes(table.id()));
+  }
+
   /** Links that meet in a store are only passed on to another. */
   private boolean recurs(Source source) {
     return source instanceof Source.Fired fired

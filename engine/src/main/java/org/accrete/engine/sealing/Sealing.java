@@ -102,11 +102,15 @@ public final class Sealing {
     results.put(store, recipe.get());
   }
 
-  /** After a change of epoch, a holder of a final part may be gone. */
+  /**
+   * After a change of epoch, a holder of a final part may be gone. An index does not wait for its
+   * replacement, which repair will bring.
+   */
   public void doubt() {
     renewingSinceNanos = OptionalLong.empty();
     results.forEach((store, result) -> {
-      if (result.isDone()) {
+      boolean isIndex = stores.get(store).seal().orElseThrow().role() instanceof Seal.Kept;
+      if (isIndex ? result.isCompletedExceptionally() : result.isDone()) {
         doubted.add(store);
       }
     });

@@ -49,7 +49,10 @@ final class Holding implements AutoCloseable {
   private final List<OpenPart> inputs;
   private final Sealer sealer;
   private final Publisher publisher;
-  private final List<NodeId> firstFollowers;
+
+  /** The nodes that have followed it since the stage began. */
+  private final List<NodeId> firstFollowers = new ArrayList<>();
+
   private Assignment assignment;
   private @Nullable Restorer restorer;
   private @Nullable Sealing sealing;
@@ -84,10 +87,11 @@ final class Holding implements AutoCloseable {
         new Streamer(
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);
     takenOver = !assignment.mayFire();
-    firstFollowers = takenOver ? List.of() : placedFollowers();
+
     if (takenOver) {
       restorer = new Restorer(around.checkpoints(), stage, partition);
     } else {
+      firstFollowers.addAll(placedFollowers());
       holdOffIfNewPass();
     }
     update(assignment);
@@ -140,11 +144,13 @@ final class Holding implements AutoCloseable {
     }
     assignment = latest;
     List<NodeId> followers = placedFollowers();
+    firstFollowers.retainAll(followers);
     streamer.follow(
         latest.epoch(),
         followers.stream()
             .filter(node -> node.equals(followers.getFirst()) || mayMoveTo(node))
-            .toList());
+            .toList(),
+        latest.epoch() > latest.order.rewinds().getFirst().epoch());
   }
 
   private List<NodeId> placedFollowers() {
@@ -152,11 +158,11 @@ final class Holding implements AutoCloseable {
   }
 
   /**
-   * Copying the rows of one pass takes about as long as making them did. So a node that joins in
-   * the middle of one gets no checkpoints, and its handover waits for the next stage.
+   * A stage that only moves rows can gain nothing by moving them again. So a node that joins in the
+   * middle of one gets no checkpoints, and its handover waits for the next stage.
    */
   private boolean mayMoveTo(NodeId node) {
-    return !assignment.blueprint.isOnePass() || firstFollowers.contains(node);
+    return !assignment.blueprint.onlyMovesRows() || firstFollowers.contains(node);
   }
 
   void requireIntactInput() {
@@ -193,6 +199,10 @@ final class Holding implements AutoCloseable {
     if (sealing == null && !awaitsSealing) {
       partition.finish();
       holdOffCheckpoints(SEALING_GRACE);
+      if (assignment.blueprint.onlyMovesRows()) {
+        // Sealing them is the quicker way to get the same rows onto a second disk.
+        streamer.forgoWholeCopies();
+      }
       awaitsSealing = true;
     }
     if (!inTurn) {

@@ -61,8 +61,7 @@ final class Rotation implements AutoCloseable {
     title = blueprint.plan().title();
     channels = blueprint.channels();
     onlyAppends =
-        blueprint.isOnePass()
-            && blueprint.plan().inputs().stream().noneMatch(table -> blueprint.probes(table.id()))
+        blueprint.onlyMovesRows()
             && channels.stream().allMatch(channel -> channel.merge() == Store.Merge.COLLECT);
     partitions = holdings.stream().map(holding -> holding.partition).toList();
     line = new ArrayDeque<>(holdings);

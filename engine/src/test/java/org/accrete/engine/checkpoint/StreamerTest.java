@@ -1,6 +1,8 @@
 package org.accrete.engine.checkpoint;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -23,14 +25,17 @@ class StreamerTest {
   private static final long SECOND = 1_000_000_000;
   private static final NodeId FOLLOWER = new NodeId("follower:1");
 
+  private static final NodeId REPLACEMENT = new NodeId("follower:2");
+
   private final List<CheckpointMessage> sent = new ArrayList<>();
+  private final Partition partition;
   private final Streamer streamer;
   private long nowNanos;
 
   StreamerTest() {
     Symbols symbols = new Symbols();
     Blueprint empty = new Blueprint(new StagePlan("empty", List.of(), List.of(), List.of()));
-    Partition partition =
+    partition =
         new Partition(
             0,
             empty,
@@ -40,7 +45,7 @@ class StreamerTest {
             symbols);
     partition.drained(1);
     streamer = new Streamer(1, partition, 1024, nowNanos, (_, message) -> sent.add(message));
-    streamer.follow(1, List.of(FOLLOWER));
+    streamer.follow(1, List.of(FOLLOWER), false);
     pass(30);
   }
 
@@ -62,6 +67,44 @@ class StreamerTest {
     pass(3);
     answerReminders(0);
     assertEquals(3, sentOf(Piece.class).size());
+  }
+
+  @Test
+  void firingWaitsForASlowBackupButNotForTheFirstCopyToItsReplacement() {
+    assertTrue(streamer.lags(nowNanos));
+    streamer.follow(2, List.of(REPLACEMENT), true);
+    pass(30);
+    assertFalse(streamer.lags(nowNanos));
+
+    confirmAndCutAgain(REPLACEMENT);
+    assertTrue(streamer.lags(nowNanos));
+  }
+
+  @Test
+  void aFollowerHasNotCaughtUpWithItsFirstCut() {
+    confirmAndCutAgain(FOLLOWER);
+    assertEquals(
+        List.of(Piece.Effect.CLOSES_CUT, Piece.Effect.CATCHES_UP),
+        sentOf(Piece.class).stream().map(Piece::effect).toList());
+  }
+
+  @Test
+  void withoutWholeCopiesAStreamGoesOnButNoneBegins() {
+    streamer.forgoWholeCopies();
+    confirmAndCutAgain(FOLLOWER);
+    assertEquals(2, sentOf(Piece.class).size());
+
+    streamer.follow(2, List.of(REPLACEMENT), true);
+    pass(30);
+    assertEquals(2, sentOf(Piece.class).size());
+  }
+
+  private void confirmAndCutAgain(NodeId follower) {
+    Piece last = sentOf(Piece.class).getLast();
+    streamer.receive(
+        follower, new CheckpointMessage.Stored(last.stream(), last.number() + 1), nowNanos);
+    partition.drained(partition.covers() + 1);
+    pass(30);
   }
 
   private void answerReminders(int stored) {

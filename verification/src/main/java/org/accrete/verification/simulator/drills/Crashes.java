@@ -3,6 +3,7 @@ package org.accrete.verification.simulator.drills;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.Map;
+import java.util.function.Supplier;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.Mishap;
@@ -14,19 +15,29 @@ final class Crashes {
 
   private Crashes() {}
 
-  /** The cost is not taken from the cluster's word, but from the same query without the crash. */
   static void lateInALongStage(Rig rig) {
+    strikeLate(rig, () -> rig.dice().oneOf(Mishap.KILL, Mishap.POWER_CUT));
+  }
+
+  /** Only what was synced is left of the checkpoints. */
+  static void ofEveryMachine(Rig rig) {
+    strikeLate(rig, () -> Mishap.BLACKOUT);
+  }
+
+  /** The cost is not taken from the cluster's word, but from the same query without the crash. */
+  private static void strikeLate(Rig rig, Supplier<Mishap> mishap) {
     Example job = Jobs.paths(Jobs.tree(rig.dice(), 800, 60), 120);
     double undisturbed = rig.finish(rig.submit(job)).seconds();
     rig.limit("seconds that the query is too short to tell", 2 * MINUTE - undisturbed, 0);
 
+    long startNanos = rig.timeline().now();
     long query = rig.submit(job);
     rig.pass((long) (0.85 * undisturbed * SECOND));
-    rig.strike(
-        rig.dice().oneOf(Mishap.KILL, Mishap.POWER_CUT),
-        rig.dice().pick(rig.workers()),
-        5 * SECOND);
+    rig.strike(mishap.get(), rig.dice().pick(rig.workers()), 5 * SECOND);
     rig.limit("seconds that the crash cost", rig.finish(query).seconds() - undisturbed, MINUTE);
+    // The cluster's own clock may miss some time if all its coordinators restart.
+    double waited = (double) (rig.timeline().now() - startNanos) / SECOND;
+    rig.limit("seconds more that the analyst waited", waited - undisturbed, MINUTE);
   }
 
   /** One vertex's edges take longer than the time from one crash to the next. */

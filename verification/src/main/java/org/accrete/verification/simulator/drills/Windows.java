@@ -92,7 +92,9 @@ final class Windows {
   }
 
   private static boolean closesACut(Frame frame) {
-    return Pieces.in(frame).filter(CheckpointMessage.Piece::closesCut).isPresent();
+    return Pieces.in(frame)
+        .filter(piece -> piece.effect() != CheckpointMessage.Piece.Effect.NONE)
+        .isPresent();
   }
 
   private static boolean unitesLinks(Rig rig) {

@@ -137,6 +137,8 @@ enum Flaw {
   NOTHING_IS_CHECKPOINTED(
       engine("checkpoint/Streamer", "return partition.covers() > saved &&", "return false &&")),
 
+  NOTHING_IS_WRITTEN_BACK(edit("storage", "StorageAgent", "writeback.advance();", "")),
+
   LONG_FIRINGS_ARE_NOT_PARKED(engine("worker/Agenda", "isOverdue(current)", "false")),
 
   TESTED_COUNT_JOINS_AT_EVERY_RISE(
@@ -190,6 +192,7 @@ enum Flaw {
       case NOTHING_IS_CHECKPOINTED -> Drill.ONE_CRASH.seeded(n);
       case LONG_FIRINGS_ARE_NOT_PARKED, ROWS_PAST_A_SIDING_ARE_DROPPED ->
           Drill.LONG_FIRING.seeded(n);
+      case NOTHING_IS_WRITTEN_BACK -> Drill.BLACKOUT.seeded(n);
       case TESTED_COUNT_JOINS_AT_EVERY_RISE -> Drill.RISING_COUNT.seeded(n);
       case STAGE_GIVEN_UP_IS_NOT_REPORTED -> Drill.STAGE_GIVEN_UP.seeded(n);
       case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
