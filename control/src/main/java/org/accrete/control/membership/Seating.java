@@ -39,9 +39,6 @@ public final class Seating {
   /** On a cluster that is never idle, handovers wait no longer than this. */
   private static final long LONGEST_DELAY_MILLIS = 60_000;
 
-  /** To begin so young a stage again costs less than waiting for its checkpoints. */
-  private static final long YOUNG_STAGE_MILLIS = 2_000;
-
   private final Speeds speeds = new Speeds();
   private final LeaderContext context;
   private final Journal journal;
@@ -52,6 +49,7 @@ public final class Seating {
   private List<Seats> moving = List.of();
   private boolean enrolled;
   private boolean gainful;
+  private boolean awaitsSeal;
   private long aimedAtMillis;
   private long waitingSinceMillis;
   private List<Member> placedFor = List.of();
@@ -128,7 +126,13 @@ public final class Seating {
       if (state.count(Work.class) == 0 || journal.millis() - aimedAtMillis >= LONG_STAGE_MILLIS) {
         enrol(state.roster().placement());
       }
-    } else if (state.all(Stage.class).stream().noneMatch(this::isLongAndSealing)) {
+    } else if (state.all(Stage.class).stream().anyMatch(this::isLongAndSealing)) {
+      awaitsSeal = true;
+    } else if (awaitsSeal) {
+      // Those that said they were ready have yet to fetch the new tables.
+      awaitsSeal = false;
+      journal.put(state.epoch().nextAudit());
+    } else {
       handOverIfDue();
     }
   }
@@ -236,14 +240,13 @@ public final class Seating {
   }
 
   private boolean isReady(Seats aim) {
-    boolean justBegun = state.count(Stage.class) > 0 && !isAnyStageAsOldAs(YOUNG_STAGE_MILLIS);
-    return aim.holders().stream()
-        .allMatch(node -> census.couldTakeOver(node, aim.partition(), !justBegun));
+
+    return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
   }
 
   /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
   private boolean isLongAndSealing(Stage stage) {
-    return journal.millis() - stage.startedAtMillis() >= LONG_STAGE_MILLIS
+    return isLong(stage)
         && context
             .progress()
             .apply(stage.id())
@@ -251,9 +254,8 @@ public final class Seating {
             .isPresent();
   }
 
-  private boolean isAnyStageAsOldAs(long ageMillis) {
-    return state.all(Stage.class).stream()
-        .anyMatch(stage -> journal.millis() - stage.startedAtMillis() >= ageMillis);
+  private boolean isLong(Stage stage) {
+    return journal.millis() - stage.startedAtMillis() >= LONG_STAGE_MILLIS;
   }
 
   private boolean isGoodTime() {
@@ -261,7 +263,8 @@ public final class Seating {
     return state.count(Stage.class) == 0
         || now - aimedAtMillis >= LONGEST_DELAY_MILLIS
         || (gainful
-            && (now - aimedAtMillis >= LONG_STAGE_MILLIS || isAnyStageAsOldAs(LONG_STAGE_MILLIS)));
+            && (now - aimedAtMillis >= LONG_STAGE_MILLIS
+                || state.all(Stage.class).stream().anyMatch(this::isLong)));
   }
 
   private boolean holdsNothing() {

@@ -14,9 +14,9 @@ import org.accrete.control.state.Seats;
  * Places partitions.
  *
  * <p>A partition's owner and backup are on different hosts whenever there are two. Nodes own
- * partitions in proportion to their {@link Weights} and their speed. One owner's backups are scattered
- * evenly over the other hosts' nodes, and so are one host's, so that when either dies its work is
- * too.
+ * partitions in proportion to their {@link Weights} and their speed. One owner's backups are
+ * scattered evenly over the other hosts' nodes, and so are one host's, so that when either dies its
+ * work is too.
  */
 public final class Placement {
   private static final int PARTITIONS_PER_WORKER = 3;

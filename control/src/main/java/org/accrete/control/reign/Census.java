@@ -64,12 +64,12 @@ public final class Census {
     return report != null && !report.partial().contains(partition);
   }
 
-  /** Whether the node has all of the partition that can be had, and its checkpoints if need be. */
-  public boolean couldTakeOver(NodeId node, int partition, boolean needsCheckpoints) {
+  /** Whether the node has all of the partition that can be had, and its checkpoints too. */
+  public boolean couldTakeOver(NodeId node, int partition) {
     return says(
         node,
         report ->
-            !(needsCheckpoints && report.uncheckpointed().contains(partition))
+            !report.uncheckpointed().contains(partition)
                 && (!report.partial().contains(partition)
                     || report.unavailable().containsAll(report.lacking())));
   }

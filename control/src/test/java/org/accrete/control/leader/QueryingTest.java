@@ -142,18 +142,6 @@ class QueryingTest {
   }
 
   @Test
-  void aHandoverThatLacksCheckpointsIsMadeAsTheNextStageBegins() {
-    long query = submit(ADA, request(REACH));
-    cluster.uncheckpointed.addAll(List.of(0, 1, 2, 3));
-    cluster.kill(3);
-    cluster.start(LeaderFixture.NODES.get(3));
-    cluster.pass(90_000);
-    assertEquals(3, cluster.owners());
-    seal(stage(query));
-    assertEquals(4, cluster.owners());
-  }
-
-  @Test
   void aHandoverWaitsForALongStageToBeSealed() {
     long query = submit(ADA, request(REACH));
     cluster.pass(20_000);

@@ -157,13 +157,16 @@ class PlacementTest {
     for (int nodes : List.of(16, 24, 200, 1000)) {
       List<Member> members = Members.of(nodes, 1, 1);
       List<Seats> fresh = fresh(members);
-      List<Seats> returned = Placement.balanced(repaired(fresh, members.subList(1, nodes)), members);
+      List<Seats> returned =
+          Placement.balanced(repaired(fresh, members.subList(1, nodes)), members);
       for (List<Seats> placement : List.of(fresh, returned)) {
         for (NodeId node : Members.ids(0, 1, 2)) {
           assertEquals(1, placement.stream().filter(seats -> seats.owner().equals(node)).count());
-          assertTrue(placement.stream().filter(seats -> seats.followers().contains(node)).count() <= 2);
+          assertTrue(
+              placement.stream().filter(seats -> seats.followers().contains(node)).count() <= 2);
         }
-        assertEquals((fresh.size() - 3.0) / (nodes - 3), Placement.busiestWorker(placement, members));
+        assertEquals(
+            (fresh.size() - 3.0) / (nodes - 3), Placement.busiestWorker(placement, members));
       }
     }
   }

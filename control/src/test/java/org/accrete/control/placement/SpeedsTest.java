@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Roster;
 import org.accrete.control.state.Members;
+import org.accrete.control.state.Roster;
 import org.accrete.control.state.Seats;
 import org.accrete.engine.port.Progress.NodeLoad;
 import org.junit.jupiter.api.Test;
@@ -75,7 +75,8 @@ class SpeedsTest {
     List<NodeLoad> loads =
         IntStream.range(0, members.size())
             .mapToObj(n ->
-                new NodeLoad(Members.id(n), n == ODD ? rows : 1000, 0, n == ODD ? nanos : SECOND, 0))
+                new NodeLoad(
+                    Members.id(n), n == ODD ? rows : 1000, 0, n == ODD ? nanos : SECOND, 0))
             .toList();
     IntStream.range(0, stages).forEach(_ -> assertTrue(speeds.learn(loads, members)));
   }
