@@ -1,6 +1,5 @@
 package org.accrete.engine;
 
-import org.accrete.engine.sealing.Gatherer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -25,6 +24,7 @@ import org.accrete.engine.port.Parts;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.Sizing;
 import org.accrete.engine.port.StageOrder;
+import org.accrete.engine.sealing.Gatherer;
 import org.accrete.engine.wave.WaveMessage;
 import org.accrete.engine.wave.Waves;
 import org.accrete.engine.worker.Assignment;
@@ -102,7 +102,9 @@ public final class Engine implements Network.Receiver {
             listeners,
             (to, message) ->
                 network.send(to, Traffic.WAVES, Codec.encode(WaveMessage.class, message)),
-            decisions, new Gatherer(parts, memory, sizing.fewRows()), scheduler::nanos,
+            decisions,
+            new Gatherer(parts, memory, sizing.fewRows()),
+            scheduler::nanos,
             sizing.generationNanos());
     wavesWaker = scheduler.start("waves", waves);
     keeper =

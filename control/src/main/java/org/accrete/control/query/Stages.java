@@ -1,6 +1,5 @@
 package org.accrete.control.query;
 
-import org.accrete.language.plan.Route;
 import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.accrete.control.state.Work;
 import org.accrete.engine.port.Decisions;
 import org.accrete.engine.port.Rewind;
 import org.accrete.language.plan.Fault;
+import org.accrete.language.plan.Route;
 import org.accrete.language.plan.Seal;
 import org.accrete.language.plan.StagePlan;
 import org.accrete.language.plan.Store;

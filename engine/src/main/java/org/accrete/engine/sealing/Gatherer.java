@@ -1,12 +1,11 @@
 package org.accrete.engine.sealing;
 
-import java.util.concurrent.ConcurrentSkipListMap;
-import java.util.LinkedHashSet;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.IntStream;
 import org.accrete.base.columns.RowBlock;
 import org.accrete.base.columns.Symbols;
@@ -43,7 +42,8 @@ public record Gatherer(Parts parts, Memory memory, int fewRows) {
       if (facts.size() > 0 && facts.size() <= fewRows) {
         long[][] columns = new long[facts.width()][facts.size()];
         facts.read(0, facts.size(), columns);
-        RowBlock block = new RowBlock(stores.get(store).readTypes(), columns, facts.size(), symbols);
+        RowBlock block =
+            new RowBlock(stores.get(store).readTypes(), columns, facts.size(), symbols);
         loose.add(new Harvest.Loose(store, block.encode()));
       }
     }
@@ -58,7 +58,8 @@ public record Gatherer(Parts parts, Memory memory, int fewRows) {
     List<CompletableFuture<Void>> results = new ArrayList<>();
     for (int index : sealed(order.plan().stores()).toArray()) {
       Store store = order.plan().stores().get(index);
-      List<Harvest.Loose> own = picked.loose().stream().filter(each -> each.store() == index).toList();
+      List<Harvest.Loose> own =
+          picked.loose().stream().filter(each -> each.store() == index).toList();
       CompletableFuture<Written> result =
           own.isEmpty()
               ? Publisher.NOTHING
@@ -66,7 +67,8 @@ public record Gatherer(Parts parts, Memory memory, int fewRows) {
                   order.firstTable() + index, partition, 0, () -> seal(store, own, partition));
       results.add(result.thenAccept(table -> written.put(index, table)));
     }
-    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new)).thenApply(_ -> new Harvest(written, List.of(), picked.faults()));
+    return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
+        .thenApply(_ -> new Harvest(written, List.of(), picked.faults()));
   }
 
   private TableImage seal(Store store, List<Harvest.Loose> loose, int partition) {

@@ -10,7 +10,10 @@ import org.accrete.engine.port.Decisions.Durable;
 import org.accrete.engine.port.Decisions.Written;
 import org.accrete.language.plan.Fault;
 
-/** What some partitions have made durable, by store, or left to the {@link Gatherer}, and the faults that they met. */
+/**
+ * What some partitions have made durable, by store, or left to the {@link Gatherer}, and the faults
+ * that they met.
+ */
 public record Harvest(Map<Integer, Written> stores, List<Loose> loose, Set<Fault> faults) {
   public static final Harvest NONE = new Harvest(Map.of(), List.of(), Set.of());
 
@@ -23,7 +26,8 @@ public record Harvest(Map<Integer, Written> stores, List<Loose> loose, Set<Fault
     other.stores.forEach((store, written) -> bothStores.merge(store, written, Harvest::join));
     Set<Fault> bothFaults = new LinkedHashSet<>(faults);
     bothFaults.addAll(other.faults);
-    return new Harvest(bothStores, Stream.concat(loose.stream(), other.loose.stream()).toList(), bothFaults);
+    return new Harvest(
+        bothStores, Stream.concat(loose.stream(), other.loose.stream()).toList(), bothFaults);
   }
 
   private static Written join(Written left, Written right) {

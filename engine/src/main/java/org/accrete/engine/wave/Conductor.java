@@ -1,12 +1,9 @@
 package org.accrete.engine.wave;
 
-import org.jspecify.annotations.Nullable;
-import java.util.concurrent.CompletableFuture;
-import org.accrete.engine.sealing.Harvest;
-import org.accrete.engine.sealing.Gatherer;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import org.accrete.engine.partition.Generation;
@@ -15,9 +12,12 @@ import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.Progress.Phase;
 import org.accrete.engine.port.StageOrder;
+import org.accrete.engine.sealing.Gatherer;
+import org.accrete.engine.sealing.Harvest;
 import org.accrete.engine.termination.Quiescence;
 import org.accrete.engine.wave.WaveMessage.Gather;
 import org.accrete.engine.wave.WaveMessage.Wave;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The leader's part in one stage and one epoch: it sends waves one after another, and draws
@@ -26,7 +26,8 @@ import org.accrete.engine.wave.WaveMessage.Wave;
  *
  * <p>Invariant: a conclusion rests only on waves of this epoch that were answered for every
  * partition. First every partition says what it covers, and the least becomes the rewind point.
- * Once that is committed, waves watch for the fixpoint; then for every partition to be sealed, unless the answer is small enough for the {@link Gatherer}.
+ * Once that is committed, waves watch for the fixpoint; then for every partition to be sealed,
+ * unless the answer is small enough for the {@link Gatherer}.
  */
 final class Conductor {
   private static final long SECOND_NANOS = 1_000_000_000L;
@@ -197,7 +198,8 @@ final class Conductor {
       pacer.hurry(nowNanos);
     } else {
       long stage = order.id();
-      var _ = gathered.thenAccept(all -> decisions.sealed(stage, epoch, all.stores(), all.faults()));
+      var _ =
+          gathered.thenAccept(all -> decisions.sealed(stage, epoch, all.stores(), all.faults()));
       pacer.rest(nowNanos, SECOND_NANOS);
     }
   }

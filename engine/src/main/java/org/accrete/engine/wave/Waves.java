@@ -1,6 +1,5 @@
 package org.accrete.engine.wave;
 
-import org.accrete.engine.sealing.Gatherer;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,6 +16,7 @@ import org.accrete.engine.port.Decisions;
 import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.StageOrder;
+import org.accrete.engine.sealing.Gatherer;
 import org.accrete.engine.wave.WaveMessage.Echo;
 import org.accrete.engine.wave.WaveMessage.Wave;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +44,7 @@ public final class Waves implements Agent {
   private final BiConsumer<NodeId, WaveMessage> post;
   private final Decisions decisions;
   private final Gatherer gatherer;
-private final LongSupplier clock;
+  private final LongSupplier clock;
   private final long generationNanos;
   private final Queue<WaveMessage> mailbox = new ConcurrentLinkedQueue<>();
   private final Map<Long, Poll> polls = new LinkedHashMap<>();
@@ -63,14 +63,16 @@ private final LongSupplier clock;
       NodeId self,
       List<Consumer<Wave>> workers,
       BiConsumer<NodeId, WaveMessage> post,
-      Decisions decisions, Gatherer gatherer, LongSupplier clock,
+      Decisions decisions,
+      Gatherer gatherer,
+      LongSupplier clock,
       long generationNanos) {
     this.self = self;
     this.workers = workers;
     this.post = post;
     this.decisions = decisions;
     this.gatherer = gatherer;
-this.clock = clock;
+    this.clock = clock;
     this.generationNanos = generationNanos;
   }
 
@@ -156,7 +158,8 @@ this.clock = clock;
     Consumer<Progress> publish = seen -> progress.put(stage.id(), seen);
     conductors.put(
         stage.id(),
-        new Conductor(current, stage, generationNanos, decisions, gatherer, chronicle, publish, nowNanos));
+        new Conductor(
+            current, stage, generationNanos, decisions, gatherer, chronicle, publish, nowNanos));
   }
 
   private void spread(Wave wave) {

@@ -79,10 +79,7 @@ final class Holding implements AutoCloseable {
     sealer = new Sealer(around.memory(), assignment.symbols);
     publisher =
         new Publisher(
-            around.parts(),
-            around.scheduler()::compute,
-            around.sizing().fewRows(),
-            () -> !closed);
+            around.parts(), around.scheduler()::compute, around.sizing().fewRows(), () -> !closed);
     streamer =
         new Streamer(
             stage, partition, around.sizing().pieceBytes(), around.scheduler().nanos(), this::post);

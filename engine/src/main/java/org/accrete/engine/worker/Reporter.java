@@ -1,6 +1,5 @@
 package org.accrete.engine.worker;
 
-import org.accrete.engine.sealing.Gatherer;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -13,6 +12,7 @@ import java.util.stream.IntStream;
 import org.accrete.base.memory.MemoryExhausted;
 import org.accrete.engine.port.Progress.Phase;
 import org.accrete.engine.port.StageOrder;
+import org.accrete.engine.sealing.Gatherer;
 import org.accrete.engine.sealing.Harvest;
 import org.accrete.engine.sealing.Sealing;
 import org.accrete.engine.store.Front;
@@ -104,7 +104,11 @@ final class Reporter {
     holding.partition.drained(wave.drained());
     Harvest rows =
         wave.gather() == Gather.ROWS
-            ? Gatherer.pick(order.plan().stores(), holding.partition, around.sizing().fewRows(), assignment.symbols)
+            ? Gatherer.pick(
+                order.plan().stores(),
+                holding.partition,
+                around.sizing().fewRows(),
+                assignment.symbols)
             : Harvest.NONE;
     Report report = Report.of(Roll.ANSWERED, rows);
     if (wave.phase() == Phase.SEALING) {

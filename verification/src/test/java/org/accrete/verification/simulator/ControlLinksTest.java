@@ -29,7 +29,8 @@ class ControlLinksTest {
     Map<String, Integer> half = new Trial(500).peaks();
     Map<String, Integer> whole = new Trial(1_000).peaks();
     System.out.printf("most peers among 500 nodes: %s%namong 1,000: %s%n", half, whole);
-    whole.forEach((when, peers) -> assertTrue(peers <= 1.5 * half.get(when) && peers < 500, when));
+    whole.forEach((when, peers) ->
+        assertTrue(peers <= 1.5 * half.getOrDefault(when, 0) && peers < 500, when));
   }
 
   private static final class Trial {
@@ -79,7 +80,7 @@ class ControlLinksTest {
       long epoch = crowd.ask(Service::cluster).epoch();
       NodeId leader = crowd.leader().id;
       pass(SECOND);
-      Set<NodeId> relays = Set.copyOf(usedAt.get(leader).keySet());
+      Set<NodeId> relays = Set.copyOf(usedAt.getOrDefault(leader, Map.of()).keySet());
       SimulatedNetwork.Cut cut =
           cluster.network.cut(
               (from, to) -> relays.contains(from) && !relays.contains(to) && !to.equals(leader),
