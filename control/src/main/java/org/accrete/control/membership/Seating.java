@@ -240,7 +240,6 @@ public final class Seating {
   }
 
   private boolean isReady(Seats aim) {
-
     return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
   }
 

@@ -32,6 +32,7 @@ public final class Streamer {
   private static final long REMINDER_NANOS = 1_000_000_000L;
   private static final long RETRY_NANOS = 2_000_000_000L;
   private static final long MAX_LAG_NANOS = 10_000_000_000L;
+  private static final long QUICK_FIRST_CUT_NANOS = 2_000_000_000L;
   private static final int MAX_STREAM_TO_STATE = 6;
   private static final int STREAMS_PER_EPOCH_BITS = 24;
 
@@ -159,8 +160,8 @@ public final class Streamer {
   /** A stream's first cut holds the whole state, which may be long out of date when it closes. */
   private Piece.Effect closeCut(long nowNanos) {
     cut = null;
-    cutsClosed++;
-    boolean current = cutsClosed > 1 && nowNanos - cutStartNanos <= MAX_LAG_NANOS;
+    long allowedNanos = cutsClosed++ == 0 ? QUICK_FIRST_CUT_NANOS : MAX_LAG_NANOS;
+    boolean current = nowNanos - cutStartNanos <= allowedNanos;
     return current ? Piece.Effect.CATCHES_UP : Piece.Effect.CLOSES_CUT;
   }
 

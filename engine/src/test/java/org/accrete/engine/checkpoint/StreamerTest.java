@@ -7,8 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.accrete.base.columns.ByteSink;
 import org.accrete.base.columns.Symbols;
+import org.accrete.base.columns.Type;
 import org.accrete.base.memory.NativeMemory;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.checkpoint.CheckpointMessage.Missing;
@@ -17,14 +19,15 @@ import org.accrete.engine.checkpoint.CheckpointMessage.Reminder;
 import org.accrete.engine.partition.Partition;
 import org.accrete.engine.pipeline.Blueprint;
 import org.accrete.engine.store.Scratch;
+import org.accrete.language.plan.Route;
 import org.accrete.language.plan.StagePlan;
+import org.accrete.language.plan.Store;
 import org.junit.jupiter.api.Test;
 
 /** A cut of one piece has been sent, and its follower has said nothing for half a minute. */
 class StreamerTest {
   private static final long SECOND = 1_000_000_000;
   private static final NodeId FOLLOWER = new NodeId("follower:1");
-
   private static final NodeId REPLACEMENT = new NodeId("follower:2");
 
   private final List<CheckpointMessage> sent = new ArrayList<>();
@@ -34,7 +37,15 @@ class StreamerTest {
 
   StreamerTest() {
     Symbols symbols = new Symbols();
-    Blueprint empty = new Blueprint(new StagePlan("empty", List.of(), List.of(), List.of()));
+    Store store =
+        new Store(
+            "set",
+            List.of(Type.NUMBER),
+            Store.Merge.SET,
+            new Route.Hashed(List.of(0)),
+            List.of(),
+            Optional.empty());
+    Blueprint empty = new Blueprint(new StagePlan("empty", List.of(), List.of(store), List.of()));
     partition =
         new Partition(
             0,
@@ -81,11 +92,19 @@ class StreamerTest {
   }
 
   @Test
-  void aFollowerHasNotCaughtUpWithItsFirstCut() {
-    confirmAndCutAgain(FOLLOWER);
-    assertEquals(
-        List.of(Piece.Effect.CLOSES_CUT, Piece.Effect.CATCHES_UP),
-        sentOf(Piece.class).stream().map(Piece::effect).toList());
+  void aFollowerHasCaughtUpWithAQuickFirstCutButNotWithASlowOne() {
+    assertEquals(Piece.Effect.CATCHES_UP, lastPiece().effect());
+    for (long row = 0; row < 1_000; row++) {
+      partition.merge(0, new long[][] {{Long.reverse(row) + row}}, 1);
+    }
+    streamer.follow(2, List.of(REPLACEMENT), true);
+    for (pass(1); lastPiece().effect() == Piece.Effect.NONE; pass(1)) {
+      confirm(REPLACEMENT);
+    }
+    assertEquals(Piece.Effect.CLOSES_CUT, lastPiece().effect());
+
+    confirmAndCutAgain(REPLACEMENT);
+    assertEquals(Piece.Effect.CATCHES_UP, lastPiece().effect());
   }
 
   @Test
@@ -99,10 +118,18 @@ class StreamerTest {
     assertEquals(2, sentOf(Piece.class).size());
   }
 
-  private void confirmAndCutAgain(NodeId follower) {
-    Piece last = sentOf(Piece.class).getLast();
+  private Piece lastPiece() {
+    return sentOf(Piece.class).getLast();
+  }
+
+  private void confirm(NodeId follower) {
+    Piece last = lastPiece();
     streamer.receive(
         follower, new CheckpointMessage.Stored(last.stream(), last.number() + 1), nowNanos);
+  }
+
+  private void confirmAndCutAgain(NodeId follower) {
+    confirm(follower);
     partition.drained(partition.covers() + 1);
     pass(30);
   }
