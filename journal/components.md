@@ -30,7 +30,9 @@ splicing, spread over the cluster, and it takes one stage however long the graph
 labels up the forest, down it, and out to the vertices.
 
 - **Uniting is a source, not a store.** Its rows depend only on the input, so nothing of it is checkpointed,
-  and a rewind works out one plot of at most 8 million links again.
+  and a rewind works out one plot of at most 8 million links again. At first a vector's tails were numbered before its heads,
+  so the rows' order depended on the vector size, and a node with another size would have resumed at the wrong row. Vertices are
+  now numbered link by link. On 8 million links the two took the same CPU time, within the noise of 10%.
 - **Parents are ordered by a hash.** By id, the root would be the label and one stage would go, but a rising
   path would make a tree as deep as itself.
 - **Level by level was not built.** On paper a path in no order shrinks only by a third at each level, which is

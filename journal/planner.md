@@ -90,3 +90,20 @@ least its hops are not quadratic too: [a simulated seed](simulator.md#a-seed-tha
 lost tables, and compares with the reference evaluator. Over more than 20,000 random programs, across the
 versions above, it found no disagreement. It cannot see a slow plan: a version that ran lineage's
 recursion twice passed it, and was caught by reading the list of stages on a cluster.
+
+### A wrong answer that random programs missed
+Reading the rewrites again found two bugs that all those programs had passed:
+
+- `Optimism` named the four relations that it makes up after the clause's *body*. A `min` rule with two heads, such as
+  `first(p, q, s), first(q, p, s) :- ...`, gives two clauses with one body, so the second's relations replaced the
+  first's, and **half of the answer was missing**. It needed a large relation with a kept index, as lineage has. The name
+  now includes the head. This was a fourth case of a name that did not determine its contents.
+- `Symmetry` took a column's number for its place in the atom. The two differ once unused columns are dropped, so
+  planning `cc(y, c) :- cc(x, c), road(_, x, y), !blocked(y)` threw an exception if `road` was symmetric by its rules.
+
+Both need a program that has a rewrite's shape and one more feature, which a generator that starts from nothing almost
+never draws. So `PlannedMutantsTest` starts from ten such shapes, and makes one to three small changes to each: another head,
+swapped or dropped variables, one more test or atom, a division that can fault, another order of columns, ids of another
+type. With the two fixes taken out, its first version met the exception at the third seed and the wrong answer at seed 256. With them,
+about 90,000 mutants agreed with the reference, and so did 1,800 seeds of the simulator when they were made to run mutants in
+place of its own programs.
