@@ -47,11 +47,11 @@ was called, so its process was running and answering the other coordinators. The
 can stop a leader in that way, and both wait for its disk.
 
 - **Its own fsync.** Ratis commits nothing that the leader has not synced, even if both followers have. With 100 nodes on four hosts, we
-  capped the leader's disk at 15 MiB/s and began a load. Commits took 17, 97, 15 and 21 s, and nobody called an election.
+  capped the leader's disk at 15 MiB/s and began a load. Commits took 17, 97, 15 and 21 s, nobody called an election, and the load failed.
 - **Its log file.** The thread that leads wrote each line itself. We did not see that block. A thread of its own now writes them (`QueuedHandler`).
 
 Coordinators now tell each other how far they have synced. A follower that has been ahead of the leader for 4 s takes it for lost (`Lag`), and
-the usual election follows if a majority agree. In the same trial another coordinator was leading a few seconds into the load.
+the usual election follows if a majority agree. In the same trial another coordinator was leading within seconds, and the load finished, in 169 s.
 A limit on a commit's time alone would have been simpler, but when every disk is slow it would pass the lead round and round, at an epoch each time.
 
 We cannot prove that this is what happened in that run. A commit that takes over 2 s is now logged, so the next one will tell.
