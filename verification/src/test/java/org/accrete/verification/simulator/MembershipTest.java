@@ -97,6 +97,24 @@ class MembershipTest {
     assertEvicted("host lost", host, 2 * SECOND);
   }
 
+  /** They are far more than the leader probes at a time. */
+  @Test
+  void halfOfTheHostsAreEvictedInAFewEpochs() {
+    List<Machine> victims = cluster.machines.subList(NODES / 2, NODES);
+    long struck = timeline.now();
+    victims.forEach(Machine::losePower);
+    ClusterStatus after =
+        crowd.until(status ->
+            status.nodes().stream().filter(node -> node.state() == ClusterStatus.State.DOWN).count()
+                >= victims.size());
+    long epochs = after.epoch() - formed.epoch();
+    System.out.printf(
+        "%d nodes, half lost: evicted after %d ms, in %d epochs%n",
+        NODES, (timeline.now() - struck) / MILLISECOND, epochs);
+    assertTrue(epochs <= NODES / 20);
+    crowd.until(status -> up(status).size() == NODES / 2);
+  }
+
   @Test
   void aNodeThatCanOnlySendIsEvictedAndStaysOut() {
     Machine victim = cluster.machines.getLast();
