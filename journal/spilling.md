@@ -39,15 +39,10 @@ memory and its indexes into the cache, merges the batches that waited on disk, f
 took, and writes the blocks back. A block moves by mapping the file or fresh memory over its addresses, so a checkpoint or
 a rewind can still read it where it lies. Work too small to pay for the paging is done in place. Sealing takes turns too.
 
-Waiting batches count as in transit, so termination and recovery did not change. The price is that a generation drains only
-once every partition has had a turn.
+In that first version waiting batches counted as in transit, so termination and recovery did not change. That broke the fourth
+promise, and [has been replaced](#a-crash-while-partitions-take-turns). It built the index in 198 s on the same machines, and ran shortest paths with
+up to 98 million facts; [sharing](../docs/sharing.md#memory) has today's figures.
 
-With turns (from `7f9db50` on), the same machines built the index in 198 s, and ran shortest paths with up to 98 million facts;
-[sharing](../docs/sharing.md#memory) has the table.
-
-- **That price is too high for the fourth promise.** Checkpoints came about once a minute, and a silent loss cost 46 s of
-  restoring and 466 s in all, on three machines that were also making the lost copies again. Visits that only merge while a generation
-  is overdue would shorten it, for more paging. That was not tried.
 - With the default 24 partitions instead of 96, one does not fit nodes this small, and everything took twice as long or more.
 - We feared that firing each partition on its own would undo best-first order. It joined 1.05 to 1.08 rows an edge.
 - Space was first reserved with `fallocate`. Each page of it then cost a major fault, 20,000 a second while sealing, and
@@ -58,6 +53,41 @@ With turns (from `7f9db50` on), the same machines built the index in 198 s, and 
 - These machines read 8 MiB around each fault. On the spill file that is mostly other partitions' pages, so it is turned off
   there. Scanning 24 partitions' input side by side read 110 GB for 2 GB, so under pressure they are scanned one by one. With
   that and the zeros, the index took 198 s instead of 346.
+
+## A crash while partitions take turns
+
+**Problem.** With waiting batches in transit, a generation drained only once every partition had had a turn, which took about a
+minute. A rewind goes back up to two generations, and a silent loss cost 466 s.
+
+| design | |
+| --- | --- |
+| extra visits that only merge, when a generation is overdue | a round still pages the whole state, so its length grows with the state. Not built |
+| survivors keep their waiting batches, and fire again only towards the lost partitions | repeats a round's joins. Not built |
+| **a waiting batch counts as received, and is checkpointed** | every such row crosses the network twice, but nothing depends on a round's length |
+
+A partition now has a `Backlog` for each channel, of batches as they came. Its rows may be merged while a cut is being written,
+so a cut saves the backlogs first and only then begins on the stores; `CutTest` restores every prefix of such a stream. The
+standing says how many saved rows have since been merged, so a restore drops those. Rows of an exchange wait in the same way,
+and replace the store that parked rows had. They stay until the stage ends, since a rewind may want them again, and count towards the quota.
+
+The same four machines, seven copies of shortest paths, and a node stopped for good. One run each:
+
+| | stopped at | `lost_seconds` |
+| --- | --- | --- |
+| batches in transit | 205 s | 466 |
+| backlogs checkpointed (`d36fe22`) | 120 s; 205 s | 52; 76 |
+| and the chores done in memory (`239097d`) | 205 s | 39 |
+
+**We guessed wrong about the rest.** We took restoring to be the cost, and had planned to do it lazily. A wall-clock profile of a
+worker that took over twice the usual number of partitions gave restoring 10 s and *rewinding* over 20: it rebuilt every
+partition's queue of pending facts inside the spill file, with the writes that were ruinous above. The first checkpoints for new
+followers then read their stores a page fault at a time. So a store that has fired nothing since the rewind's point is now left alone, the
+others are paged in to be rewound, and first checkpoints go one at a time, read ahead (`Stowage`). Lazy restoring was not built.
+
+Restoring still grows with the lost node's state over the number of nodes that share it, which was only three here.
+
+**Small stages no longer take turns.** In a fault run with three nodes made to act short of memory, a small query's last minute was spent on one or
+two workers. Its visits had to queue behind those of large stages, which we suspect but did not show to be why. A stage that needs under a quarter of the room now stays where it is.
 
 ## Large blocks
 

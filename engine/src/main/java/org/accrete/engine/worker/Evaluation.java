@@ -32,9 +32,9 @@ import org.jspecify.annotations.Nullable;
  * One worker's evaluation of one stage in one epoch: merge what arrived, join onward what is
  * passing through, fire the best pending facts, flush.
  *
- * <p>Invariant: whatever follows from a fired fact has reached its store, or is in transit in this
- * epoch. A new epoch throws this object away with all that was in transit, and makes the invariant
- * true again by the rewind with which its successor begins.
+ * <p>Invariant: whatever follows from a fired fact has reached its partition, or is in transit in
+ * this epoch. A new epoch throws this object away with all that was in transit, and makes the
+ * invariant true again by the rewind with which its successor begins.
  */
 final class Evaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
