@@ -1,8 +1,9 @@
 package org.accrete.engine.port;
 
 /**
- * The engine's sizes and intervals, the same on every node. None of them can change an answer; a
- * simulator shrinks them so that small inputs meet every boundary.
+ * The engine's sizes and intervals. None of them can change an answer; a simulator shrinks them so
+ * that small inputs meet every boundary. Some follow the node's heap, but one node's batches must
+ * fit another's vectors, so {@code vectorRows} is fixed by the build.
  *
  * @param vectorRows the most rows in a batch, and in a pipeline at once; at least 2
  * @param stepRows about how many rows a worker handles before it looks for other duties
