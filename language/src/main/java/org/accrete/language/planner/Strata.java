@@ -209,9 +209,10 @@ final class Strata {
           name -> stratum.relations().contains(name) ? Scope.inRound(name, next) : name;
       List<String> growing = stratum.relations().stream().map(names).toList();
       Scope scope = new Scope(worklist, stratum.relations().getFirst(), growing, round);
-      List<Definition> lowered = new ArrayList<>(lower(stratum, scope, names));
-      for (int at = 0; round > 0 && at < lowered.size(); at++) {
-        lowered.set(at, resuming(lowered.get(at), Scope.inRound(group.get(at).name(), round)));
+      List<Definition> lowered = lower(stratum, scope, names);
+      if (round > 0 && lowered.size() == 1) {
+        String earlier = Scope.inRound(group.getFirst().name(), round);
+        lowered = List.of(resuming(lowered.getFirst(), earlier));
       }
       worklist.define(lowered.stream().map(each -> each.as(new Definition.Free())).toList());
       if (!worklist.needAll(demands.stream().map(name -> Scope.inRound(name, next)).toList())) {
@@ -229,11 +230,11 @@ final class Strata {
   }
 
   /**
-   * Starts from what the last round sealed, or each would walk the whole depth again. A count
-   * cannot, since its witnesses are not kept.
+   * Starts from what the last round found, or each would walk the whole depth again. A count cannot,
+   * since its witnesses are not kept; and of several relations, the last round may not have sealed all.
    */
-  private Definition resuming(Definition relation, String earlier) {
-    if (relation.merge() == Merge.COUNT || worklist.known(earlier).isEmpty()) {
+  private static Definition resuming(Definition relation, String earlier) {
+    if (relation.merge() == Merge.COUNT) {
       return relation;
     }
     List<Clause> clauses = new ArrayList<>(relation.clauses());
