@@ -79,11 +79,13 @@ public final class Rig {
     return cluster.network;
   }
 
+  public List<NodeId> nodes() {
+    return cluster.machines.stream().map(machine -> machine.id).toList();
+  }
+
   /** The nodes that are not coordinators. */
   public List<NodeId> workers() {
-    return cluster.machines.stream()
-        .map(machine -> machine.id)
-        .filter(node -> !cluster.coordinators.contains(node))
+    return nodes().stream().filter(node -> !cluster.coordinators.contains(node))
         .toList();
   }
 

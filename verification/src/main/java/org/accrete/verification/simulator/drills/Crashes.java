@@ -1,5 +1,8 @@
 package org.accrete.verification.simulator.drills;
 
+import java.util.List;
+import org.accrete.base.world.NodeId;
+
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.Map;
@@ -42,13 +45,21 @@ final class Crashes {
 
   /** One vertex's edges take longer than the time from one crash to the next. */
   static void throughoutALongFiring(Rig rig) {
-    long query = rig.submit(Jobs.paths(Jobs.star(200), 100));
-    int crashes = 0;
-    for (rig.pass(15 * SECOND); !rig.status(query).state().ended(); rig.pass(15 * SECOND)) {
-      rig.limit("crashes before the query ends", ++crashes, 20);
-      rig.strike(Mishap.KILL, rig.dice().pick(rig.workers()), 3 * SECOND);
-    }
-    rig.limit("seconds lost to one crash", mostLost(rig.finish(query)), MINUTE);
+    crashThroughout(rig, Jobs.paths(Jobs.star(200), 100), rig.workers(), Mishap.KILL);
+  }
+
+  /** Leaders crash too, while an index is built and while rows pass through an exchange. */
+  static void throughoutAQuery(Rig rig) {
+    String text =
+        Jobs.EDGES
+            + """
+            .decl leap(vertex: number, min length: number) .output leap
+            leap(0, 0).
+            leap(y, w) :- edge(0, y, w).
+            leap(z, d + v + w + k) :- leap(x, d), edge(x, y, v), edge(y, z, w), k = range(0, TRIES).
+            """;
+    Example job = Jobs.laborious(text, Map.of("edge", Jobs.tree(rig.dice(), 4_000, 2_000)), 10);
+    crashThroughout(rig, job, rig.nodes(), Mishap.KILL, Mishap.POWER_CUT);
   }
 
   /** More than is promised is lost here, but the query must own up to it. */
@@ -66,6 +77,16 @@ final class Crashes {
     double undone = rig.status(query).stages().getLast().seconds();
     rig.twoHolders().forEach(holder -> rig.strike(Mishap.EMPTY_DISK, holder, SECOND));
     rig.limit("seconds lost and not reported", undone - mostLost(rig.finish(query)), 0);
+  }
+
+  private static void crashThroughout(Rig rig, Example job, List<NodeId> among, Mishap... kinds) {
+    long query = rig.submit(job);
+    int crashes = 0;
+    for (rig.pass(15 * SECOND); !rig.status(query).state().ended(); rig.pass(15 * SECOND)) {
+      rig.limit("crashes before the query ends", ++crashes, 20);
+      rig.strike(rig.dice().oneOf(kinds), rig.dice().pick(among), 3 * SECOND);
+    }
+    rig.limit("seconds lost to one crash", mostLost(rig.finish(query)), MINUTE);
   }
 
   private static double mostLost(QueryStatus status) {

@@ -15,7 +15,7 @@ import org.accrete.verification.reference.Value;
 
 /** Programs and graphs whose cost a drill can choose. */
 final class Jobs {
-  private static final String EDGES =
+  static final String EDGES =
       ".decl edge(from: number, to: number, weight: number) .input edge\n";
 
   private Jobs() {}
