@@ -230,8 +230,9 @@ final class Strata {
   }
 
   /**
-   * Starts from what the last round found, or each would walk the whole depth again. A count cannot,
-   * since its witnesses are not kept; and of several relations, the last round may not have sealed all.
+   * Starts from what the last round found, or each would walk the whole depth again. A count
+   * cannot, since its witnesses are not kept; and of several relations, the last round may not have
+   * sealed all.
    */
   private static Definition resuming(Definition relation, String earlier) {
     if (relation.merge() == Merge.COUNT) {

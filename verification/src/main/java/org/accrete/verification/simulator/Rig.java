@@ -85,8 +85,7 @@ public final class Rig {
 
   /** The nodes that are not coordinators. */
   public List<NodeId> workers() {
-    return nodes().stream().filter(node -> !cluster.coordinators.contains(node))
-        .toList();
+    return nodes().stream().filter(node -> !cluster.coordinators.contains(node)).toList();
   }
 
   /** The holders of some partition, without whom the coordinators still have a majority. */

@@ -1,12 +1,11 @@
 package org.accrete.verification.simulator.drills;
 
-import java.util.List;
-import org.accrete.base.world.NodeId;
-
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.accrete.base.world.NodeId;
 import org.accrete.control.api.QueryStatus;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.Mishap;

@@ -15,8 +15,7 @@ import org.accrete.verification.reference.Value;
 
 /** Programs and graphs whose cost a drill can choose. */
 final class Jobs {
-  static final String EDGES =
-      ".decl edge(from: number, to: number, weight: number) .input edge\n";
+  static final String EDGES = ".decl edge(from: number, to: number, weight: number) .input edge\n";
 
   private Jobs() {}
 
