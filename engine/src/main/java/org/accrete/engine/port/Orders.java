@@ -1,6 +1,8 @@
 package org.accrete.engine.port;
 
 import java.util.List;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.accrete.base.world.NodeId;
 
 /**
@@ -20,6 +22,10 @@ public record Orders(
     List<NodeId> members,
     List<Replicas> placement,
     List<StageOrder> stages) {
+
+  public Set<NodeId> owners() {
+    return placement.stream().map(Replicas::owner).collect(Collectors.toSet());
+  }
 
   /**
    * Who holds a partition. While the owner is not a member, stages wait.

@@ -25,14 +25,14 @@ final class Chronicle {
     usage.putAll(inherited);
   }
 
-  /** The work of the leader and of lost nodes, if there is news of it since the last call. */
+  /** The work of the leader and of former owners, if there is news of it since the last call. */
   Map<NodeId, Usage> legacy(Orders orders) {
     if (!changed) {
       return Map.of();
     }
     changed = false;
     Map<NodeId, Usage> legacy = new TreeMap<>(usage);
-    orders.members().stream().filter(node -> !node.equals(orders.leader())).forEach(legacy::remove);
+    orders.owners().stream().filter(node -> !node.equals(orders.leader())).forEach(legacy::remove);
     return legacy;
   }
 

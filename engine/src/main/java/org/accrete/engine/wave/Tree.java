@@ -1,29 +1,45 @@
 package org.accrete.engine.wave;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.IntStream;
+import java.util.Set;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.port.Orders;
 
-/** One node's neighbours in the tree of an epoch's members, whose root is the leader. */
-record Tree(Optional<NodeId> parent, List<NodeId> children) {
+/**
+ * One node's neighbours in the tree of an epoch's members, whose root is the leader.
+ *
+ * <p>A node that owns nothing has nothing to report, and has probably just started and is slow. So
+ * it comes last, and hears the waves without answering them.
+ *
+ * @param parent where this node's answers go
+ * @param answering how many of the children send theirs here
+ */
+record Tree(Optional<NodeId> parent, List<NodeId> children, int answering) {
+  static final Tree NONE = new Tree(Optional.empty(), List.of(), 0);
+
   /** Three levels reach 1,000 nodes. */
   private static final int MOST_CHILDREN = 16;
 
   static Tree around(NodeId self, Orders orders) {
-    List<NodeId> members = orders.members();
-    int size = members.size();
+    Set<NodeId> owners = orders.owners();
+    List<NodeId> places = new ArrayList<>(orders.members());
+    Collections.rotate(places, -places.indexOf(orders.leader()));
+    places.subList(1, places.size()).sort(Comparator.comparing(node -> !owners.contains(node)));
+    int size = places.size();
     int fanOut = fanOut(size);
-    int root = members.indexOf(orders.leader());
-    int place = Math.floorMod(members.indexOf(self) - root, size);
+    int place = places.indexOf(self);
+    List<NodeId> children =
+        places.subList(Math.min(size, place * fanOut + 1), Math.min(size, (place + 1) * fanOut + 1));
     return new Tree(
-        place == 0
-            ? Optional.empty()
-            : Optional.of(members.get(((place - 1) / fanOut + root) % size)),
-        IntStream.range(place * fanOut + 1, Math.min(size, (place + 1) * fanOut + 1))
-            .mapToObj(child -> members.get((child + root) % size))
-            .toList());
+        place > 0 && owners.contains(self)
+            ? Optional.of(places.get((place - 1) / fanOut))
+            : Optional.empty(),
+        List.copyOf(children),
+        (int) children.stream().filter(owners::contains).count());
   }
 
   /**

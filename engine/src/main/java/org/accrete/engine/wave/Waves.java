@@ -54,7 +54,7 @@ public final class Waves implements Agent {
   private final Map<Long, Progress> progress = new ConcurrentHashMap<>();
   private volatile @Nullable Orders latest;
   private @Nullable Orders orders;
-  private Tree tree = new Tree(Optional.empty(), List.of());
+  private Tree tree = Tree.NONE;
 
   /**
    * Each of the {@code workers} must answer every wave that it is given, through {@link #offer}.
@@ -137,7 +137,7 @@ public final class Waves implements Agent {
     conductors.keySet().retainAll(conducted);
     chronicles.keySet().retainAll(conducted);
     progress.keySet().retainAll(conducted);
-    if (member) {
+    if (!stages.isEmpty()) {
       tree = Tree.around(self, current);
     }
     if (!conducted.isEmpty()) {
@@ -172,7 +172,7 @@ public final class Waves implements Agent {
     if (!wave.legacy().isEmpty()) {
       legacies.put(wave.id().stage(), wave.legacy());
     }
-    polls.put(wave.id().stage(), new Poll(wave, workers.size() + tree.children().size()));
+    polls.put(wave.id().stage(), new Poll(wave, workers.size() + tree.answering()));
     tree.children().forEach(child -> post.accept(child, wave));
     workers.forEach(worker -> worker.accept(wave));
   }

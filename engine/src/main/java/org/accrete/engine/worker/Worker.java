@@ -26,6 +26,9 @@ public final class Worker implements Agent {
   /** A stage that is making up for a fault gets this many shares, since that time is promised. */
   private static final int REDOING_SHARES = 4;
 
+  /** A longer step was probably a pause of the whole process, which is not the stage's doing. */
+  private static final long LONGEST_CHARGE_NANOS = 20_000_000;
+
   private static final class Turn {
     final Share share;
     long had;
@@ -115,13 +118,18 @@ public final class Worker implements Agent {
         resting = true;
         continue;
       }
+      long fromNanos = around.scheduler().nanos();
       int work = turn.share.step(yields ? courtesy.stepRows() : around.sizing().stepRows());
       if (work > 0) {
+        long toNanos = around.scheduler().nanos();
         if (yields) {
-          courtesy.worked(nowNanos, around.scheduler().nanos(), light, turns.size() - light);
+          courtesy.worked(nowNanos, toNanos, light, turns.size() - light);
         }
         served = turn.had;
-        turn.had += (long) work * stagesOfSameAnalyst(turn) * (redoing ? 1 : REDOING_SHARES);
+        // One stage's rows may cost a hundred times another's, so all but lookups pay by time.
+        long nanos = turn.share.isLight(nowNanos) ? 0 : toNanos - fromNanos;
+        long cost = work + Math.min(nanos, LONGEST_CHARGE_NANOS);
+        turn.had += cost * stagesOfSameAnalyst(turn) * (redoing ? 1 : REDOING_SHARES);
         return work;
       }
     }
