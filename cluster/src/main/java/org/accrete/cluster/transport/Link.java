@@ -83,7 +83,7 @@ final class Link {
       overflowed.set(true);
     }
     queueTurn();
-    if (!queue.mayWait()) {
+    if (!queue.isSmall()) {
       rest.end();
     }
   }
@@ -100,7 +100,7 @@ final class Link {
   }
 
   private void turn() {
-    if (queue.mayWait() && !queue.isEmpty() && rest.holds()) {
+    if (queue.isSmall() && !queue.isEmpty() && rest.holds()) {
       return;
     }
     turnQueued.set(false);
@@ -129,10 +129,10 @@ final class Link {
       ByteBuf bytes = queue.take(open.alloc());
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
-      rest.wrote(
-          bytes.readableBytes(),
-          shared.watcher().isCrowded() ? shared.budget().spend(wroteAtNanos) : 0,
-          lane == Lane.FACTS ? shared.watcher().longestRestNanos() : 0);
+      if (lane == Lane.FACTS) {
+        long debtNanos = shared.watcher().isCrowded() ? shared.budget().spend(wroteAtNanos) : 0;
+        rest.wrote(bytes.readableBytes(), debtNanos, shared.watcher().longestRestNanos());
+      }
       shared.bytesSent().add(bytes.readableBytes());
       open.writeAndFlush(bytes, open.voidPromise());
     }

@@ -3,7 +3,7 @@ package org.accrete.cluster.transport;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * The writes that all of a node's links may make in a second. Safe for any thread.
+ * The writes of facts that all of a node's links may make in a second. Safe for any thread.
  *
  * <p>A node with time to spare sends each row as soon as it has it, and its peers pay for each
  * packet whether or not they have time. So the slowest node, which every stage waits for, would

@@ -4,7 +4,6 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.base.world.Network.Traffic;
 
@@ -28,7 +27,6 @@ final class SendQueue {
 
   private final Queue<Queued> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
-  private final AtomicInteger promptFrames = new AtomicInteger();
   private final AtomicLong nodeBytes;
 
   /** How much of the first frame has been taken; negative while its header has not. */
@@ -53,19 +51,13 @@ final class SendQueue {
       return false;
     }
     account((long) frame.length + OVERHEAD_BYTES);
-    promptFrames.addAndGet(isPrompt(traffic) ? 1 : 0);
     frames.add(new Queued(traffic, frame));
     return true;
   }
 
-  /** Whether more frames could share a write with those that wait, and none of those is prompt. */
-  boolean mayWait() {
-    return bytes.get() < WRITE_BYTES / 2 && promptFrames.get() == 0;
-  }
-
-  /** These are few, and somebody is timing them. */
-  private static boolean isPrompt(Traffic traffic) {
-    return traffic == Traffic.CONTROL || traffic == Traffic.CONSENSUS;
+  /** Whether more frames could share a write with those that wait. */
+  boolean isSmall() {
+    return bytes.get() < WRITE_BYTES / 2;
   }
 
   boolean isEmpty() {
@@ -101,9 +93,7 @@ final class SendQueue {
   }
 
   private void removeFirst() {
-    Queued first = frames.remove();
-    account(-((long) first.frame().length + OVERHEAD_BYTES));
-    promptFrames.addAndGet(isPrompt(first.traffic()) ? -1 : 0);
+    account(-((long) frames.remove().frame().length + OVERHEAD_BYTES));
     taken = -1;
   }
 

@@ -1,14 +1,10 @@
 package org.accrete.cluster.transport;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import io.netty.buffer.UnpooledByteBufAllocator;
 import java.util.Collections;
 import java.util.PriorityQueue;
-import java.util.concurrent.atomic.AtomicLong;
-import org.accrete.base.world.Network.Traffic;
 import org.junit.jupiter.api.Test;
 
 class PacketBudgetTest {
@@ -43,17 +39,5 @@ class PacketBudgetTest {
       assertTrue(budget.spend(0) <= PacketBudget.LONGEST_REST_NANOS);
     }
     assertEquals(0, budget.spend(2 * PacketBudget.LONGEST_REST_NANOS));
-  }
-
-  @Test
-  void aHeartbeatNeverWaitsAndTakesTheWavesWithIt() {
-    SendQueue queue = new SendQueue(new AtomicLong());
-    queue.offer(Traffic.WAVES, new byte[10]);
-    assertTrue(queue.mayWait());
-    queue.offer(Traffic.CONTROL, new byte[10]);
-    assertFalse(queue.mayWait());
-    queue.take(UnpooledByteBufAllocator.DEFAULT).release();
-    assertTrue(queue.isEmpty());
-    assertTrue(queue.mayWait());
   }
 }

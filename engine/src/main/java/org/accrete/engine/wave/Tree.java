@@ -33,7 +33,8 @@ record Tree(Optional<NodeId> parent, List<NodeId> children, int answering) {
     int fanOut = fanOut(size);
     int place = places.indexOf(self);
     List<NodeId> children =
-        places.subList(Math.min(size, place * fanOut + 1), Math.min(size, (place + 1) * fanOut + 1));
+        places.subList(
+            Math.min(size, place * fanOut + 1), Math.min(size, (place + 1) * fanOut + 1));
     return new Tree(
         place > 0 && owners.contains(self)
             ? Optional.of(places.get((place - 1) / fanOut))

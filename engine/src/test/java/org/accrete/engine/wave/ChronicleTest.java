@@ -23,7 +23,13 @@ class ChronicleTest {
   @Test
   void aSuccessorCountsTheWorkOfTheLastLeaderAndOfNodesLostBefore() {
     joined(chronicle, Map.of(LEADER, did(100), LOST, did(20), SUCCESSOR, did(3)));
-    Orders orders = new Orders(2, LEADER, List.of(LEADER, SUCCESSOR), List.of(new Orders.Replicas(SUCCESSOR, List.of())), List.of());
+    Orders orders =
+        new Orders(
+            2,
+            LEADER,
+            List.of(LEADER, SUCCESSOR),
+            List.of(new Orders.Replicas(SUCCESSOR, List.of())),
+            List.of());
     Chronicle next = new Chronicle(0, chronicle.legacy(orders));
 
     assertEquals(124, joined(next, Map.of(SUCCESSOR, did(4))));
