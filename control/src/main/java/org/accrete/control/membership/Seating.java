@@ -143,6 +143,10 @@ public final class Seating {
    */
   private void handOverIfDue() {
     long waitedMillis = journal.millis() - waitingSinceMillis;
+    if (waitedMillis < LONGEST_DELAY_MILLIS
+        && state.all(Stage.class).stream().anyMatch(this::isRedoing)) {
+      return;
+    }
     if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
       handOver(moving);
     } else if (waitedMillis >= (gainful ? LONG_STAGE_MILLIS : LONGEST_DELAY_MILLIS)) {
@@ -241,6 +245,11 @@ public final class Seating {
 
   private boolean isReady(Seats aim) {
     return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
+  }
+
+  /** A handover would rewind it again before it has made up for the last time. */
+  private boolean isRedoing(Stage stage) {
+    return context.progress().apply(stage.id()).filter(Progress::redoing).isPresent();
   }
 
   /** It can gain nothing from a handover, and would have to seal the moved partitions again. */

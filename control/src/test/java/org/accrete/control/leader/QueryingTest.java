@@ -155,6 +155,19 @@ class QueryingTest {
   }
 
   @Test
+  void aHandoverWaitsForAStageToRecoverButNotForEver() {
+    submit(ADA, request(REACH));
+    cluster.pass(20_000);
+    show(Progress.Phase.RECOVERING, Strain.NONE, 0, List.of());
+    cluster.kill(3);
+    cluster.start(LeaderFixture.NODES.get(3));
+    cluster.pass(40_000);
+    assertEquals(3, cluster.owners());
+    cluster.pass(30_000);
+    assertEquals(4, cluster.owners());
+  }
+
+  @Test
   void aStageThatIsGivenUpCountsAsLostUntilItIsRedone() {
     long query = submit(ADA, request(REACH));
     List<Long> indexes = new ArrayList<>(outputStage(query).inputs());
@@ -399,7 +412,18 @@ class QueryingTest {
     cluster.progress =
         Optional.of(
             new Progress(
-                0, phase, false, 0, effort, 0, 0, List.of(), List.of(), List.of(), strain, hubs));
+                0,
+                phase,
+                phase == Progress.Phase.RECOVERING,
+                0,
+                effort,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                strain,
+                hubs));
     cluster.pass(50);
   }
 
