@@ -1,6 +1,5 @@
 package org.accrete.control;
 
-import java.time.Duration;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -59,6 +58,7 @@ public final class Node implements Network.Receiver {
   private final Dispatcher dispatcher;
   private final Calls calls;
   private final Service service;
+  private final Optional<Planning> planning;
   private final Optional<Candidacy> candidacy;
 
   /**
@@ -126,6 +126,7 @@ public final class Node implements Network.Receiver {
             storage,
             dispatcher::manifest,
             dispatcher::wasRunning);
+    planning = consensus.map(_ -> new Planning(scheduler));
     candidacy =
         consensus.map(
             quorum -> new Candidacy(context(settings, scheduler, wallClock, quorum, log), relay));
@@ -231,21 +232,6 @@ public final class Node implements Network.Receiver {
       InstantSource wallClock,
       Consensus consensus,
       Consumer<String> log) {
-    Mailbox planning = new Mailbox();
-    planning.open(
-        scheduler,
-        "planner",
-        new Agent() {
-          @Override
-          public int step() {
-            return planning.run(1);
-          }
-
-          @Override
-          public long patienceNanos() {
-            return Duration.ofMinutes(1).toNanos();
-          }
-        });
     return new LeaderContext(
         self,
         settings.coordinators(),
@@ -258,7 +244,7 @@ public final class Node implements Network.Receiver {
         consensus,
         committedState,
         mailbox,
-        planning,
+        planning.orElseThrow(),
         engine::progress,
         log);
   }
@@ -279,6 +265,9 @@ public final class Node implements Network.Receiver {
       relay.step();
       watch.step();
       if (dispatcher.epoch().number() != epoch) {
+        if (epoch == 0 && !dispatcher.epoch().leader().equals(self.id())) {
+          planning.ifPresent(Planning::warmUp);
+        }
         epoch = dispatcher.epoch().number();
         calls.follow(dispatcher.epoch().leader(), relay.replica().state().roster().live().size());
       }
