@@ -1,6 +1,7 @@
 package org.accrete.cluster;
 
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * How {@code --memory} is shared out, so that it bounds the whole process. Mapped files are not
@@ -25,7 +26,7 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
 
   /** What the JVM of a node with this many worker threads should be started with. */
   public List<String> jvmFlags(int threads) {
-    return List.of(
+    List<String> usual = List.of(
         "-Xmx" + heapBytes / MEBIBYTE + "m",
         "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
         "-XX:+UseG1GC",
@@ -38,5 +39,10 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
         "-XX:InlineSmallCode=700",
         "--enable-native-access=ALL-UNNAMED",
         "--sun-misc-unsafe-memory-access=allow");
+    // On the only core the optimising compiler takes its time from the worker, so code must be ten
+    // times as hot to be worth it.
+    List<String> frugal =
+        List.of("-XX:Tier4InvocationThreshold=50000", "-XX:Tier4CompileThreshold=150000");
+    return threads > 1 ? usual : Stream.concat(usual.stream(), frugal.stream()).toList();
   }
 }

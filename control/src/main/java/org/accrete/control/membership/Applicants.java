@@ -4,6 +4,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
@@ -80,6 +81,11 @@ final class Applicants {
 
   boolean isWaiting(NodeId node) {
     return answered.containsKey(node);
+  }
+
+  /** Whether any node that has answered is like this. */
+  boolean anyMatch(Predicate<NodeId> test) {
+    return answered.keySet().stream().anyMatch(test);
   }
 
   /** Lets in those that are ready. */

@@ -17,8 +17,10 @@ import org.accrete.control.state.Epoch;
 import org.accrete.control.state.Identity;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
+import org.accrete.control.state.Stage;
 import org.accrete.control.state.Submission;
 import org.accrete.control.state.Work;
+import org.accrete.engine.port.Progress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,8 @@ import org.jspecify.annotations.Nullable;
 public final class Membership {
   /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
   private static final int SILENCES_TO_MUSTER = 4;
+
+  private static final long LONGEST_WAIT_FOR_REDO_MILLIS = 20_000;
 
   /** Is told of each fault that may have cost work. */
   public interface Faults {
@@ -54,6 +58,7 @@ public final class Membership {
   private final long musterUntilMillis;
   private boolean mustering = true;
   private long admitAtMillis;
+  private long redoUntilMillis;
   private @Nullable BrokenLink brokenLink;
 
   /** Takes over. */
@@ -162,7 +167,7 @@ public final class Membership {
       return;
     }
     List<Identity> joiners = List.of();
-    if (journal.millis() >= admitAtMillis || !losses.isEmpty()) {
+    if (!losses.isEmpty() || (journal.millis() >= admitAtMillis && !canApplicantsWait())) {
       joiners = applicants.open(journal.millis());
     }
     if (!losses.isEmpty() || !joiners.isEmpty()) {
@@ -174,6 +179,26 @@ public final class Membership {
       startEpoch(cause, brokenLink.atMillis);
     }
     seating.followDisks().ifPresent(cause -> startEpoch(cause, journal.millis()));
+  }
+
+  /**
+   * Admitting a node rewinds every stage, so it waits a little for those that are making up for a
+   * fault. Not if a stage may need its files, if its last process still counts as a member, or if
+   * its eviction was a mistake to learn from.
+   */
+  private boolean canApplicantsWait() {
+    long now = journal.millis();
+    if (now >= redoUntilMillis || !census.unavailable().isEmpty()) {
+      return false;
+    }
+    List<Progress> stages =
+        state.all(Stage.class).stream()
+            .flatMap(stage -> context.progress().apply(stage.id()).stream())
+            .toList();
+    return stages.stream().anyMatch(Progress::redoing)
+        && stages.stream().noneMatch(stage -> stage.phase() == Progress.Phase.RECOVERING)
+        && !applicants.anyMatch(
+            node -> state.roster().isLive(node) || applicants.briefAbsenceNanos(node, now).isPresent());
   }
 
   /**
@@ -256,6 +281,7 @@ public final class Membership {
   private void fault(String cause, long atMillis) {
     journal.announce(cause);
     faults.occurred(cause, atMillis);
+    redoUntilMillis = journal.millis() + LONGEST_WAIT_FOR_REDO_MILLIS;
   }
 
   /** If either end has died instead, its eviction will start the epoch. */

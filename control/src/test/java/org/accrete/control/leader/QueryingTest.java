@@ -168,6 +168,23 @@ class QueryingTest {
   }
 
   @Test
+  void aReturningNodeWaitsALittleForAStageThatIsRedoing() {
+    submit(ADA, request(REACH));
+    cluster.progress =
+        Optional.of(
+            new Progress(
+                0, Progress.Phase.RUNNING, true, 0, 0, 0, 0, List.of(), List.of(), List.of(), Strain.NONE, List.of()));
+    cluster.kill(3);
+    cluster.pass(3_000);
+    cluster.start(LeaderFixture.NODES.get(3));
+    cluster.pass(10_000);
+    assertEquals(3, cluster.state().roster().live().size());
+    cluster.pass(10_000);
+    cluster.start(LeaderFixture.NODES.get(3));
+    assertEquals(4, cluster.state().roster().live().size());
+  }
+
+  @Test
   void aStageThatIsGivenUpCountsAsLostUntilItIsRedone() {
     long query = submit(ADA, request(REACH));
     List<Long> indexes = new ArrayList<>(outputStage(query).inputs());

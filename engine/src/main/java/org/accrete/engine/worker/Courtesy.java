@@ -1,5 +1,6 @@
 package org.accrete.engine.worker;
 
+import org.accrete.engine.port.Orders;
 import org.accrete.engine.port.Sizing;
 
 /**
@@ -8,6 +9,7 @@ import org.accrete.engine.port.Sizing;
  * commit it, so they leave the core to those for part of the time.
  */
 final class Courtesy {
+  private static final int FEW_MEMBERS = 8;
   private static final int STEP_DIVISOR = 16;
   private static final int MOST_REST_TO_WORK = 3;
 
@@ -24,6 +26,11 @@ final class Courtesy {
 
   Courtesy(Sizing sizing) {
     stepRows = Math.ceilDiv(sizing.stepRows(), STEP_DIVISOR);
+  }
+
+  /** Among many nodes a hop's time goes on the network, and resting would only waste the core. */
+  static boolean helps(Orders orders) {
+    return orders.members().size() <= FEW_MEMBERS;
   }
 
   int stepRows() {

@@ -113,7 +113,11 @@ public final class Worker implements Agent {
     for (Turn turn : turns) {
       turn.had = Math.max(turn.had, served);
       boolean redoing = turn.share.isRedoing();
-      boolean yields = light > 0 && !redoing && !turn.share.isLight(nowNanos);
+      boolean yields =
+          light > 0
+              && !redoing
+              && !turn.share.isLight(nowNanos)
+              && Courtesy.helps(turn.share.assignment().orders);
       if (yields && courtesy.restNanos(nowNanos) > 0) {
         resting = true;
         continue;
