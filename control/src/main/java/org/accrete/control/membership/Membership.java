@@ -183,8 +183,8 @@ public final class Membership {
 
   /**
    * Admitting a node rewinds every stage, so it waits a little for those that are making up for a
-   * fault. Not if a stage may need its files, if its last process still counts as a member, or if
-   * its eviction was a mistake to learn from.
+   * fault. Not if a stage may need its files, if it may have to lead, if its last process still
+   * counts as a member, or if its eviction was a mistake to learn from.
    */
   private boolean canApplicantsWait() {
     long now = journal.millis();
@@ -197,8 +197,10 @@ public final class Membership {
             .toList();
     return stages.stream().anyMatch(Progress::redoing)
         && stages.stream().noneMatch(stage -> stage.phase() == Progress.Phase.RECOVERING)
-        && !applicants.anyMatch(
-            node -> state.roster().isLive(node) || applicants.briefAbsenceNanos(node, now).isPresent());
+        && !applicants.anyMatch(node ->
+            context.coordinators().contains(node)
+                || state.roster().isLive(node)
+                || applicants.briefAbsenceNanos(node, now).isPresent());
   }
 
   /**

@@ -173,7 +173,18 @@ class QueryingTest {
     cluster.progress =
         Optional.of(
             new Progress(
-                0, Progress.Phase.RUNNING, true, 0, 0, 0, 0, List.of(), List.of(), List.of(), Strain.NONE, List.of()));
+                0,
+                Progress.Phase.RUNNING,
+                true,
+                0,
+                0,
+                0,
+                0,
+                List.of(),
+                List.of(),
+                List.of(),
+                Strain.NONE,
+                List.of()));
     cluster.kill(3);
     cluster.pass(3_000);
     cluster.start(LeaderFixture.NODES.get(3));
