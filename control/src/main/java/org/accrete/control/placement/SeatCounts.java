@@ -5,10 +5,12 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.state.Member;
@@ -39,6 +41,10 @@ final class SeatCounts {
 
   private final Map<NodeId, Holder> live = new LinkedHashMap<>();
   private final List<Holder> willing;
+
+  /** A backup takes over, so a node that is spared backs nothing. */
+  private final Set<Holder> backers = new LinkedHashSet<>();
+
   private final Map<String, Integer> weightByHost = new HashMap<>();
   private final Map<String, Integer> ownedByHost = new LinkedHashMap<>();
   private final int weight;
@@ -47,8 +53,9 @@ final class SeatCounts {
     Weights weights = new Weights(willing(members));
     members.forEach(member -> live.put(member.id(), new Holder(member, weights.of(member))));
     willing = willing(members).stream().map(member -> holder(member.id())).toList();
-    willing.forEach(node -> weightByHost.merge(node.member.host(), node.weight, Integer::sum));
-    weight = willing.stream().mapToInt(node -> node.weight).sum();
+    willing.stream().filter(node -> !weights.isSpared(node.member)).forEach(backers::add);
+    backers.forEach(node -> weightByHost.merge(node.member.host(), node.weight, Integer::sum));
+    weight = backers.stream().mapToInt(node -> node.weight).sum();
   }
 
   /** Those that are not draining, unless all are. */
@@ -86,7 +93,7 @@ final class SeatCounts {
   boolean hasRoom(NodeId ownerId, NodeId backupId) {
     Holder owner = holder(ownerId);
     Holder backup = live.get(backupId);
-    if (backup == null || backup.member.draining() || ownerId.equals(backupId)) {
+    if (backup == null || backup.member.draining() || !backers.contains(backup) || ownerId.equals(backupId)) {
       return false;
     }
     int here = weightByHost.getOrDefault(owner.member.host(), 0);
@@ -121,10 +128,10 @@ final class SeatCounts {
         seats.followers().stream()
             .filter(follower -> apart(owner, holder(follower)))
             .findFirst()
-            .or(() -> takeBackup(owner, willing, node -> apart(owner, node)))
+            .or(() -> takeBackup(owner, backers, node -> apart(owner, node)))
             .or(() -> takeBackup(owner, live.values(), node -> apart(owner, node)))
             .or(() -> seats.followers().stream().findFirst())
-            .or(() -> takeBackup(owner, willing, node -> node != owner));
+            .or(() -> takeBackup(owner, backers, node -> node != owner));
     backup.ifPresent(node -> {
       holders.remove(node);
       holders.add(1, node);

@@ -163,7 +163,7 @@ class PlacementTest {
         for (NodeId node : Members.ids(0, 1, 2)) {
           assertEquals(1, placement.stream().filter(seats -> seats.owner().equals(node)).count());
           assertTrue(
-              placement.stream().filter(seats -> seats.followers().contains(node)).count() <= 2);
+              placement.stream().noneMatch(seats -> seats.followers().contains(node)));
         }
         assertEquals(
             (fresh.size() - 3.0) / (nodes - 3), Placement.busiestWorker(placement, members));
