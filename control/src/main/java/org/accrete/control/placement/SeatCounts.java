@@ -93,7 +93,10 @@ final class SeatCounts {
   boolean hasRoom(NodeId ownerId, NodeId backupId) {
     Holder owner = holder(ownerId);
     Holder backup = live.get(backupId);
-    if (backup == null || backup.member.draining() || !backers.contains(backup) || ownerId.equals(backupId)) {
+    if (backup == null
+        || backup.member.draining()
+        || !backers.contains(backup)
+        || ownerId.equals(backupId)) {
       return false;
     }
     int here = weightByHost.getOrDefault(owner.member.host(), 0);

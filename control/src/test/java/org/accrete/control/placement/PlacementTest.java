@@ -162,8 +162,7 @@ class PlacementTest {
       for (List<Seats> placement : List.of(fresh, returned)) {
         for (NodeId node : Members.ids(0, 1, 2)) {
           assertEquals(1, placement.stream().filter(seats -> seats.owner().equals(node)).count());
-          assertTrue(
-              placement.stream().noneMatch(seats -> seats.followers().contains(node)));
+          assertTrue(placement.stream().noneMatch(seats -> seats.followers().contains(node)));
         }
         assertEquals(
             (fresh.size() - 3.0) / (nodes - 3), Placement.busiestWorker(placement, members));
