@@ -89,4 +89,9 @@ Three runs could not tell 200-byte rows from narrow ones. Ten and then sixteen p
 go first, can: the first query takes 1.098 and 1.105 times as long, with standard errors of 0.020 and 0.015, and the next 1.00.
 The difference lies in the stage that builds the index, and fits the checksum of each whole file when it is first mapped.
 Trusting a file that the process has just written would remove it, and would also let a disk's silent damage into an answer.
-A checksum for each column is the right cure, and was not built.
+
+So a file whose columns lie apart now ends with a checksum for each (`Stripe`). A CRC of a whole can be worked out from those of
+its pieces, so a node computes the checksum in the file's name from the bytes that the stage will read and the stored checksums of
+the rest. A match is as good as before for those bytes, and for the list itself; names, transfers and repair did not change. Reading
+an unchecked column throws. Damage in one is found by its first reader or by the patrol, and a file that is found after a restart
+is still checked whole. [Sharing a cluster](../docs/sharing.md#memory) has the figures.

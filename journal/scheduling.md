@@ -87,6 +87,9 @@ the limit of 32, which would also have kept real lookups out. No plan tells the 
 passes four million rows when the heavy places are taken is ended and queued. The first then
 ended after 35 seconds and the last after 83.
 
+At first only rows that were joined or stored counted, so a long `range` under a filter stayed light for ever. Every row that passes
+through a step now counts a little. Of 14 such queries from one analyst, 8 ran and 6 were queued.
+
 ### Lookups beside heavy queries
 
 On a quiet machine of eight cores, with four nodes of two threads, the slowest 1% of lookups took 14 to 17 times
@@ -107,8 +110,7 @@ to the light stages beside them, which leaves them the share that equal turns wo
 The first row is the floor, and it is near the aim by itself. A profile gave about 42 ms of processor time for
 one lookup, over all nodes: a quarter in workers, a fifth in waves, a sixth in creating and syncing 48 small files, and 3%
 in planning. Waves are now spaced further apart the more stages run. Two things did not help the ratio: spinning only when
-the last spin had paid, and keeping the files in memory. What is left is to run a small query on fewer partitions,
-which was not built.
+the last spin had paid, and keeping the files in memory. [Gathering a small answer](lookups.md) later halved the times, and left the ratio too.
 
 ## Credit as a window
 
