@@ -150,8 +150,8 @@ public final class Membership {
 
   /** Starts an epoch with the same members. */
   public void startEpoch(String cause, long faultMillis) {
-    journal.put(state.epoch().next());
     fault(cause, faultMillis);
+    journal.put(state.epoch().next());
   }
 
   public boolean isJoining(NodeId node) {

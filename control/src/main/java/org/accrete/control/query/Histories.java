@@ -37,19 +37,21 @@ final class Histories {
     History history = state.get(History.class, run.id());
     long atMillis = Math.max(faultMillis, run.submission.atMillis());
     List<History.Setback> setbacks = new ArrayList<>(history.setbacks());
+    long epoch = state.epoch().number();
     History.Setback open = history.openSetback().orElse(null);
     if (open != null && atMillis - open.atMillis() < SAME_FAULT_MILLIS) {
       String causes = open.cause() + (open.cause().length() < LONGEST_CAUSE ? "; " + cause : "");
       setbacks.set(
           setbacks.size() - 1,
-          new History.Setback(causes, Math.min(atMillis, open.atMillis()), Optional.empty()));
+          new History.Setback(
+              causes, epoch, Math.min(atMillis, open.atMillis()), Optional.empty()));
     } else if (setbacks.size() < MOST_SETBACKS) {
-      setbacks.add(new History.Setback(cause, atMillis, Optional.empty()));
+      setbacks.add(new History.Setback(cause, epoch, atMillis, Optional.empty()));
     }
     journal.put(history.withSetbacks(setbacks));
   }
 
-  /** Notes when the running stage has redone, in the current epoch, all that was lost. */
+  /** Notes when the running stage has redone what each fault cost, the oldest first. */
   void observe(Run run, Stage stage) {
     boolean caughtUp =
         run.givenUp
@@ -57,27 +59,33 @@ final class Histories {
                 lost.title().equals(stage.plan().title())
                     && journal.millis() - stage.startedAtMillis() >= lost.millis())
             .orElse(!run.rebuilding);
-    if (caughtUp
-        && state.get(History.class, run.id()).openSetback().isPresent()
-        && progress(stage).filter(this::hasRecovered).isPresent()) {
-      recovered(run);
+    if (caughtUp && state.get(History.class, run.id()).openSetback().isPresent()) {
+      progress(stage)
+          .filter(seen -> seen.epoch() == state.epoch().number())
+          .ifPresent(seen -> {
+            if (seen.redoing()) {
+              closeSetbacks(run, seen.redoneEpoch());
+            } else {
+              recovered(run);
+            }
+          });
     }
   }
 
   void recovered(Run run) {
     run.rebuilding = false;
     run.givenUp = Optional.empty();
+    closeSetbacks(run, Long.MAX_VALUE);
+  }
+
+  private void closeSetbacks(Run run, long redoneEpoch) {
     History history = state.get(History.class, run.id());
-    if (history.openSetback().isPresent()) {
-      journal.put(
-          history.withSetbacks(
-              history.setbacks().stream()
-                  .map(setback ->
-                      new History.Setback(
-                          setback.cause(),
-                          setback.atMillis(),
-                          setback.redoneAtMillis().or(() -> Optional.of(journal.millis()))))
-                  .toList()));
+    List<History.Setback> setbacks =
+        history.setbacks().stream()
+            .map(each -> each.epoch() < redoneEpoch ? each.redoneAt(journal.millis()) : each)
+            .toList();
+    if (!setbacks.equals(history.setbacks())) {
+      journal.put(history.withSetbacks(setbacks));
     }
   }
 
@@ -121,12 +129,6 @@ final class Histories {
             status,
             progress.map(Progress::joined).orElse(0L),
             progress.map(Progress::bytesSent).orElse(0L));
-  }
-
-  private boolean hasRecovered(Progress progress) {
-    return progress.epoch() == state.epoch().number()
-        && progress.phase() != Progress.Phase.RECOVERING
-        && !progress.redoing();
   }
 
   private Optional<Progress> progress(Stage stage) {

@@ -10,8 +10,14 @@ public record History(
     long query, long joined, long bytesSent, List<QueryStatus.Stage> stages, List<Setback> setbacks)
     implements Entry {
 
-  /** A fault, and when everything that it cost had been redone. */
-  public record Setback(String cause, long atMillis, Optional<Long> redoneAtMillis) {}
+  /** A fault, the epoch that it ended, and when everything that it cost had been redone. */
+  public record Setback(String cause, long epoch, long atMillis, Optional<Long> redoneAtMillis) {
+    public Setback redoneAt(long millis) {
+      return redoneAtMillis.isPresent()
+          ? this
+          : new Setback(cause, epoch, atMillis, Optional.of(millis));
+    }
+  }
 
   public static History empty(long query) {
     return new History(query, 0, 0, List.of(), List.of());

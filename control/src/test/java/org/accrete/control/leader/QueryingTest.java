@@ -175,7 +175,7 @@ class QueryingTest {
             new Progress(
                 0,
                 Progress.Phase.RUNNING,
-                true,
+                -1,
                 0,
                 0,
                 0,
@@ -442,7 +442,7 @@ class QueryingTest {
             new Progress(
                 0,
                 phase,
-                phase == Progress.Phase.RECOVERING,
+                phase == Progress.Phase.RECOVERING ? -1 : 0,
                 0,
                 effort,
                 0,

@@ -8,7 +8,7 @@ import org.accrete.language.plan.Hub;
  * A stage as the last wave saw it. Counts include work that was done twice, and work of nodes that
  * have since been lost, as far as this leader heard of it.
  *
- * @param redoing whether facts that a rewind made pending are still to be fired again
+ * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
  * @param effort rows that passed through any step, joined or not, as the workers budget them
  * @param joinedByPipeline rows that each pipeline's probes produced
  * @param rowsByStore facts that each store holds
@@ -17,7 +17,7 @@ import org.accrete.language.plan.Hub;
 public record Progress(
     long epoch,
     Phase phase,
-    boolean redoing,
+    long redoneEpoch,
     long pending,
     long effort,
     long bytesSent,
@@ -38,6 +38,11 @@ public record Progress(
 
   /** One node's share of the stage so far. */
   public record NodeLoad(NodeId node, long joined, long merged, long busyNanos, long pending) {}
+
+  /** Whether facts that a rewind made pending are still to be fired again. */
+  public boolean redoing() {
+    return redoneEpoch < epoch;
+  }
 
   public long joined() {
     return joinedByPipeline.stream().mapToLong(Long::longValue).sum();

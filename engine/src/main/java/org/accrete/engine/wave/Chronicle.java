@@ -48,7 +48,7 @@ final class Chronicle {
     return new Progress(
         epoch,
         phase,
-        phase == Progress.Phase.RECOVERING || load.redoing(),
+        phase == Progress.Phase.RECOVERING ? Long.MIN_VALUE : Math.min(epoch, load.redoneEpoch()),
         load.pending(),
         load.effort(),
         total.bytesSent(),

@@ -75,11 +75,12 @@ public record Report(
    *
    * @param effort rises whenever a worker does anything
    * @param paused firing is waiting for a checkpoint
+   * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
    */
   public record Load(
       long effort,
       boolean paused,
-      boolean redoing,
+      long redoneEpoch,
       long pending,
       long memoryBytes,
       List<Long> rowsByStore,
@@ -88,7 +89,7 @@ public record Report(
       return new Load(
           effort + other.effort,
           paused || other.paused,
-          redoing || other.redoing,
+          Math.min(redoneEpoch, other.redoneEpoch),
           pending + other.pending,
           memoryBytes + other.memoryBytes,
           add(rowsByStore, other.rowsByStore),
@@ -146,7 +147,7 @@ public record Report(
 
   private static Report only(
       Roll roll, Harvest harvest, Optional<String> failure, Optional<String> refusal) {
-    Load nothing = new Load(0, false, false, 0, 0, List.of(), Front.NONE);
+    Load nothing = new Load(0, false, Long.MAX_VALUE, 0, 0, List.of(), Front.NONE);
     return new Report(roll, Activity.NONE, nothing, Map.of(), harvest, failure, refusal);
   }
 

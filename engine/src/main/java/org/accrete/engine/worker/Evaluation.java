@@ -72,21 +72,21 @@ final class Evaluation implements AutoCloseable {
   private final Meter meter;
   private final int stepRows;
   private final long budgetPerFlush;
-  private final long madePendingAgain;
+  private final Arrears arrears;
   private final long overdueNanos;
   private int draining = Rewind.NOTHING;
   private long drainingSinceNanos;
   private boolean overdue;
   private long budgetSinceFlush;
-  private boolean caughtUp;
+  private long firedAndPaid;
 
-  /** The partitions have undergone the rewind, which {@code madePendingAgain} so many facts. */
+  /** The partitions have undergone the rewind, and the {@code arrears} include it. */
   Evaluation(
       Surroundings around,
       Assignment assignment,
       int worker,
       Collection<Holding> holdings,
-      long madePendingAgain,
+      Arrears arrears,
       Memory memory,
       Scratch scratch,
       Meter meter) {
@@ -133,7 +133,7 @@ final class Evaluation implements AutoCloseable {
     byNumber = new Partition[assignment.orders.placement().size()];
     partitions.forEach(partition -> byNumber[partition.number()] = partition);
 
-    this.madePendingAgain = madePendingAgain;
+    this.arrears = arrears;
     outbox.enter(Generation.first(rewinds.size() - 1));
     agenda.reach(Long.MIN_VALUE);
   }
@@ -317,19 +317,23 @@ final class Evaluation implements AutoCloseable {
     return agenda.pending() + partitions.stream().mapToLong(Partition::unmerged).sum();
   }
 
-  /** Whether the worker has yet to fire as many facts as the rewind gave back to it. */
-  boolean isRedoing() {
-    caughtUp |= agenda.fired() >= madePendingAgain || agenda.pending() == 0;
-    return !caughtUp;
+  /** Brings the arrears up to date, and says up to which epoch they are paid. */
+  long redoneEpoch() {
+    payArrears();
+    if (agenda.pending() == 0) {
+      arrears.settle();
+    }
+    return arrears.redoneEpoch();
   }
 
-  /** The same as of the last wave, which costs nothing to ask. */
-  boolean wasRedoing() {
-    return !caughtUp && madePendingAgain > 0;
+  private void payArrears() {
+    arrears.pay(agenda.fired() - firedAndPaid);
+    firedAndPaid = agenda.fired();
   }
 
   @Override
   public void close() {
+    payArrears();
     rotation.close();
     outbox.close();
   }

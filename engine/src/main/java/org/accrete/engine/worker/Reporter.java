@@ -62,7 +62,7 @@ final class Reporter {
         new Report.Load(
             meter.effort,
             holdings.stream().anyMatch(holding -> holding.streamer.lags(nowNanos)),
-            evaluation != null && evaluation.isRedoing(),
+            evaluation == null ? Long.MAX_VALUE : evaluation.redoneEpoch(),
             pending,
             memory.bytes(),
             rowsByStore(assignment),

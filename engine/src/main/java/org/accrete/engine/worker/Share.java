@@ -9,6 +9,7 @@ import org.accrete.base.columns.ByteSink;
 import org.accrete.base.memory.MemoryExhausted;
 import org.accrete.base.world.NodeId;
 import org.accrete.engine.checkpoint.CheckpointMessage;
+import org.accrete.engine.port.Rewind;
 import org.accrete.engine.store.Scratch;
 import org.accrete.engine.wave.Report;
 import org.accrete.engine.wave.WaveMessage.Wave;
@@ -35,6 +36,7 @@ final class Share implements AutoCloseable {
   private final Meter meter;
   private final ByteSink buffer;
   private final Map<Integer, Holding> holdings = new TreeMap<>();
+  private final Arrears arrears = new Arrears();
   private final Stowage stowage;
   private final Reporter reporter;
   private final long bornNanos;
@@ -82,9 +84,9 @@ final class Share implements AutoCloseable {
         && nowNanos - bornNanos < LIGHT_GENERATIONS * around.sizing().generationNanos();
   }
 
-  /** Whether it has yet to get back to where it was before this epoch. */
+  /** Whether it has yet to get back to where it was before a fault. */
   boolean isRedoing() {
-    return evaluation == null ? !assignment.mayFire() : evaluation.wasRedoing();
+    return evaluation == null ? !assignment.mayFire() : arrears.isOwed();
   }
 
   int step(int budgetRows) {
@@ -137,10 +139,11 @@ final class Share implements AutoCloseable {
     } else if (!isReady() || !assignment.mayFire()) {
       return 0;
     }
-    long again = stowage.rewind(assignment.order.rewinds());
+    List<Rewind> rewinds = assignment.order.rewinds();
+    arrears.incur(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), stowage.rewind(rewinds));
     evaluation =
         new Evaluation(
-            around, assignment, worker, holdings.values(), again, memory, scratch, meter);
+            around, assignment, worker, holdings.values(), arrears, memory, scratch, meter);
     return 1;
   }
 

@@ -32,6 +32,7 @@ public enum Drill {
   SNAPSHOT_WITHOUT_HOLDERS(Equipment.slow(6), Snapshots::whoseHoldersAreAway),
 
   SECOND_CRASH(Equipment.slow(6), Rewinds::interruptedByASecondCrash),
+  EPOCH_WHILE_REDOING(Equipment.slow(5), Rewinds::interruptedByAnElection),
   NARROWED_JOIN(Equipment.slow(5), Rewinds::pastFactsThatHaveYetToFire),
 
   RACING_WAVES(

@@ -27,6 +27,20 @@ final class Rewinds {
     rig.finish(query);
   }
 
+  /** An epoch that undoes next to nothing must not make the query say that it has caught up. */
+  static void interruptedByAnElection(Rig rig) {
+    NodeId victim = rig.dice().pick(rig.workers());
+    loseCheckpointsOf(rig, victim, 60 * SECOND);
+    long query = rig.submit(Jobs.paths(Jobs.tree(rig.dice(), 400, 400), 100));
+    rig.pass(12 * SECOND);
+    double undone = rig.status(query).stages().getLast().seconds();
+    rig.strike(Mishap.KILL, victim, 60 * SECOND);
+    rig.pass(SECOND);
+    rig.strike(Mishap.ELECTION, victim, 0);
+    double reported = rig.finish(query).recoveries().getFirst().lostSeconds();
+    rig.limit("share of the loss that is not reported", 1 - reported / undone, 0.3);
+  }
+
   /** Facts that fire again only for the restored partitions join some that are new to all. */
   static void pastFactsThatHaveYetToFire(Rig rig) {
     String text =

@@ -147,6 +147,9 @@ enum Flaw {
   STAGE_GIVEN_UP_IS_NOT_REPORTED(
       control("query/Losses", "run.givenUp = run.givenUp.or(() -> Optional.of(givenUp));", "")),
 
+  A_NEW_EPOCH_FORGIVES_ARREARS(
+      engine("worker/Arrears", "if (facts > 0) {", "settle(); if (facts > 0) {")),
+
   NOBODY_HANGS_UP(control("Dispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
 
   PIECES_ARE_REPEATED_BLINDLY(
@@ -195,6 +198,7 @@ enum Flaw {
       case NOTHING_IS_WRITTEN_BACK -> Drill.BLACKOUT.seeded(n);
       case TESTED_COUNT_JOINS_AT_EVERY_RISE -> Drill.RISING_COUNT.seeded(n);
       case STAGE_GIVEN_UP_IS_NOT_REPORTED -> Drill.STAGE_GIVEN_UP.seeded(n);
+      case A_NEW_EPOCH_FORGIVES_ARREARS -> Drill.EPOCH_WHILE_REDOING.seeded(n);
       case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
       case PIECES_ARE_REPEATED_BLINDLY -> Drill.SLOW_FOLLOWER.seeded(n);
       case EACH_REPEAT_TAKES_A_SNAPSHOT -> Drill.SNAPSHOT_ASKED_AT_ONCE.seeded(n);
