@@ -1,7 +1,6 @@
 package org.accrete.engine.pipeline;
 
 import java.util.List;
-import org.accrete.base.columns.Type;
 import org.accrete.language.plan.Expression;
 import org.accrete.language.plan.Pipeline;
 import org.accrete.language.plan.Source;
@@ -16,9 +15,6 @@ import org.accrete.language.program.Operator;
  * One that hands values on unchanged would have to finish with each before it began the next.
  */
 public final class Lengths {
-  /** A search of so few hops wastes less than waiting for a wave at each of them would cost. */
-  private static final int FEW_HOPS = 64;
-
   private Lengths() {}
 
   public static boolean areIn(StagePlan plan, int store) {
@@ -33,27 +29,7 @@ public final class Lengths {
                 each -> each.steps().getLast() instanceof Step.Emit(int head, _) && head == store)
             .toList();
     return (merge == Store.Merge.MIN || merge == Store.Merge.MAX)
-        && feeding.stream()
-            .map(Pipeline::steps)
-            .anyMatch(steps -> computesItsValueBy(worsening, steps) && !countsFewHops(steps));
-  }
-
-  private static boolean countsFewHops(List<Step> steps) {
-    int value = ((Step.Emit) steps.getLast()).registers().getLast();
-    for (Step step : steps) {
-      if (step instanceof Step.Filter(Expression.Apply test)
-          && test.operator() == Operator.LESS
-          && test.operands().getLast() instanceof Expression.Constant limit
-          && limit.bits() <= FEW_HOPS) {
-        List<Expression> oneMore =
-            List.of(test.operands().getFirst(), new Expression.Constant(1, Type.NUMBER));
-        if (steps.contains(
-            new Step.Compute(value, new Expression.Apply(Operator.ADD, oneMore, Type.NUMBER)))) {
-          return true;
-        }
-      }
-    }
-    return false;
+        && feeding.stream().anyMatch(each -> computesItsValueBy(worsening, each.steps()));
   }
 
   private static boolean computesItsValueBy(Operator operator, List<Step> steps) {
