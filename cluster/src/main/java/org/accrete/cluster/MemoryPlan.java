@@ -26,19 +26,21 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
 
   /** What the JVM of a node with this many worker threads should be started with. */
   public List<String> jvmFlags(int threads) {
-    List<String> usual = List.of(
-        "-Xmx" + heapBytes / MEBIBYTE + "m",
-        "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
-        "-XX:+UseG1GC",
-        // The node counts processors again to choose its threads, and must come to the same number.
-        "-XX:ActiveProcessorCount=" + threads,
-        // Looking up a name holds a carrier thread, and must not hold up every other dial.
-        "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(2, threads),
-        // Each loop over a vector is compiled once, and not again inside each of its callers.
-        "-XX:FreqInlineSize=70",
-        "-XX:InlineSmallCode=700",
-        "--enable-native-access=ALL-UNNAMED",
-        "--sun-misc-unsafe-memory-access=allow");
+    List<String> usual =
+        List.of(
+            "-Xmx" + heapBytes / MEBIBYTE + "m",
+            "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
+            "-XX:+UseG1GC",
+            // The node counts processors again to choose its threads, and must come to the same
+            // number.
+            "-XX:ActiveProcessorCount=" + threads,
+            // Looking up a name holds a carrier thread, and must not hold up every other dial.
+            "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(2, threads),
+            // Each loop over a vector is compiled once, and not again inside each of its callers.
+            "-XX:FreqInlineSize=70",
+            "-XX:InlineSmallCode=700",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow");
     // On the only core the optimising compiler takes its time from the worker, so code must be ten
     // times as hot to be worth it.
     List<String> frugal =

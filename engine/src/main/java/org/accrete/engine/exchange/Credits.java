@@ -40,7 +40,8 @@ final class Credits {
   /** Merged rows all go to the few members that are one hop away, which get wider windows. */
   void widen(int[] neighbours) {
     for (int member : neighbours) {
-      windows[member] = Math.max(windows[member], RELAYED_CREDITS * creditBytes / neighbours.length);
+      windows[member] =
+          Math.max(windows[member], RELAYED_CREDITS * creditBytes / neighbours.length);
     }
   }
 
