@@ -14,7 +14,7 @@ final class Weights {
   private static final int TOKEN = 1;
 
   /** Among fewer, leading is light work and the coordinators' workers would be missed. */
-  private static final int MANY_NODES = 16;
+  private static final int MANY_NODES = 20;
 
   private final boolean many;
 

@@ -154,7 +154,7 @@ class PlacementTest {
 
   @Test
   void amongManyNodesACoordinatorWithOneWorkerHasOnlyATokenShare() {
-    for (int nodes : List.of(16, 24, 200, 1000)) {
+    for (int nodes : List.of(20, 24, 200, 1000)) {
       List<Member> members = Members.of(nodes, 1, 1);
       List<Seats> fresh = fresh(members);
       List<Seats> returned =
