@@ -75,7 +75,10 @@ public record Testbed(Client client, Optional<LocalCluster> processes, Terminal 
     while (true) {
       ClusterStatus status = client.cluster();
       IntSummaryStatistics shares =
-          status.nodes().stream().mapToInt(Member::partitions).summaryStatistics();
+          status.nodes().stream()
+              .filter(node -> !hasTokenShare(node))
+              .mapToInt(Member::partitions)
+              .summaryStatistics();
       if (status.ready()
           && (status.underReplicated() == 0 || !status.redundant())
           && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP)
@@ -104,6 +107,11 @@ public record Testbed(Client client, Optional<LocalCluster> processes, Terminal 
         busiest * workers / work,
         Units.bytes(peakBytes),
         givenUp == 0 ? "" : ", " + givenUp + " given up");
+  }
+
+  /** Among many nodes, that is all that a coordinator with one thread is given. */
+  private static boolean hasTokenShare(Member node) {
+    return node.coordinator() && node.threads() == 1 && node.partitions() == 1;
   }
 
   private static void signal(String name, Member node) throws IOException, InterruptedException {
