@@ -12,7 +12,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [lookups](lookups.md) | What the commonest query costs |
 | [hubs](hubs.md) | Keys with millions of rows |
 | [termination](termination.md) | Counting waves, and their model in Spin |
-| [recovery](recovery.md) | Rewinding, measured against re-deriving and restarting |
+| [recovery](recovery.md) | Rewinding, measured against re-deriving and restarting; what an epoch costs an index build |
 | [hot loops](hot-loops.md) | Cache misses, the sent-cache, and what compilation costs a first query |
 | [spilling](spilling.md) | The memory budget, and partitions that take turns beyond it |
 | [index building](index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |

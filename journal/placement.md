@@ -31,7 +31,8 @@ backups by host as well brought that to 4.
 Lost seats are filled in the commit that evicts the node. Evening out is separate and never urgent: future
 holders become followers, and all handovers happen in one epoch once they have the parts and checkpoints.
 That is done when no stage is running, which includes the moment between two stages of a query; or, if the
-busiest worker would gain, when a stage or the wait is 10 s old; or after a minute at the latest.
+busiest worker would gain, when a stage or the wait is 10 s old; or after a minute at the latest. Index builds and long
+seals are [waited for](recovery.md#what-an-epoch-costs-an-index-build), however long they take.
 
 - After a loss, copying to even things out waits until no query runs, or 10 s. Recovery needs the network.
 - A node that returns is seated at once, and where it was before, because otherwise it would delete files

@@ -114,6 +114,59 @@ Those one-core machines then proved short of time for packets. A busy worker flu
 few rows had survived merging. From 17 to 48 nodes the interval now grows with the cluster: on 18 local nodes, writes fell from 332 a second and node to 178, at
 the same speed. Letting those links rest, as a larger cluster's do, gave 317, and was dropped.
 
+## What an epoch costs an index build
+
+[On 1,000 nodes](../docs/scale.md) one build took 183 s instead of 35, through a dozen evictions and returns. Reading the code, and
+following builds second by second, gave these causes.
+
+| what happened | now |
+| --- | --- |
+| A rewind knew which rows only the restored partitions lacked, but a second epoch forgot it. So a node's *return* had them sent to everyone. | The cursor remembers. A partition that was ever restored stays *behind*; before, those below the median were. |
+| A handover followed a returned node's first checkpoint, which was 18 s old when it closed. | It needs a recent one. A stage that only moves rows sends a newcomer none, and a long seal is not interrupted. |
+| Firing paused when the copy of a whole partition to a new backup took over 10 s. | It does not pause for that. |
+| Rows that were being sealed were also checkpointed to a new backup, and a sealed index waited for its new second copy. | Neither. Repair makes that copy. |
+| If a recovery took over 10 s, survivors would seal all their parts again, having had no chance to open them. Found by reading. | The 10 s start when they first ask. |
+
+Four machines of two cores and 8 GB, `--threads 2 --memory 6G`, 600 million edges. The build scans for about 30 s and seals for 15.
+One worker was killed. Each figure is one run, and every run gave the same digest. "Between" is `e6facea0` before it stopped waiting for an
+index's copy. The builds ran one after another, not in turns, and they also differ by other work on main.
+
+| seconds for the build; GB of rows sent by the query | `e8746b1` | between | `9db77b6f` | its `lost_seconds` |
+| --- | --- | --- | --- | --- |
+| no loss | 50, 41; 7.7 | 46 | 48, 47; 7.7 | |
+| killed at 9 to 11 s | 85 | 82 | 104 | 18 |
+| at 21 s | 88, and 96 an hour later | 80 | 106 | 13 |
+| at 34 s | 57, in the seal | 54, in the seal | 97, still scanning | 14 |
+| at 40 s, in the seal | not run | 63 | 70 | 11 |
+| at 13 to 16 s, and back 4 s later | 108; 12.6 | 87; 8.8 | 87; 8.8 | 10 |
+| at 13, 21 and 29 s, back 2 s after each | not run | not run | 101; 9.1 | 4, 1, 1 (too low) |
+| at 34 s in the seal, back, and again at 42 s | not run | not run | 72 | 9, 1 (too low) |
+
+- **Further epochs are now cheap.** Six of them cost no more than one loss. `lost_seconds` did not yet count what an earlier epoch had left to redo.
+- **A rewind does not grow with the build's age.** It went back 9 to 14 s, because these machines' networks kept checkpoints that far
+  behind. They also halve the scan's speed here, once they begin at 8 s.
+- **A lone loss is no cheaper than it was, and in the last series it was dearer.** That series shared its hosts with 200 busy
+  machines, and waited more for its disks, but we have not shown that to be the cause. Background fsyncs could be a part of it.
+- **Most of a loss's cost here is not redone work**, so `lost_seconds` does not show it. The build ended 50 to 58 s late. Three machines
+  did four's work, copied a quarter of the input and up to half of the rows again, and, being short of memory, sealed in 34 to 47 s instead of 15. That part
+  grows with the data on a machine. It should shrink with the cluster, which we did not measure.
+
+Two things were tried and taken back. Handing over as the next stage began (in `ec5dac24`) made that stage wait 11 s for the index's parts, since the new
+owner had called itself ready before they existed. Never trusting a first checkpoint (`e6facea0`) could have starved handovers among many short stages,
+so one that takes under 2 s counts.
+
+## When both holders go
+
+After a power cut to every machine, indexes and checkpoints could be gone, and a stage began again. `Writeback` now fsyncs both 15 s after
+they are written, with nobody waiting. In the simulator's drill `BLACKOUT`, a query of about 150 s ended 18 to 29 s late in three seeds, 5 s of that being the outage; without
+the fsyncs, 141 s late. This was not timed on real machines. A checkpoint's checksums include the build, so an upgrade reads none.
+
+An index whose two holders were down was dropped at once, although its input was on the same two and nothing could be rebuilt. It is now kept until
+its sources are back, and rebuilt only if it does not come with them.
+
+**The stage's progress is still lost then**, in part for a scan and wholly for a recursion: the partition goes to a third node, which has no checkpoint.
+Keeping it would mean holding up every query for the former backup, which may never return. We chose not to wait for what can be recomputed.
+
 ## Changes to the starting design
 
 **Cuts are not atomic.** Copying a partition's changes at one instant would stall its worker and double its
@@ -135,7 +188,7 @@ have dropped it. 600 simulator seeds passed with that bug in; it was found by re
 **An index build is not checkpointed for its first 8 seconds.** A profile put saving it at about a quarter of
 its cost, and with narrowing, a loss costs only a rescan and the lost partitions' rows.
 
-**Nobody waits for an index's fsync.** It is on two hosts, and if both lose power its checksums fail and it is
+**Nobody waits for an index's fsync.** It is on two hosts, and if both lose power within 15 s its checksums fail and it is
 built again. Loads, sealed strata and answers are fsynced.
 
 **Sealed parts outlive an epoch.** At first, survivors sealed theirs again after a fault: the code meant to
