@@ -36,6 +36,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [storage](storage.md) | Keeping every part on two hosts |
 | [routing](routing.md) | Direct links or two hops |
 | [one port](one-port.md) | Peers, consensus and HTTP at one address, and TLS |
+| [overload](overload.md) | Where one core goes when the load is too much and nodes keep crashing |
 | [scale](scale.md) | What broke on many machines |
 
 | for users | |

@@ -78,7 +78,7 @@ because being wrong has no one price. In an idle cluster, or under an hour's que
 large one an epoch is dear, and some node is always stalling. So the design above is untouched, and a second one runs beside it when waiting costs more than being wrong (`RollCall`, `Vigil`):
 
 - **When.** At most 33 nodes, on three hosts or more, while the oldest unfinished query is under 24 s old.
-- **How.** The leader calls on every member each 20 ms. The limit is a sixteenth of that query's age, or four times the worst late answer
+- **How.** The leader calls on every member each 20 ms, or twelve times in a limit if that is rarer. The limit is a sixteenth of that query's age, or four times the worst late answer
   or stall of its own (halving every 10 s), and at least 250 ms, which outlasts one TCP retransmission.
 - **The leader too.** Each call names the limit, and the other coordinators hold the leader to it. Its successor inherits the limit and the silence, and
   evicts it in its first epoch and not in a second.
