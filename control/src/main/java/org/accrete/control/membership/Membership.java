@@ -188,7 +188,7 @@ public final class Membership {
    */
   private boolean canApplicantsWait() {
     long now = journal.millis();
-    if (now >= redoUntilMillis || !census.unavailable().isEmpty()) {
+    if (now >= redoUntilMillis || !seating.canSpareANode() || !census.unavailable().isEmpty()) {
       return false;
     }
     List<Progress> stages =

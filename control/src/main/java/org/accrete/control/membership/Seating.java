@@ -39,6 +39,8 @@ public final class Seating {
   /** On a cluster that is never idle, handovers wait no longer than this. */
   private static final long LONGEST_DELAY_MILLIS = 60_000;
 
+  private static final int FEW_NODES = 8;
+
   private final Speeds speeds = new Speeds();
   private final LeaderContext context;
   private final Journal journal;
@@ -144,6 +146,7 @@ public final class Seating {
   private void handOverIfDue() {
     long waitedMillis = journal.millis() - waitingSinceMillis;
     if (waitedMillis < LONGEST_DELAY_MILLIS
+        && canSpareANode()
         && state.all(Stage.class).stream().anyMatch(this::isRedoing)) {
       return;
     }
@@ -245,6 +248,11 @@ public final class Seating {
 
   private boolean isReady(Seats aim) {
     return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
+  }
+
+  /** Among few nodes, redoing without one of them costs more than the epoch that brings it back. */
+  boolean canSpareANode() {
+    return state.roster().live().size() > FEW_NODES;
   }
 
   /** A handover would rewind it again before it has made up for the last time. */

@@ -25,6 +25,8 @@ import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Reply;
 import org.accrete.control.message.Request;
 import org.accrete.control.state.Contents;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.Members;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Submission;
 import org.accrete.engine.port.Progress;
@@ -156,6 +158,7 @@ class QueryingTest {
 
   @Test
   void aHandoverWaitsForAStageToRecoverButNotForEver() {
+    addSpareNodes();
     submit(ADA, request(REACH));
     cluster.pass(20_000);
     show(Progress.Phase.RECOVERING, Strain.NONE, 0, List.of());
@@ -169,6 +172,7 @@ class QueryingTest {
 
   @Test
   void aReturningNodeWaitsALittleForAStageThatIsRedoing() {
+    addSpareNodes();
     submit(ADA, request(REACH));
     cluster.progress =
         Optional.of(
@@ -189,10 +193,10 @@ class QueryingTest {
     cluster.pass(3_000);
     cluster.start(LeaderFixture.NODES.get(3));
     cluster.pass(10_000);
-    assertEquals(3, cluster.state().roster().live().size());
+    assertEquals(11, cluster.state().roster().live().size());
     cluster.pass(10_000);
     cluster.start(LeaderFixture.NODES.get(3));
-    assertEquals(4, cluster.state().roster().live().size());
+    assertEquals(12, cluster.state().roster().live().size());
   }
 
   @Test
@@ -426,6 +430,14 @@ class QueryingTest {
         new Strain(allWork, rows, 0),
         allWork,
         List.of(new Hub("size", List.of(0), 42, rows, 0)));
+  }
+
+  /** They make the cluster one of twelve, and are drained so that they take no partition. */
+  private void addSpareNodes() {
+    for (Member spare : Members.of(12, 1, 1).subList(4, 12)) {
+      cluster.start(spare.identity());
+      cluster.ask(new Request.Drain(Caller.OPERATOR, spare.id(), true), Reply.Done.class);
+    }
   }
 
   private void loseIndexAndInput(long query) {
