@@ -94,6 +94,9 @@ greatest predecessor, since `min` and `max` stores give them. They are kept as a
 are not. The search stops after 48 hops, so a long tail goes to the forests. A mean degree of 6 sets it off,
 and so does skew in the sample, without which graphs with many leaves on a hub were missed.
 
+If what the giant leaves is at most a million links, they are united and then labelled by plain propagation through the forest,
+which is [two stages instead of five](scale.md#the-second-attempt).
+
 The links of the vertices that the search misses were at first found in an index of all links, and building
 that was most of a first run. They are few, so now each partition is told them and scans its links through a
 sieve. Only if they are many is the index built. With everything else the same, on 64M edges and a busy machine:

@@ -9,7 +9,7 @@ Three things grew with the cluster, and were changed before they could be seen t
 
 | | now |
 | --- | --- |
-| credit windows stopped shrinking at 64 nodes, so a worker could have 64 MB in flight at 1,000 | 16 MB at any size |
+| credit windows stopped shrinking at 64 nodes, so a worker could have 64 MB in flight at 1,000 | 16 MB at any size that has relays |
 | a replica that took 250 ms to answer had a node ask, and so dial, every other | replicas get 3.5 s, unless they deny having the part |
 | a large cluster loads all blocks at once, so each one's whole sample went into the log | only rows that enter the table's sample are logged |
 
@@ -77,5 +77,55 @@ has none until its first load begins, so all 1,908 went to one node. On four nod
 200 machines first kept 40 to 50% of the throughput that a machine has among 16. We blamed the slowest machine, which was
 half of it; the other half was packets. Four designs were tried against the two: [direct links, relays that pass bytes and relays that
 merge](routing.md), and [shares by speed](placement.md#slow-machines). Together they took shortest paths on 197 machines of one core from 20 s
-to under 6. But shares by speed help 16 machines as much, and so raise the bar. [What is left](../docs/scale.md#from-16-to-200-machines) is
-a second hop, and for components the fixed cost of small stages.
+to under 6. But shares by speed help 16 machines as much, and so raise the bar: that left 59% for shortest paths and 40% for components.
+
+### The second attempt
+
+49 machines of one core are the fewest that use relays, so we tried designs there, with 490 million edges. Most were switches that a
+query could set, in a build that was never committed, and they ran in turns on one cluster. Every answer was checked.
+
+| seconds, kept, with 12 partitions a node | shortest paths | components | |
+| --- | --- | --- | --- |
+| as it was | 3.7, 4.0, 4.5 | 3.5, 3.4, 3.4 | |
+| a busy worker does not flush for a wave | 4.3, 3.7, 3.6 | 5.4, 4.8, 3.2 | |
+| nodes with a small share do not relay (`a135fae`) | 3.7, 3.4, 4.2 | 3.6, 3.4, 3.4 | |
+| links rest an eighth as long for each byte | 3.8, 3.6, 4.0 | 3.5, 3.7, 3.3 | |
+| links may rest 2.5 times as long | 3.3, 3.3, 3.8 | 3.4, 3.6, 3.9 | gone in the second sitting |
+| waves are close at first, and then far apart | 3.6, 3.6, 3.6 | 3.2, 3.2, 3.2 | the same |
+| four times the credit for merged rows | 4.2, 4.2, 3.8 | 3.5, 3.7, 3.6 | |
+| an eighth of the sent-cache | 4.6, 4.0, 4.5 | 3.7, 3.8, 3.3 | 5.8 GB sent, for 4.3 |
+
+In a second sitting, with coordinators owning a token share, the unchanged engine took 3.2 to 3.9 s and 2.9 to 3.1. Sparing them from
+relaying, which we had thought would matter most then, gave 3.8 to 4.4 and 2.9 to 3.9. Longer rests or fewer waves on top of that were no
+better than the start. All the switches together, with four times the cache, sent 5% less and were no quicker. None was kept. No machine was
+busy or robbed of its core for more than 85% of a query, and the median one was idle for 30%: a stage spends that long filling, draining and sealing.
+
+Two changes were kept.
+
+- **More credit through relays** (`6a69186`). Credit for rows that pass as bytes comes back over four links, each of which may be resting.
+  With four times as much, the index of edges took 8.0 and 9.9 s instead of 11.9 and 10.9. With the rarer flushes as well it took 7.7 and 15.9;
+  files were being copied to the machines during that last run. 200 machines already had three quarters of this credit, so they gain little.
+- **Fewer stages** (`57b37d0`). What a giant leaves is a few hundred thousand links, and [forests](components.md#forests) took five stages over them.
+  Now they are united in one, and labels are propagated through the shallow forest in a second. Components went from ten stages to seven, and the four
+  that became one from 0.5 s to 0.2. We also tried to drop the stage that finds the giant's label, and the planner put an index build in its place.
+
+Two were tried on 199 machines.
+
+- **No horizon for the search** (`1efc7ab`, removed by `2f469d9`). About one search for the giant in ten takes twice its time, and makes 4 to 8% more joins.
+  We guessed that the waste had brought the [horizon](scheduling.md#a-horizon) down, so that each hop waited for a wave. But the search took 1.7 s without a horizon
+  and 1.8 with one, in a somewhat later build, and was slow in 2 runs of 20 against 1 of 12. **The slow runs are not explained.**
+- **Two partitions a node instead of six**, so that small stages write a third of the files and copy the missed vertices a third as often. Components
+  took 4.6, 4.7, 4.7 and 4.8 s against a median of 5.3, but also 6.3 and 8.6, and over 8 in both runs to warm up. Shortest paths was level, at 6.1 to 6.5. So few
+  partitions leave shares by speed nothing to move, and the default stayed.
+
+Keeping the giant with the indexes was only thought about. It is nearly the answer, and the stages left would be the very ones that scale worst.
+
+That leaves [60 to 77% and 48 to 55%](../docs/scale.md#from-16-to-200-machines); the higher figures owe something to a slower 16. The next thing to try is one copy of
+the missed vertices for each node rather than each partition, with no table in between. Their two stages cost 1.3 s more than on 16, and 60% is 0.5 to 1 s away.
+
+## Lineage's 213 seconds
+
+A first run on 175 machines at `0253dbd`, with a loss, had taken 213 s, and one an hour earlier 96. To see whether the engine had got worse, we ran a build
+from before that hour's changes (`947e416`) and a trial build from after them on the same 49 machines, one after the other, with 490 million rows. The
+first runs took 70.7 and 60.4 s, and the later ones 28 to 30 and 23 to 24. On 203 machines `e47bb14` then took 75 s, with the same joins and bytes as the slow run. So
+nothing is slower now. `0253dbd` itself was not run again; we put its time down to the machines, which were slow over the other programs too, and to the loss.
