@@ -50,4 +50,5 @@ started from. They are not in this repository, and figures from them are marked 
 | --- | --- |
 | [reference evaluator](reference-evaluator.md) | What answers are compared with, and random programs |
 | [simulator](simulator.md) | What it found, and what it took to make it find things |
+| [drills](drills.md) | Aiming it at single cases and at promise 4, and what that showed |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |

@@ -69,8 +69,8 @@ an empty `mean` can drop a row before its group is computed. Such rules are alwa
 ## Aggregates that the recursion must tell their groups
 `r(x + 1) :- r(x), count : { a(y), y < x } < 5` has no set of groups until `r` is known. The stratum
 is evaluated again until it asks for no new group. That is quadratic in the number of rounds, and
-was preferred to a new kind of step in the engine for so rare a shape. Each round starts from the rows of the last, so at
-least its hops are not quadratic too: [a simulated seed](simulator.md#a-seed-that-missed-its-deadline) ran out of time on those.
+was preferred to a new kind of step in the engine for so rare a shape. Where the stratum is one relation, each round starts from the rows of the last, so at
+least its hops are not quadratic too: [a simulated seed](drills.md#seeds-that-miss-their-deadline) ran out of time on those.
 
 ## Others
 - Non-linear transitive closure joined 31 million tuples where a direct traversal joins 8.6 million.

@@ -69,8 +69,8 @@ Seeds that catch each flaw, out of 300 of the kind that the test searches, at co
 | an old epoch's messages counted | 25 | | parts are not synced | 11 |
 
 The three flaws of draining are now mostly caught by the engine's check; before it, they gave wrong
-answers in 17 of 100, 103 of 800 and 2 of 100 seeds. Four flaws are caught only a few times in a thousand, so
-a real mistake of that kind could pass the 2,000 seeds of one test run.
+answers in 17 of 100, 103 of 800 and 2 of 100 seeds. Four flaws were caught only a few times in a thousand, so
+a real mistake of that kind could have passed the 2,000 seeds of one test run. [Drills](drills.md) now aim at them.
 
 At commit 6711bd3 the first catching seeds, down the left column and then the right, were 1, 2, 2, 1, 8, 3, 11
 and 1436, 546, 440, 1730, 1540, 21, 9.
