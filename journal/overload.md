@@ -21,7 +21,7 @@ waits for the slowest.** That was nearly always the leader, or a process that ha
 | **Waves** took the rest: 1,500 messages a second from the leader | Counts of frames by kind | 5 children instead of 16 give the same depth (`Tree`), and stages take turns when waves are slow (`Pacer`): about 200 a second. The roll is called less often as its limit grows |
 | **Small packets.** A node sends each row as it has it, and its peers pay whether or not they have time | 15,000 TCP segments a second, the tunnel's included, which with the kernel took 40% of a core | While several stages run on more than 8 nodes, facts keep to 1,000 writes a second for each core (`PacketBudget`) |
 | **The planner** was cold after each election, and gave way to every other thread | Queries with stages of one second waited 7 to 20 s between them. A first plan takes 500 ms of processor, and a later one 20 to 70 | It gives way to nothing, and a follower plans an exercise when it joins (`Planning`). The gaps fell to about a second or less |
-| **One crash was three epochs**: the loss, the return and the handover. The last two waited for a cold process, and fell into the redo of the first | Each stopped every stage for 1 to 5 s, and one query was "recovering" for 54 s while it advanced steadily | A returning worker waits up to 20 s, and handovers up to 60, while a stage is redoing. Nodes that own nothing do not answer waves. Among more than 8 nodes, a handover that gains less than 1.4 times is not hurried |
+| **One crash was three epochs**: the loss, the return and the handover. The last two waited for a cold process, and fell into the redo of the first | Each stopped every stage for 1 to 5 s, and one query was "recovering" for 54 s while it advanced steadily | Nodes that own nothing do not answer waves. Among more than 8 nodes, a returning worker waits up to 20 s, and handovers up to 60, while a stage is redoing; and a handover that gains less than 1.4 times is not hurried |
 | **A worker was shared by rows**, so a stage with cheap rows had little time on the node that it was waiting for | One node's pending facts stood still for 20 s. We inferred the reason, and did not isolate it | It is shared by time, and a stage that is redoing gets four shares (`Worker`). Among more than 8 nodes heavy stages no longer rest for lookups |
 | **Compiling** took 30 to 50% of a restarted process's first 40 seconds | Profiles | With one worker, code must be ten times as hot to be optimised. On four local nodes that saved 3 s of 9, with fewer queries done |
 
@@ -59,6 +59,9 @@ tenth or more of each core.
 query seen recovering through six faults in a minute. Among them the leader was killed while another coordinator was still starting, so
 there was no quorum for 17 s. Starting until voting takes 11 s or more with the busy loop.
 
+The main job on four nodes is no slower. Run at the same time as the old build on a busy machine, with 30 million rows, it took 1.28, 1.09
+and 1.02 s against 1.23, 1.13 and 1.00. Runs in turns (0.60, 1.00 and 1.05 against 0.42, 0.50 and 1.09) were spoilt by the machine's changing load.
+
 Single runs this short cannot rank the smaller changes, and we did not take them out one by one.
 
 ## What failed, and what is left
@@ -71,4 +74,6 @@ Single runs this short cannot rank the smaller changes, and we did not take them
   no loss to a crash, but it is the next thing to mend.
 - **The budget slows deep recursions in a crowd.** A stage of 900 hops took 5 to 11 s at best with 2,000 writes a second, and 10 to 22 with 1,000.
   That is why a stage that runs alone has no budget.
+- **The waits at first applied to every cluster.** On five nodes they [made a run of crashes worse](drills.md).
+- **Token shares at first began at 16 nodes.** There they cost a lone query about 18%, and so they now begin at 20. They still cost it the three workers.
 - **Token coordinators at first backed partitions, and so inherited them**, which cost a second epoch after a loss. `MembershipTest` caught it.
