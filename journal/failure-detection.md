@@ -151,6 +151,7 @@ been heard of the host since.
 | there, pauses over 0.5 s; the longest | 177 and 109; 3.3 s | 107; 2.7 s |
 
 Patience, which grows with the delays that are seen, does the rest. The last column was measured before the change to clearing.
+It was not enough: at 1,000 nodes another starved host [was evicted for another reason](scale.md#1000-nodes-again).
 
 ## The leader's links
 
@@ -166,7 +167,7 @@ Three things made every node and the leader dial each other. `ControlLinksTest` 
 - **Hellos.** A new node knows only the coordinators, so it must dial them, and it did so ten times a second. Workers now take random turns, about 80 a second in all, and
   are admitted in eight groups. The price is that 1,000 nodes need 12 s to form, and one that returns waits 6 s on average.
 - **Probes.** The leader takes up suspicions about 32 nodes in each quarter of the limit, and 64 host-mates and children (`Allowance`). The rest are repeated anyway. A loss of
-  hundreds of nodes at once now takes several epochs. Probing through members was considered and not built: it only divides the links by the fan-out, and the leader would be taking another's word.
+  hundreds of nodes at once now takes several epochs: nine, in simulation, for half of 1,000. Probing through members was considered and not built: it only divides the links by the fan-out, and the leader would be taking another's word.
 - **Orphans.** The tree was ordered by address, so nearly all relays were on two hosts, and losing one left 800 nodes to turn to the leader. Relays are now on different hosts, and a node
   whose parent is silent goes by way of its parent's sibling.
 

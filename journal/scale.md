@@ -67,6 +67,24 @@ do not know which of them are needed:
 
 The longer limits are paid for: a lost host takes 6 s to notice instead of 1.5.
 
+## 1,000 nodes again
+
+A second cluster, at `0253dbd`, had 2,500 files open on its leader, who used 2.1 cores while it formed, and twelve times evicted a node of a starved host, so that an index build took 183 s.
+We [paced the joins and probes](failure-detection.md#the-leaders-links), and [mended two faults in counting silence](failure-detection.md#a-starved-host). The third cluster, at `185c6d2`,
+had 824 files and 0.6 cores. But it too had a starved host, which failed in a way that our cheap trial had not.
+
+That trial starved the nodes of processors, while the host's network ran freely. Here no JVM paused for even 0.4 s, and a program that watched the host kept its one-second beat. Yet 24 of
+the 25 nodes were evicted in one epoch. The one that stayed was, by the tree's order, a relay: the only one that the leader already had a link to. So most likely the host's tunnel was losing packets, and
+the leader could not open 24 new connections in the 4.5 s that it allowed. Links to that host went on breaking for two minutes, which fits. We did not record the packets.
+
+What we would try next, none of it built:
+
+- A node that is probed only for being on an accused node's host should not be evicted once another node of that host has answered. Its own parent is watching it, over a link that exists.
+- Paced hellos brought the host back in about ten groups, each an epoch. Nodes of one host should be admitted together.
+- Seven links broke between that host's own nodes as they returned, each for one more epoch. We suspect the hanging up on peers that had departed meanwhile.
+
+A destroyed host took three epochs in two cases of three, where the simulator needs one. Those were within 2.3 s of each other.
+
 ## A new cluster's first load
 
 Making the graph took 204 s once, and 42 s before. The client spread its tasks by the number of partitions, and a cluster
