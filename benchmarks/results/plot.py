@@ -7,7 +7,7 @@ from statistics import median
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
-BASELINE, LATEST = "9022ad1", "0253dbd"
+BASELINE, WITH_PEERS, LATEST = "9022ad1", "0253dbd", "185c6d20"
 MAIN_JOB = ["lineage", "components", "shortest-paths"]
 RUNS = list(csv.DictReader((HERE / "runs.csv").read_text().splitlines()))
 
@@ -37,7 +37,7 @@ def draw(name, title, machine, rows, workloads, bars):
 draw(
     "main-job.png",
     "The main job: 64 million rows on 4 nodes of 4 threads",
-    "EPYC",
+    "later EPYC",
     "64M",
     MAIN_JOB,
     [
@@ -48,14 +48,14 @@ draw(
 )
 draw(
     "peers.png",
-    f"Beside the peers: 268 million rows on 16 cores, at {LATEST}",
+    f"Beside the peers: 268 million rows on 16 cores, at {WITH_PEERS}",
     "Xeon",
     "268M",
     MAIN_JOB + ["halo-components"],
     [
-        ("Accrete, first run", "lightsteelblue", LATEST, "accrete", "first"),
-        ("Accrete, indexes kept", "steelblue", LATEST, "accrete", "kept"),
-        ("one thread", "silver", LATEST, "one-thread", "kept"),
-        ("DuckDB", "silver", LATEST, "duckdb", "kept"),
+        ("Accrete, first run", "lightsteelblue", WITH_PEERS, "accrete", "first"),
+        ("Accrete, indexes kept", "steelblue", WITH_PEERS, "accrete", "kept"),
+        ("one thread", "silver", WITH_PEERS, "one-thread", "kept"),
+        ("DuckDB", "silver", WITH_PEERS, "duckdb", "kept"),
     ],
 )
