@@ -63,6 +63,15 @@ public final class Assignment {
             && Arrays.stream(owners).noneMatch(owner -> owner == ELSEWHERE);
   }
 
+  /**
+   * A node that leaves the members forgets its stages, and begins them with new symbols when it is
+   * back. A busy worker may see only that second assignment, and must not mix its own symbols with
+   * those.
+   */
+  boolean isContinuedBy(@Nullable Assignment next) {
+    return next != null && next.symbols == symbols;
+  }
+
   public long epoch() {
     return orders.epoch();
   }

@@ -156,12 +156,13 @@ public final class Worker implements Agent {
       return;
     }
     applied = assignments;
-    byStage.forEach((stage, turn) -> {
-      if (!assignments.containsKey(stage)) {
+    for (Turn turn : turns) {
+      Assignment before = turn.share.assignment();
+      if (!before.isContinuedBy(assignments.get(before.order.id()))) {
         turn.share.close();
+        byStage.remove(before.order.id());
       }
-    });
-    byStage.keySet().retainAll(assignments.keySet());
+    }
     assignments.forEach((stage, assignment) ->
         byStage
             .computeIfAbsent(

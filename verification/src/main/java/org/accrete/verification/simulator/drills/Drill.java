@@ -19,6 +19,7 @@ public enum Drill {
   STAGE_GIVEN_UP(Equipment.slow(6), Crashes::ofBothHolders),
 
   POWER_RETURNS(Equipment.of(6), Returns::afterAPowerCut),
+  BRIEF_EVICTION(Equipment.slow(5), Returns::beforeItsWorkerNotices),
   SHARE_RETURNS(Equipment.of(8), Returns::besideASlowNode),
 
   RISING_COUNT(Equipment.of(3), Waste::joinsBehindACount),

@@ -3,6 +3,7 @@ package org.accrete.verification.simulator.drills;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
+import java.util.Map;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.Service;
@@ -23,6 +24,24 @@ final class Returns {
     rig.pass(10 * SECOND);
     rig.settle();
     rig.limit("recoveries of a later query", rig.finish(rig.submit(job)).recoveries().size(), 0);
+  }
+
+  /** It is evicted and admitted again during one step of its worker, which holds symbols. */
+  static void beforeItsWorkerNotices(Rig rig) {
+    String text =
+        Jobs.EDGES
+            + """
+            .decl named(vertex: symbol, min length: number) .output named
+            named("0", 0).
+            named(to_string(y), d + w + k) :- named(x, d), edge(to_number(x), y, w), k = range(0, TRIES).
+            """;
+    long query =
+        rig.submit(Jobs.laborious(text, Map.of("edge", Jobs.tree(rig.dice(), 400, 400)), 60));
+    for (int pauses = 0; pauses < 3; pauses++) {
+      rig.pass(8 * SECOND);
+      rig.strike(Mishap.PAUSE, rig.dice().pick(rig.workers()), 4 * SECOND);
+    }
+    rig.finish(query);
   }
 
   /** Its share must not wait for another's, which is never copied, nor for the faults to end. */

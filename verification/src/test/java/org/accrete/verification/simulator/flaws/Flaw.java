@@ -150,6 +150,8 @@ enum Flaw {
   A_NEW_EPOCH_FORGIVES_ARREARS(
       engine("worker/Arrears", "if (facts > 0) {", "settle(); if (facts > 0) {")),
 
+  A_WORKER_OVERLOOKS_AN_EVICTION(engine("worker/Assignment", "&& next.symbols == symbols", "")),
+
   NOBODY_HANGS_UP(control("Dispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
 
   PIECES_ARE_REPEATED_BLINDLY(
@@ -199,6 +201,7 @@ enum Flaw {
       case TESTED_COUNT_JOINS_AT_EVERY_RISE -> Drill.RISING_COUNT.seeded(n);
       case STAGE_GIVEN_UP_IS_NOT_REPORTED -> Drill.STAGE_GIVEN_UP.seeded(n);
       case A_NEW_EPOCH_FORGIVES_ARREARS -> Drill.EPOCH_WHILE_REDOING.seeded(n);
+      case A_WORKER_OVERLOOKS_AN_EVICTION -> Drill.BRIEF_EVICTION.seeded(n);
       case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
       case PIECES_ARE_REPEATED_BLINDLY -> Drill.SLOW_FOLLOWER.seeded(n);
       case EACH_REPEAT_TAKES_A_SNAPSHOT -> Drill.SNAPSHOT_ASKED_AT_ONCE.seeded(n);
