@@ -10,6 +10,8 @@ import java.util.stream.LongStream;
 import org.accrete.verification.simulator.Campaign;
 import org.accrete.verification.simulator.Scenario;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
@@ -22,6 +24,7 @@ final class PlantedFlawsTest {
 
   @ParameterizedTest
   @EnumSource
+  @Execution(ExecutionMode.CONCURRENT)
   void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException {
     Campaign.silenceNodes();
     int widest = 2 * Runtime.getRuntime().availableProcessors();
