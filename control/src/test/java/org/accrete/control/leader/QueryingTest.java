@@ -3,7 +3,6 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -16,50 +15,22 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.base.query.QueryState;
 import org.accrete.base.rows.Heading;
-import org.accrete.control.api.Answer;
-import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.control.api.QueryStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.Reply;
 import org.accrete.control.message.Request;
 import org.accrete.control.state.Contents;
-import org.accrete.control.state.Member;
-import org.accrete.control.state.Members;
 import org.accrete.control.state.Stage;
 import org.accrete.control.state.Submission;
 import org.accrete.engine.port.Progress;
 import org.accrete.engine.port.Strain;
 import org.accrete.language.plan.Hub;
-import org.accrete.language.plan.Seal;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-class QueryingTest {
-  private static final String REACH =
-      """
-      .decl edge(x: number, y: number)
-      .input edge
-      .decl reach(x: number)
-      .output reach
-      reach(1).
-      reach(y) :- reach(x), edge(x, y).
-      """;
-
-  private static final String COUNTING =
-      REACH
-          + """
-          .decl size(x: number, count y: number)
-          size(x, y) :- reach(x), edge(x, y).
-          reach(-1) :- size(_, n), n > 5.
-          """;
-
-  private final LeaderFixture cluster = new LeaderFixture();
-  private final long edges = cluster.load("sky", 10_000_000);
-  private int requests;
-
+class QueryingTest extends QueryScenario {
   @Test
   void aRepeatedSubmissionIsOneQueryEvenUnderANewLeaderWithAWrongClock() {
     QueryRequest request = request(REACH);
@@ -141,62 +112,6 @@ class QueryingTest {
     cluster.pass(100);
     assertEquals(stage, stage(query).id());
     assertEquals(QueryState.COMPLETE, finish(query).state());
-  }
-
-  @Test
-  void aHandoverWaitsForALongStageToBeSealed() {
-    long query = submit(ADA, request(REACH));
-    cluster.pass(20_000);
-    show(Progress.Phase.SEALING, Strain.NONE, 0, List.of());
-    cluster.kill(3);
-    cluster.start(LeaderFixture.NODES.get(3));
-    cluster.pass(90_000);
-    assertEquals(3, cluster.owners());
-    seal(stage(query));
-    assertEquals(4, cluster.owners());
-  }
-
-  @Test
-  void aHandoverWaitsForAStageToRecoverButNotForEver() {
-    addSpareNodes();
-    submit(ADA, request(REACH));
-    cluster.pass(20_000);
-    show(Progress.Phase.RECOVERING, Strain.NONE, 0, List.of());
-    cluster.kill(3);
-    cluster.start(LeaderFixture.NODES.get(3));
-    cluster.pass(40_000);
-    assertEquals(3, cluster.owners());
-    cluster.pass(30_000);
-    assertEquals(4, cluster.owners());
-  }
-
-  @Test
-  void aReturningNodeWaitsALittleForAStageThatIsRedoing() {
-    addSpareNodes();
-    submit(ADA, request(REACH));
-    cluster.progress =
-        Optional.of(
-            new Progress(
-                0,
-                Progress.Phase.RUNNING,
-                -1,
-                0,
-                0,
-                0,
-                0,
-                List.of(),
-                List.of(),
-                List.of(),
-                Strain.NONE,
-                List.of()));
-    cluster.kill(3);
-    cluster.pass(3_000);
-    cluster.start(LeaderFixture.NODES.get(3));
-    cluster.pass(10_000);
-    assertEquals(11, cluster.state().roster().live().size());
-    cluster.pass(10_000);
-    cluster.start(LeaderFixture.NODES.get(3));
-    assertEquals(12, cluster.state().roster().live().size());
   }
 
   @Test
@@ -317,113 +232,6 @@ class QueryingTest {
     assertEquals(first.id(), stage(query).id());
   }
 
-  @Test
-  void eachSnapshotBuildsOnTheLastAndALostOneIsNotReplacedByLess() {
-    long query = submit(ADA, request(REACH));
-    outputStage(query);
-    Answer first = snapshot(query, List.of());
-    long shown = shownTable(first);
-    cluster.replaceLeader();
-    Answer second = snapshot(query, List.of(shown));
-    assertFalse(second.complete());
-    assertTrue(second.sequence() > first.sequence());
-    cluster.unavailable.add(shownTable(second));
-    cluster.pass(50);
-    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(new Request.TakeSnapshot(query)).kind());
-    finish(query);
-    Answer last = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
-    assertTrue(last.complete() && last.sequence() > second.sequence());
-  }
-
-  @Test
-  void aSealedPreviewIsShownUnlessASnapshotOfItWas() {
-    String components =
-        """
-        .decl edge(x: number, y: number) .input edge
-        .decl cc(x: number, min label: number) .output cc
-        cc(x, x), cc(y, y) :- edge(x, y).
-        cc(y, c) :- cc(x, c), (edge(x, y) ; edge(y, x)).
-        """;
-    for (boolean shownEarly : List.of(false, true)) {
-      long query = submit(ADA, request(components));
-      Stage uniting = outputStage(query);
-      long expected = shownEarly ? shownTable(snapshot(query, List.of())) : uniting.id();
-      seal(uniting);
-      Answer later = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
-      assertFalse(later.complete());
-      assertEquals(expected, shownTable(later));
-      assertEquals(QueryState.COMPLETE, finish(query).state());
-    }
-  }
-
-  private static long shownTable(Answer answer) {
-    return answer.relations().getFirst().parts().getFirst().table();
-  }
-
-  @Test
-  void aSnapshotOutlastsTheAbsenceOfItsHoldersAndGoesAfterTwoMinutes() {
-    long query = submit(ADA, request(REACH));
-    outputStage(query);
-    Answer taken = snapshot(query, List.of());
-    long table = shownTable(taken);
-    Request find = new Request.FindSnapshot(query, taken.sequence());
-
-    cluster.unavailable.add(table);
-    cluster.pass(60_000);
-    assertEquals(taken, cluster.ask(find, Reply.Outputs.class).answer());
-
-    cluster.unavailable.clear();
-    cluster.pass(50);
-    snapshot(query, List.of(table));
-    cluster.pass(55_000);
-    assertEquals(taken, cluster.ask(find, Reply.Outputs.class).answer());
-
-    cluster.pass(20_000);
-    assertEquals(Refusal.Kind.NOT_FOUND, cluster.refusal(find).kind());
-    assertFalse(cluster.state().hasTable(table));
-  }
-
-  @Test
-  void requestsThatWaitTogetherShareOneSnapshot() {
-    long query = submit(ADA, request(REACH));
-    outputStage(query);
-    var repeats =
-        IntStream.range(0, 20)
-            .mapToObj(_ -> cluster.send(new Request.TakeSnapshot(query)))
-            .toList();
-    Reply last = new Reply.Outputs(snapshot(query, List.of()));
-
-    repeats.forEach(reply -> assertEquals(Optional.of(last), reply.get()));
-  }
-
-  @Test
-  void onlyNewRowsPushASnapshotOut() {
-    long query = submit(ADA, request(REACH));
-    Request take = new Request.TakeSnapshot(query);
-    Request findFirst = new Request.FindSnapshot(query, 1);
-    IntStream.range(0, 40).forEach(_ -> cluster.ask(take, Reply.Outputs.class));
-    outputStage(query);
-    List<Long> previous = List.of();
-    for (int taken = 0; taken < 16; taken++) {
-      cluster.ask(findFirst, Reply.Outputs.class);
-      previous =
-          List.of(snapshot(query, previous).relations().getFirst().parts().getFirst().table());
-    }
-
-    assertEquals(Refusal.Kind.NOT_FOUND, cluster.refusal(findFirst).kind());
-  }
-
-  private Answer snapshot(long query, List<Long> previous) {
-    var reply = cluster.send(new Request.TakeSnapshot(query));
-    Stage stage = stage(query);
-    Stage.Exposure order = stage.snapshot().orElseThrow();
-    assertEquals(previous, List.copyOf(order.previous().values()));
-    var stores = cluster.written(stage, order.firstTable(), 5, QueryingTest::isOutput);
-    long epoch = cluster.state().epoch().number();
-    cluster.decide(engine -> engine.snapshotTaken(stage.id(), epoch, order.firstTable(), stores));
-    return ((Reply.Outputs) reply.get().orElseThrow()).answer();
-  }
-
   private void showHub(long rows, long allWork) {
     show(
         Progress.Phase.RUNNING,
@@ -432,80 +240,12 @@ class QueryingTest {
         List.of(new Hub("size", List.of(0), 42, rows, 0)));
   }
 
-  /** They make the cluster one of twelve, and are drained so that they take no partition. */
-  private void addSpareNodes() {
-    for (Member spare : Members.of(12, 1, 1).subList(4, 12)) {
-      cluster.start(spare.identity());
-      cluster.ask(new Request.Drain(Caller.OPERATOR, spare.id(), true), Reply.Done.class);
-    }
-  }
-
   private void loseIndexAndInput(long query) {
     cluster.unavailable.addAll(outputStage(query).inputs());
     cluster.unavailable.add(edges);
     cluster.pass(100);
     assertEquals(QueryState.STALLED, cluster.status(query).state());
     assertTrue(cluster.status(query).reason().contains("edge in data set sky"));
-  }
-
-  private void show(Progress.Phase phase, Strain strain, long effort, List<Hub> hubs) {
-    cluster.progress =
-        Optional.of(
-            new Progress(
-                0,
-                phase,
-                phase == Progress.Phase.RECOVERING ? -1 : 0,
-                0,
-                effort,
-                0,
-                0,
-                List.of(),
-                List.of(),
-                List.of(),
-                strain,
-                hubs));
-    cluster.pass(50);
-  }
-
-  private Stage outputStage(long query) {
-    while (stage(query).plan().stores().stream()
-        .noneMatch(s -> s.seal().filter(QueryingTest::isOutput).isPresent())) {
-      seal(stage(query));
-    }
-    return stage(query);
-  }
-
-  private QueryStatus finish(long query) {
-    while (cluster.state().find(Stage.class, query).isPresent()) {
-      seal(stage(query));
-    }
-    return cluster.status(query);
-  }
-
-  private void seal(Stage stage) {
-    var stores = cluster.written(stage, stage.id(), 10_000_000, _ -> true);
-    long epoch = cluster.state().epoch().number();
-    cluster.decide(engine -> engine.sealed(stage.id(), epoch, stores, Set.of()));
-  }
-
-  private static boolean isOutput(Seal seal) {
-    return seal.role() instanceof Seal.Shown;
-  }
-
-  private Stage stage(long query) {
-    return cluster.state().get(Stage.class, query);
-  }
-
-  private QueryRequest request(String program) {
-    return QueryRequest.of("request" + requests++, program, "sky");
-  }
-
-  private long submit(Caller caller, QueryRequest request) {
-    return cluster
-        .ask(new Request.Submit(caller, request), Reply.Queries.class)
-        .statuses()
-        .getFirst()
-        .id();
   }
 
   private String refusal(QueryRequest request) {
