@@ -138,7 +138,7 @@ final class Dispatcher {
       if (!holdings.whole().contains(held.partition())) {
         partial.add(held.partition());
       }
-      if (held.followers().indexOf(self.id()) > 0 && !engine.holdsCheckpoints(held.partition())) {
+      if (held.followers().contains(self.id()) && !engine.holdsCheckpoints(held.partition())) {
         uncheckpointed.add(held.partition());
       }
     }

@@ -166,10 +166,27 @@ public final class Seating {
     boolean ownersChange =
         ready.stream().anyMatch(seats -> !seats.owner().equals(now.get(seats.partition()).owner()));
     journal.announce(ready.size() + " partitions moved, to even out the load");
-    Set<Seats> moved = Set.copyOf(ready);
+    List<Seats> next = ready.stream().map(aim -> towards(aim, now.get(aim.partition()))).toList();
+    Set<Seats> moved = Set.copyOf(next);
     moving = moving.stream().filter(seats -> !moved.contains(seats)).toList();
     waitingSinceMillis = journal.millis();
-    seat(moving.isEmpty() ? target : ready, ownersChange);
+    seat(moving.isEmpty() ? target : next, ownersChange);
+  }
+
+  /**
+   * An owner has no recent checkpoint of its own partition, so it cannot go straight to being the
+   * backup of a long stage. A follower that has one stays the backup until the old owner has too.
+   */
+  private Seats towards(Seats aim, Seats now) {
+    if (!aim.followers().contains(now.owner()) || !hasLongStage()) {
+      return aim;
+    }
+    List<NodeId> holders = aim.holders();
+    now.followers().stream()
+        .filter(node -> !holders.contains(node) && census.couldTakeOver(node, aim.partition()))
+        .findFirst()
+        .ifPresent(backup -> holders.add(1, backup));
+    return Seats.of(aim.partition(), holders, aim.formers());
   }
 
   /**
@@ -246,8 +263,13 @@ public final class Seating {
     seat(widened, false);
   }
 
+  /** An owner and its only follower cannot change places in a long stage: see {@link #towards}. */
   private boolean isReady(Seats aim) {
-    return aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
+    Seats now = state.roster().placement().get(aim.partition());
+    boolean backupIsStale =
+        towards(aim, now).followers().indexOf(now.owner()) == 0 && hasLongStage();
+    return !backupIsStale
+        && aim.holders().stream().allMatch(node -> census.couldTakeOver(node, aim.partition()));
   }
 
   /** Among few nodes, redoing without one of them costs more than the epoch that brings it back. */
@@ -270,6 +292,10 @@ public final class Seating {
             .isPresent();
   }
 
+  private boolean hasLongStage() {
+    return state.all(Stage.class).stream().anyMatch(this::isLong);
+  }
+
   private boolean isLong(Stage stage) {
     return journal.millis() - stage.startedAtMillis() >= LONG_STAGE_MILLIS;
   }
@@ -278,9 +304,7 @@ public final class Seating {
     long now = journal.millis();
     return state.count(Stage.class) == 0
         || now - aimedAtMillis >= LONGEST_DELAY_MILLIS
-        || (gainful
-            && (now - aimedAtMillis >= LONG_STAGE_MILLIS
-                || state.all(Stage.class).stream().anyMatch(this::isLong)));
+        || (gainful && (now - aimedAtMillis >= LONG_STAGE_MILLIS || hasLongStage()));
   }
 
   private boolean holdsNothing() {

@@ -12,7 +12,7 @@ import org.accrete.base.world.NodeId;
  * @param partial partitions placed on it of which it lacks some part
  * @param lacking the tables that those parts belong to
  * @param unavailable those of the tables of which no live node has that part
- * @param uncheckpointed moving partitions whose running stages it could not yet take over
+ * @param uncheckpointed partitions that it follows, whose running stages it could not yet take over
  * @param diskFault why its disk refused something, until it has room for the node's share
  */
 public record FileReport(

@@ -42,6 +42,30 @@ final class Crashes {
     rig.limit("seconds more that the analyst waited", waited - undisturbed, MINUTE);
   }
 
+  /** The node that stood in for it has only a checkpoint from before it did. */
+  static void justAfterAHandover(Rig rig) {
+    long query = rig.submit(Jobs.paths(Jobs.tree(rig.dice(), 800, 60), 300));
+    NodeId victim = rig.dice().pick(rig.workers());
+    rig.pass(10 * SECOND);
+    rig.strike(Mishap.KILL, victim, 120 * SECOND);
+    rig.pass(119 * SECOND);
+    for (int look = 0; look < 600 && !Returns.ownsAnything(rig, victim); look++) {
+      rig.pass(SECOND / 10);
+    }
+    rig.limit("nodes that did not get their share back", Returns.ownsAnything(rig, victim) ? 0 : 1, 0);
+    rig.pass(SECOND / 5);
+    rig.strike(Mishap.KILL, victim, 3 * SECOND);
+    rig.limit("seconds lost to one crash", mostLost(rig.finish(query)), MINUTE);
+  }
+
+  /** The new process becomes its old partitions' backup, and has no checkpoint of them yet. */
+  static void overBeforeTheEviction(Rig rig) {
+    long query = rig.submit(Jobs.paths(Jobs.tree(rig.dice(), 800, 60), 300));
+    rig.pass(150 * SECOND);
+    rig.strike(Mishap.KILL, rig.dice().pick(rig.workers()), SECOND / 1000);
+    rig.finish(query);
+  }
+
   /** One vertex's edges take longer than the time from one crash to the next. */
   static void throughoutALongFiring(Rig rig) {
     crashThroughout(rig, Jobs.paths(Jobs.star(200), 100), rig.workers(), Mishap.KILL);

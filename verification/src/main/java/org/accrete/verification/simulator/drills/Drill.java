@@ -14,6 +14,8 @@ public enum Drill {
   ONE_CRASH(Equipment.slow(5), Crashes::lateInALongStage),
   ONE_CRASH_SHORT_OF_MEMORY(Equipment.slow(5).shortOfMemory(), Crashes::lateInALongStage),
   BLACKOUT(Equipment.slow(5), Crashes::ofEveryMachine),
+  CRASH_AFTER_HANDOVER(Equipment.slow(5), Crashes::justAfterAHandover),
+  INSTANT_RESTART(Equipment.slow(5), Crashes::overBeforeTheEviction),
   RUN_OF_CRASHES(Equipment.slow(5), Crashes::throughoutAQuery),
   LONG_FIRING(Equipment.slow(5), Crashes::throughoutALongFiring),
   STAGE_GIVEN_UP(Equipment.slow(6), Crashes::ofBothHolders),

@@ -62,7 +62,7 @@ final class Returns {
     }
   }
 
-  private static boolean ownsAnything(Rig rig, NodeId node) {
+  static boolean ownsAnything(Rig rig, NodeId node) {
     return rig.ask(Service::cluster).nodes().stream()
         .anyMatch(each -> each.id().equals(node) && !each.owned().isEmpty());
   }

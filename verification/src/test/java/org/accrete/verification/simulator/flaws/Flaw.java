@@ -162,6 +162,8 @@ enum Flaw {
 
   EACH_REPEAT_TAKES_A_SNAPSHOT(control("query/Snapshots", "shown.sequence() > served", "false")),
 
+  OLD_OWNER_IS_BACKUP_AT_ONCE(control("membership/Seating", "towards(aim, now.get(aim.partition()))", "aim")),
+
   HANDOVERS_WAIT_FOR_EACH_OTHER(control("membership/Seating", "handOver(ready);", "")),
 
   WALL_CLOCK_EXPIRES_SNAPSHOTS(control("query/Snapshots", "journal.guessedMillis()", "0")),
@@ -205,6 +207,7 @@ enum Flaw {
       case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
       case PIECES_ARE_REPEATED_BLINDLY -> Drill.SLOW_FOLLOWER.seeded(n);
       case EACH_REPEAT_TAKES_A_SNAPSHOT -> Drill.SNAPSHOT_ASKED_AT_ONCE.seeded(n);
+      case OLD_OWNER_IS_BACKUP_AT_ONCE -> Drill.CRASH_AFTER_HANDOVER.seeded(n);
       case HANDOVERS_WAIT_FOR_EACH_OTHER -> Drill.SHARE_RETURNS.seeded(n);
       case WALL_CLOCK_EXPIRES_SNAPSHOTS -> Drill.SNAPSHOT_AND_WRONG_CLOCKS.seeded(n);
       case NOTHING_NEW_PUSHES_SNAPSHOTS_OUT -> Drill.SNAPSHOT_OF_NOTHING_NEW.seeded(n);
