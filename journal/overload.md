@@ -77,3 +77,17 @@ Single runs this short cannot rank the smaller changes, and we did not take them
 - **The waits at first applied to every cluster.** On five nodes they [made a run of crashes worse](drills.md).
 - **Token shares at first began at 16 nodes.** There they cost a lone query about 18%, and so they now begin at 20. They still cost it the three workers.
 - **Token coordinators at first backed partitions, and so inherited them**, which cost a second epoch after a loss. `MembershipTest` caught it.
+
+## Handovers without a checkpoint
+
+The simulator then showed that a lone crash could cost a whole stage, on any machine. Neither case was new.
+
+- **Just after a handover**, the backup was the old owner, whose only checkpoint dated from before it took over. A node that had been away for
+  two minutes, and crashed again as it got its share back, cost 137 to 149 s. Now the follower that has a recent checkpoint stays the backup until
+  the old owner has one too, and the same four seeds cost 2 to 9 s (drill `CRASH_AFTER_HANDOVER`).
+- **A node that restarted before it was evicted** became its own partitions' backup. Backups were taken to have checkpoints without being asked, so it
+  was handed them straight back with none. Every follower is now asked (`INSTANT_RESTART`).
+
+Where an owner and its only follower would change places, no third node has a checkpoint. That handover now waits until no stage is more than ten
+seconds old, so such a node can stay idle for as long as a long stage lasts. Enrolling a third node for the purpose was not built.
+These were measured only in the simulator.
