@@ -65,20 +65,30 @@ Handovers and admissions were made to wait while a stage is redoing, which had h
 | 24, four times the edges | both | 2 of 30 | 154 |
 | 24 | neither | 4 of 30 | 166 |
 
-So they now apply above 8 nodes. Sizes between 5 and 24 were not tried. **At 24 nodes the drill fails either way**, with up to 189 s lost.
+So they now apply above 8 nodes. Sizes between 5 and 24 were not tried. At 24 nodes the drill failed either way, with up to 189 s lost, for the reason that follows.
 
 ### A crash just after a handover
 Three of the four such losses that we looked into followed a handover by at most 5 s, and the other by 12. The old owner is usually the new follower, and the only checkpoint that it has is
 the one from which it once took over. Until the new owner's first cut closes, a crash therefore rewinds to then. With a node that had been away for
-120 s, a crash 0.2 s after its return to work cost 131 to 149 s in 8 seeds of 8; one 2 s after it cost 2 to 20. **At `185c6d20` this is not mended.**
+120 s, a crash 0.2 s after its return to work cost 131 to 149 s in 8 seeds of 8; one 2 s after it cost 2 to 20. Since `4efa36d8` a follower with a recent checkpoint stays the backup until the old owner has one, and the same crash costs 3 to 8 s.
+**On 24 nodes 1 seed of 60 still fails `RUN_OF_CRASHES`**, with 67 s. That loss was not near a handover, and four more crashes fell into it.
 
 ### Crashes that come faster than checkpoints
 `RUN_OF_CRASHES` was also written for nodes that are short of memory. None of 24 seeds ended within 20 crashes, though undisturbed the query takes 82 s.
 In the one that we followed, the stage was again and again rewound to about its start. It seems that new followers' first cuts, which are then made one at a time and include
 every row that passed through an exchange, take longer than the 15 s between crashes. **This is not mended,** and that variant is not among the drills.
 
+## Two dictionaries of symbols
+Ambush seed 2,912 on `185c6d20` failed a query with an index out of range. A node forgets its stages when it is evicted, and begins them with a new
+dictionary when it is admitted again. Its worker reads only the latest assignments, and here both had happened during one step. So it kept its old share, and
+mixed the ids of two dictionaries. That could as well have given wrong symbols in an answer, though we saw only errors. The bug was not new, and
+hundreds of thousands of earlier seeds had missed it. A share now ends when its dictionary changes. `BRIEF_EVICTION` catches the mistake in 2 seeds of 16.
+
 ## Seeds that miss their deadline
 An ambush seed on `57b37d0` had not ended three minutes after its last fault. Nothing was stuck: its random program needed 41
 [rounds](planner.md#aggregates-that-the-recursion-must-tell-their-groups) of three or four stages, 65 s a query on that seed's network, and its analyst asked three times.
 The deadline was left alone. A round now starts from the last one's rows, which took that stage from 0.77 to 0.49 s, and the seed passes, with little to spare.
 Our first version of that did nothing at all, and a reviewer noticed; `PlannedRoundsTest` now would.
+
+**Ambush seed 845 still misses it.** Its stratum has three relations, and every one of its 30 rounds builds all its aggregates again: 195 stages and 194 s a query.
+It makes steady progress, and what it completes is exact.

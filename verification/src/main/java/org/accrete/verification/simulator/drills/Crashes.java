@@ -52,7 +52,8 @@ final class Crashes {
     for (int look = 0; look < 600 && !Returns.ownsAnything(rig, victim); look++) {
       rig.pass(SECOND / 10);
     }
-    rig.limit("nodes that did not get their share back", Returns.ownsAnything(rig, victim) ? 0 : 1, 0);
+    rig.limit(
+        "nodes that did not get their share back", Returns.ownsAnything(rig, victim) ? 0 : 1, 0);
     rig.pass(SECOND / 5);
     rig.strike(Mishap.KILL, victim, 3 * SECOND);
     rig.limit("seconds lost to one crash", mostLost(rig.finish(query)), MINUTE);

@@ -162,7 +162,8 @@ enum Flaw {
 
   EACH_REPEAT_TAKES_A_SNAPSHOT(control("query/Snapshots", "shown.sequence() > served", "false")),
 
-  OLD_OWNER_IS_BACKUP_AT_ONCE(control("membership/Seating", "towards(aim, now.get(aim.partition()))", "aim")),
+  OLD_OWNER_IS_BACKUP_AT_ONCE(
+      control("membership/Seating", "towards(aim, now.get(aim.partition()))", "aim")),
 
   HANDOVERS_WAIT_FOR_EACH_OTHER(control("membership/Seating", "handOver(ready);", "")),
 
