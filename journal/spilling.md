@@ -70,13 +70,13 @@ so a cut saves the backlogs first and only then begins on the stores; `CutTest` 
 standing says how many saved rows have since been merged, so a restore drops those. Rows of an exchange wait in the same way,
 and replace the store that parked rows had. They stay until the stage ends, since a rewind may want them again, and count towards the quota.
 
-The same four machines, seven copies of shortest paths, and a node stopped for good. One run each:
+The same four machines, seven copies of shortest paths, and a node stopped for good. Each figure is one run. Only the last row's ran to their end, and they gave Dijkstra's answer, as the first had:
 
 | | stopped at | `lost_seconds` |
 | --- | --- | --- |
 | batches in transit | 205 s | 466 |
 | backlogs checkpointed (`d36fe22`) | 120 s; 205 s | 52; 76 |
-| and the chores done in memory (`239097d`) | 205 s | 39 |
+| and the chores done in memory (`239097d`; `185c6d2`) | 207 s; 402 s | 39; 50 |
 
 **We guessed wrong about the rest.** We took restoring to be the cost, and had planned to do it lazily. A wall-clock profile of a
 worker that took over twice the usual number of partitions gave restoring 10 s and *rewinding* over 20: it rebuilt every

@@ -23,13 +23,16 @@ import org.accrete.verification.reference.Value;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
  * The library as an analyst uses it: files loaded into three processes, through the command line.
  */
 final class LibraryOnClusterTest extends LibraryAnswers {
-  @TempDir private static Path cluster;
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  private static Path cluster;
+
   @TempDir private static Path scratch;
 
   @BeforeAll
