@@ -7,7 +7,7 @@ from statistics import median
 import matplotlib.pyplot as plt
 
 HERE = Path(__file__).parent
-BASELINE, WITH_PEERS, LATEST = "9022ad1", "0253dbd", "185c6d20"
+BASELINE, WITH_PEERS, LATEST = "9022ad1", "0253dbd", "4efa36d8"
 MAIN_JOB = ["lineage", "components", "shortest-paths"]
 RUNS = list(csv.DictReader((HERE / "runs.csv").read_text().splitlines()))
 
@@ -37,7 +37,7 @@ def draw(name, title, machine, rows, workloads, bars):
 draw(
     "main-job.png",
     "The main job: 64 million rows on 4 nodes of 4 threads",
-    "later EPYC",
+    "last EPYC",
     "64M",
     MAIN_JOB,
     [
