@@ -14,7 +14,6 @@ import org.accrete.base.world.Scheduler;
 import org.accrete.control.message.Message;
 import org.accrete.control.message.Post;
 import org.accrete.control.port.Timings;
-import org.accrete.control.state.Member;
 import org.accrete.control.state.Roster;
 import org.accrete.control.tree.Tree;
 import org.accrete.control.tree.WakingClock;
@@ -24,7 +23,8 @@ import org.accrete.control.tree.WakingClock;
  *
  * <p>It never takes another node's word: a suspicion only makes the leader probe for itself, both
  * the accused and the accuser. A member is lost if the leader's connection to it is refused, if it
- * stays silent to the leader too, or if it answers the leader but not its peers.
+ * stays silent to the leader too, or if it answers the leader but not its peers. The nodes of
+ * {@link SlowHosts} are given longer.
  *
  * <p>It takes up only as many suspicions as its {@link Allowance} has room for. The others are
  * repeated for as long as they are true, and nobody is lost without having been probed.
@@ -68,6 +68,7 @@ final class Detector {
   private final Post post;
   private final Patience patience;
   private final Map<NodeId, Patience> patienceWith = new TreeMap<>();
+  private final SlowHosts hosts;
   private final Disputes disputes;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
   private final Map<NodeId, Long> heardAt = new HashMap<>();
@@ -82,7 +83,8 @@ final class Detector {
     this.clock = new WakingClock(scheduler, timings);
     this.post = post;
     this.patience = new Patience(timings);
-    this.disputes = new Disputes(timings);
+    this.hosts = new SlowHosts(roster, timings, heardAt);
+    this.disputes = new Disputes(timings, hosts);
     this.parties = new Allowance(MOST_PARTIES, timings.suspicionNanos());
     this.bystanders = new Allowance(MOST_BYSTANDERS, timings.suspicionNanos());
   }
@@ -95,6 +97,7 @@ final class Detector {
         accuse(peer, Math.min(suspicion.forNanos(), timings.suspicionNanos()));
       }
       if (suspicion.symptom() == Message.Symptom.SILENT) {
+        hosts.late(peer, accuser, clock.nanos());
         disputes.note(accuser, peer, suspicion.forNanos(), clock.nanos());
       }
     }
@@ -118,8 +121,9 @@ final class Detector {
     suspect.accused = true;
     long since = clock.nanos() - silentNanos;
     suspect.silentSince = Math.min(suspect.silentSince, since);
-    if (hostmates(node).noneMatch(mate -> wasHeardAfter(mate, since))) {
-      hostmates(node)
+    if (hosts.hostmates(node).noneMatch(mate -> wasHeardAfter(mate, since))) {
+      hosts
+          .hostmates(node)
           .flatMap(mate -> bystander(mate).stream())
           .forEach(mate -> mate.silentSince = Math.min(mate.silentSince, since));
     }
@@ -202,6 +206,7 @@ final class Detector {
     suspects.remove(node);
     unasked.remove(node);
     heardAt.remove(node);
+    hosts.forget(node);
     disputes.forget(node);
   }
 
@@ -216,9 +221,11 @@ final class Detector {
               .map(Map.Entry::getKey)
               .toList(),
           new Message.Probe());
+      askAfterHosts(now);
       askNext();
     }
     long limit = patience.nanos(now);
+    suspects.entrySet().removeIf(s -> isExcused(s.getKey(), s.getValue(), now, limit));
     if (suspects.entrySet().stream()
         .anyMatch(s ->
             isGone(s.getKey(), s.getValue(), now)
@@ -230,10 +237,32 @@ final class Detector {
     return disputes.settle(roster.get(), now, limit, this::answersPromptly).stream().toList();
   }
 
+  private void askAfterHosts(long now) {
+    List<NodeId> late =
+        suspects.entrySet().stream()
+            .filter(s -> now - s.getValue().probedSince > timings.suspicionNanos())
+            .map(Map.Entry::getKey)
+            .toList();
+    late.forEach(node -> hosts.late(node, roster.get().epoch().leader(), now));
+    late.stream()
+        .flatMap(hosts::witnesses)
+        .distinct()
+        .filter(node -> !suspects.containsKey(node))
+        .forEach(node -> post.send(node, new Message.Probe()));
+  }
+
+  /** The leader may be unable to dial a node of a slow host that its parent hears well enough. */
+  private boolean isExcused(NodeId node, Suspect suspect, long now, long limit) {
+    return !suspect.accused && now - suspect.silentSince >= limit && hosts.isSlow(node, now);
+  }
+
   private boolean isGone(NodeId node, Suspect suspect, long now) {
     return suspect.refusedAt <= now
         && (now - suspect.refusedAt >= GATHERING_NANOS
-            || hostmates(node).map(suspects::get).allMatch(m -> m == null || m.refusedAt <= now));
+            || hosts
+                .hostmates(node)
+                .map(suspects::get)
+                .allMatch(m -> m == null || m.refusedAt <= now));
   }
 
   /** However long others have waited, the leader's own probes get some time. */
@@ -241,7 +270,10 @@ final class Detector {
     long extra =
         Math.max(0, patienceWith.getOrDefault(node, patience).nanos(now) - patience.nanos(now));
     long leastProbing = suspect.accused ? 2 * timings.heartbeatNanos() : timings.suspicionNanos();
-    return now - suspect.silentSince >= limit + extra && now - suspect.probedSince >= leastProbing;
+    long silence = now - suspect.silentSince;
+    return silence >= limit + extra
+        && now - suspect.probedSince >= leastProbing
+        && (silence >= hosts.limitNanos() || !hosts.isSlow(node, now));
   }
 
   /** Once an epoch must start anyway, those that are nearly out of time go in it too. */
@@ -271,12 +303,5 @@ final class Detector {
 
   private boolean isLeader(NodeId node) {
     return node.equals(roster.get().epoch().leader());
-  }
-
-  private Stream<NodeId> hostmates(NodeId node) {
-    Optional<String> host = roster.get().findLive(node).map(Member::host);
-    return roster.get().live().stream()
-        .filter(member -> host.equals(Optional.of(member.host())))
-        .map(Member::id);
   }
 }

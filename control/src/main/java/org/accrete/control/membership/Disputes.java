@@ -13,7 +13,7 @@ import org.accrete.control.state.Roster;
 /**
  * Pairs of members that both answer the leader, but not each other. No stage can finish with both
  * in it, so one has to go: the one in the most disputes, or else the one that went last time, so
- * that the two do not take turns.
+ * that the two do not take turns. The troubles of a slow host count against each of its nodes.
  *
  * <p>Disputes that end by themselves show that links are slow, as they are while a large cluster
  * dials them all at once. The others are then given longer.
@@ -24,12 +24,14 @@ final class Disputes {
   private record Span(long silentSince, long firstHeard, long lastHeard) {}
 
   private final Timings timings;
+  private final SlowHosts hosts;
   private final Patience patience;
   private final Map<Pair, Span> open = new LinkedHashMap<>();
   private final Set<NodeId> losers = new HashSet<>();
 
-  Disputes(Timings timings) {
+  Disputes(Timings timings, SlowHosts hosts) {
     this.timings = timings;
+    this.hosts = hosts;
     this.patience = new Patience(timings);
   }
 
@@ -65,23 +67,31 @@ final class Disputes {
         .filter(dispute -> dispute.getValue().lastHeard - dispute.getValue().firstHeard >= limit)
         .filter(dispute -> answers.test(dispute.getKey().accuser))
         .filter(dispute -> answers.test(dispute.getKey().accused))
+        .filter(dispute -> !isBorne(dispute.getKey(), dispute.getValue(), now))
         .findFirst()
-        .map(dispute -> loser(roster, dispute.getKey(), now - dispute.getValue().silentSince));
+        .map(dispute -> loser(roster, dispute.getKey(), dispute.getValue().silentSince, now));
   }
 
-  private Detector.Loss loser(Roster roster, Pair pair, long agoNanos) {
+  private boolean isBorne(Pair pair, Span span, long now) {
+    return now - span.silentSince < hosts.limitNanos()
+        && (hosts.isSlow(pair.accuser, now) || hosts.isSlow(pair.accused, now));
+  }
+
+  private Detector.Loss loser(Roster roster, Pair pair, long silentSince, long now) {
     NodeId leader = roster.epoch().leader();
     boolean accuserGoes =
         pair.accused.equals(leader)
-            || (!pair.accuser.equals(leader) && blame(pair.accuser) > blame(pair.accused));
+            || (!pair.accuser.equals(leader)
+                && blame(pair.accuser, now) > blame(pair.accused, now));
     NodeId loser = accuserGoes ? pair.accuser : pair.accused;
     losers.add(loser);
     NodeId other = accuserGoes ? pair.accused : pair.accuser;
-    return new Detector.Loss(loser, "node " + loser + " was cut off from " + other, agoNanos, true);
+    return new Detector.Loss(
+        loser, "node " + loser + " was cut off from " + other, now - silentSince, true);
   }
 
-  private long blame(NodeId node) {
-    return 2 * opponents(node) + (losers.contains(node) ? 1 : 0);
+  private long blame(NodeId node, long now) {
+    return 2 * (opponents(node) + hosts.othersLate(node, now)) + (losers.contains(node) ? 1 : 0);
   }
 
   private long opponents(NodeId node) {
