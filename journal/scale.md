@@ -77,13 +77,32 @@ That trial starved the nodes of processors, while the host's network ran freely.
 the 25 nodes were evicted in one epoch. The one that stayed was, by the tree's order, a relay: the only one that the leader already had a link to. So most likely the host's tunnel was losing packets, and
 the leader could not open 24 new connections in the 4.5 s that it allowed. Links to that host went on breaking for two minutes, which fits. We did not record the packets.
 
-What we would try next, none of it built:
+What we meant to try next; only the first [has been built](#a-slow-host-is-not-a-lost-one):
 
 - A node that is probed only for being on an accused node's host should not be evicted once another node of that host has answered. Its own parent is watching it, over a link that exists.
 - Paced hellos brought the host back in about ten groups, each an epoch. Nodes of one host should be admitted together.
 - Seven links broke between that host's own nodes as they returned, each for one more epoch. We suspect the hanging up on peers that had departed meanwhile.
 
 A destroyed host took three epochs in two cases of three, where the simulator needs one. Those were within 2.3 s of each other.
+
+## A slow host is not a lost one
+
+To test that guess we made one of 40 hosts drop packets. A steady 20% for over a minute evicted none of its nodes, probably because the leader's patience grows with the delays that it sees. But a node of
+*another* host lost a dispute with one of them. A sudden 50% evicted six, the first four after 10 s. So packet loss gives both symptoms, though not 24 nodes at once, and we still have not seen the packets of the original.
+
+`SlowHosts` (`fb02a757`) calls a node's host slow if it has 16 nodes or more, another of them was late in the last 30 s, and one has answered the leader in the last 6. Then
+
+- a node that nobody accused is no longer probed once the usual limit has passed;
+- the silences and disputes of the others are borne for 30 s;
+- each late host-mate counts as one more opponent when a dispute is settled, so that the slow host's node goes.
+
+The first idea was simpler: a host is slow if any of its nodes has answered since the silence began. We dropped it before building it, for two reasons. One frozen process on a healthy host would have been waited for
+five times as long; hence the second late node. And one answer sent just before a host died would have done the same for that host; hence the answer must be recent. To keep it so, the leader goes on probing the three
+nodes of the host that it heard last. `SlowHostTest` holds both limits where they were, and its stalled host costs the old code six epochs and the new none.
+
+On the same hosts and schedule, [evictions went from seven to none](../docs/scale.md#a-starved-host), in one turn each. Busy loops on half of the host's cores, with the sudden loss on top, evicted nobody either; the old build was not tried with those.
+The gain in time is small, 39.7 s against 42.5, because each broken link is still an epoch, and the query waits for the slow host meanwhile. That is the trade: a host that stays this bad is now kept, and slows every query, where it used to be evicted
+and return. No dispute lasted 30 s on the real hosts, so who loses one is tested only in `DisputesTest`. `ControlLinksTest`'s worst peak among 1,000 nodes is now 425 peers, where it was 396.
 
 ## A new cluster's first load
 
