@@ -90,5 +90,18 @@ An ambush seed on `57b37d0` had not ended three minutes after its last fault. No
 The deadline was left alone. A round now starts from the last one's rows, which took that stage from 0.77 to 0.49 s, and the seed passes, with little to spare.
 Our first version of that did nothing at all, and a reviewer noticed; `PlannedRoundsTest` now would.
 
-**Ambush seed 845 still misses it.** Its stratum has three relations, and every one of its 30 rounds builds all its aggregates again: 195 stages and 194 s a query.
-It makes steady progress, and what it completes is exact.
+**Ambush seed 845 still misses it.** Its stratum has three relations, and every one of its 30 rounds builds all its aggregates again: 195 stages and about 200 s a query.
+It makes steady progress, and what it completes is exact. **Ambush seed 8,685 misses it too.** Its random rule joins 407 rows with each other at about
+700 tuples a second; it had joined 114,000 and was going on when its time was up.
+
+## The long run
+At `4efa36d8`, on 26 threads, in 24 minutes:
+
+| series | seeds | failed |
+| --- | --- | --- |
+| ordinary | 1 to 90,000 | 0 |
+| `--ambush` | 1 to 10,000 | 2: the deadlines of 845 and 8,685, above |
+| each of 25 drills | 1 to 30 | 0 |
+
+The 100,000 held 145,104 programs, 360,794 faults, 304,782 complete queries and 682,505 partial snapshots with rows in them. No answer was wrong,
+no acknowledged data was lost, and no snapshot went back. The same run at `185c6d20` was stopped after about 65,000 seeds, for the bug in symbols.
