@@ -1,31 +1,21 @@
 package org.accrete.verification.simulator;
 
 import static org.accrete.verification.simulator.Crowd.up;
-import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
-import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
 import java.util.EnumSet;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.CompletableFuture;
-import java.util.function.BiPredicate;
 import org.accrete.base.world.Network.Traffic;
 import org.accrete.base.world.NodeId;
 import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.Service;
 import org.accrete.control.port.Tuning;
-import org.accrete.verification.programs.Dice;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
-import org.accrete.verification.simulator.world.SimulatedProcess;
 import org.accrete.verification.simulator.world.Timeline;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import java.util.ArrayList;
 
 /** Whom a cluster evicts when the network of one host of many nodes stalls. */
 class SlowHostTest {
