@@ -9,14 +9,15 @@
   <description>A shared-nothing Datalog engine with no global rounds that survives lost machines.</description>
 
   <modules>
-    <module>base</module>
-    <module>language</module>
-    <module>engine</module>
+    <module>core</module>
+    <module>compiler</module>
+    <module>runtime</module>
     <module>storage</module>
     <module>control</module>
     <module>formats</module>
     <module>workloads</module>
-    <module>cluster</module>
+    <module>client</module>
+    <module>server</module>
     <module>cli</module>
     <module>verification</module>
     <module>benchmarks</module>

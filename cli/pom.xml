@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>org.accrete</groupId>
-      <artifactId>accrete-cluster</artifactId>
+      <artifactId>accrete-server</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -12,6 +12,16 @@
   <dependencies>
     <dependency>
       <groupId>org.accrete</groupId>
+      <artifactId>accrete-compiler</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.accrete</groupId>
+      <artifactId>accrete-runtime</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>org.accrete</groupId>
       <artifactId>accrete-storage</artifactId>
       <version>${project.version}</version>
     </dependency>

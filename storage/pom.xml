@@ -12,7 +12,7 @@
   <dependencies>
     <dependency>
       <groupId>org.accrete</groupId>
-      <artifactId>accrete-engine</artifactId>
+      <artifactId>accrete-core</artifactId>
       <version>${project.version}</version>
     </dependency>
   </dependencies>

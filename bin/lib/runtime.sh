@@ -9,7 +9,7 @@ runtimes=$root/target/runtime${above_cli:+-$above_cli}
 
 find_sources() {
   local module paths=(pom.xml)
-  for module in base language engine storage control formats workloads cluster cli ${above_cli:-}; do
+  for module in core compiler runtime storage control formats workloads client server cli ${above_cli:-}; do
     paths+=("$module/pom.xml" "$module/src/main")
   done
   (cd "$root" && find "${paths[@]}" rules "$@" 2>/dev/null) || true

@@ -9,16 +9,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
-import org.accrete.benchmarks.Run.Sort;
-import org.accrete.benchmarks.sharing.Laboratory;
-import org.accrete.benchmarks.sharing.Scenario;
-import org.accrete.cli.Failures;
+import org.accrete.benchmarks.TimedRun.Phase;
+import org.accrete.benchmarks.contention.ContentionScenario;
+import org.accrete.benchmarks.contention.ScenarioContext;
+import org.accrete.cli.ErrorReporter;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.TemporaryCluster;
-import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
-import org.accrete.cluster.api.ClusterStatus;
-import org.accrete.workloads.Recipe;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.workloads.GeneratorSpec;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,7 +44,7 @@ public final class Benchmark implements Callable<Integer> {
   /** One to warm up, and one that counts. At full size each can take minutes. */
   private static final int PEER_RUNS = 2;
 
-  @Mixin private Settings settings = new Settings();
+  @Mixin private BenchmarkOptions options = new BenchmarkOptions();
 
   private final PrintStream out;
   private final PrintStream err;
@@ -63,7 +63,7 @@ public final class Benchmark implements Callable<Integer> {
     return new CommandLine(benchmark)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler(
-            (failure, _, _) -> Failures.report(failure, benchmark.terminal()))
+            (failure, _, _) -> ErrorReporter.report(failure, benchmark.terminal()))
         .execute(arguments);
   }
 
@@ -71,55 +71,55 @@ public final class Benchmark implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     checkGeneratorOptions();
     Terminal terminal = terminal();
-    Report report = new Report(terminal);
-    boolean losing = settings.loss != Loss.NONE;
+    BenchmarkReport report = new BenchmarkReport(terminal);
+    boolean losing = options.loss != NodeLoss.NONE;
     try (TemporaryCluster temporary = new TemporaryCluster()) {
-      Testbed testbed = Testbed.open(settings, temporary, terminal);
+      BenchmarkCluster testbed = BenchmarkCluster.open(options, temporary, terminal);
       if (losing) {
         testbed.requireLosable();
       }
-      if (!settings.scenarios.isEmpty()) {
-        for (Scenario scenario : settings.scenarios) {
-          scenario.run(new Laboratory(testbed, settings.rows, settings.repeats, losing));
+      if (!options.scenarios.isEmpty()) {
+        for (ContentionScenario scenario : options.scenarios) {
+          scenario.run(new ScenarioContext(testbed, options.rows, options.repeats, losing));
         }
         return 0;
       }
       report.begin(describe(testbed.client().cluster()));
-      Random losses = new Random(settings.seed);
-      for (Workload workload : settings.workloads) {
-        Question question = Question.of(workload, recipe(workload));
-        report.add(question.direct());
+      Random losses = new Random(options.seed);
+      for (Workload workload : options.workloads) {
+        WorkloadInstance instance = WorkloadInstance.of(workload, spec(workload));
+        report.add(instance.direct());
         Path input = temporary.scratch();
-        if (settings.text || !settings.peers.isEmpty()) {
-          WorkloadFiles.write(input, question.sources(), settings.text ? ".facts" : ".parquet");
+        if (options.text || !options.peers.isEmpty()) {
+          WorkloadFiles.write(input, instance.sources(), options.text ? ".facts" : ".parquet");
         }
-        new Trial(question, input, testbed, settings, report, losses).run();
-        for (Peer peer : peers(workload)) {
+        new AccreteTrial(instance, input, testbed, options, report, losses).run();
+        for (PeerEngine peer : peers(workload)) {
           Path output = temporary.scratch();
-          peer.compete(question, input, output, PEER_RUNS, report);
+          peer.compete(instance, input, output, PEER_RUNS, report);
           Folders.delete(output);
         }
         Folders.delete(input);
       }
     }
-    List<Sort> sorts = new ArrayList<>(List.of(Sort.FIRST, Sort.KEPT, Sort.LOST));
-    sorts.removeIf(sort -> (sort == Sort.KEPT && settings.fresh) || (sort == Sort.LOST && !losing));
-    report.finish(sorts);
+    List<Phase> phases = new ArrayList<>(List.of(Phase.FIRST, Phase.KEPT, Phase.LOST));
+    phases.removeIf(
+        phase -> (phase == Phase.KEPT && options.fresh) || (phase == Phase.LOST && !losing));
+    report.finish(phases);
     return 0;
   }
 
-  private Recipe recipe(Workload workload) {
-    return workload.recipe(settings.seed, settings.rows, settings.allGeneratorOptions());
+  private GeneratorSpec spec(Workload workload) {
+    return workload.spec(options.seed, options.rows, options.allGeneratorOptions());
   }
 
   /** A misspelt option would otherwise time the wrong data without a word. */
   private void checkGeneratorOptions() {
-    for (String option : settings.allGeneratorOptions().keySet()) {
-      if (settings.workloads.stream()
-          .noneMatch(each -> recipe(each).options().containsKey(option))) {
-        throw Failure.badInput(
+    for (String option : options.allGeneratorOptions().keySet()) {
+      if (options.workloads.stream().noneMatch(each -> spec(each).options().containsKey(option))) {
+        throw CommandFailure.badInput(
             "none of "
-                + settings.workloads
+                + options.workloads
                 + " takes "
                 + option
                 + ". See `accrete generate --help`.");
@@ -127,30 +127,32 @@ public final class Benchmark implements Callable<Integer> {
     }
   }
 
-  private List<Peer> peers(Workload workload) {
-    return settings.peers.stream()
-        .<Peer>map(
-            rival -> rival == Settings.Rival.DUCKDB ? new DuckDb(settings) : new Spark(settings))
+  private List<PeerEngine> peers(Workload workload) {
+    return options.peers.stream()
+        .<PeerEngine>map(peerSystem ->
+            peerSystem == BenchmarkOptions.PeerSystem.DUCKDB
+                ? new DuckDb(options)
+                : new Spark(options))
         .filter(peer -> peer.canAnswer(workload))
         .toList();
   }
 
   private Map<String, Object> describe(ClusterStatus cluster) {
     Map<String, Object> setting = new LinkedHashMap<>();
-    setting.put("seed", settings.seed);
-    setting.put("rows", settings.rows);
-    setting.putAll(settings.allGeneratorOptions());
+    setting.put("seed", options.seed);
+    setting.put("rows", options.rows);
+    setting.putAll(options.allGeneratorOptions());
     setting.put("nodes", cluster.nodes().size());
     setting.put("threads", cluster.nodes().getFirst().threads());
-    if (settings.cluster == null) {
-      setting.put("memory_mib", settings.memoryBytes >> 20);
-      setting.put("tls", settings.tls);
+    if (options.cluster == null) {
+      setting.put("memory_mib", options.memoryBytes >> 20);
+      setting.put("tls", options.tls);
     }
-    setting.put("loss", settings.loss);
+    setting.put("loss", options.loss);
     return setting;
   }
 
   private Terminal terminal() {
-    return new Terminal(out, err, settings.json, false);
+    return new Terminal(out, err, options.json, false);
   }
 }

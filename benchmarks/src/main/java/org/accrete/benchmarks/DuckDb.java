@@ -11,11 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.accrete.base.rows.Heading;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RowSource;
 
 /** DuckDB in memory, with the SQL that lies beside the programs. */
-record DuckDb(Settings settings) implements Peer {
+record DuckDb(BenchmarkOptions options) implements PeerEngine {
   @Override
   public String name() {
     return "duckdb";
@@ -27,33 +27,34 @@ record DuckDb(Settings settings) implements Peer {
   }
 
   @Override
-  public Times time(Question question, Path input, Path output, int runs) throws IOException {
+  public Times time(WorkloadInstance instance, Path input, Path output, int runs)
+      throws IOException {
     List<Double> seconds = new ArrayList<>();
     long start = System.nanoTime();
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
-      execute(connection, "SET threads = " + settings.cores());
+      execute(connection, "SET threads = " + options.cores());
       execute(connection, "SET preserve_insertion_order = false");
       execute(connection, "SET temp_directory = '" + output.resolve("spill") + "'");
       start = System.nanoTime();
-      for (RowSource source : question.sources()) {
+      for (RowSource source : instance.sources()) {
         execute(connection, load(source.heading(), input));
       }
-      seconds.add(Run.secondsSince(start));
+      seconds.add(TimedRun.secondsSince(start));
       while (seconds.size() <= runs) {
         start = System.nanoTime();
-        for (String statement : question.workload().sql().split(";", -1)) {
+        for (String statement : instance.workload().sql().split(";", -1)) {
           execute(connection, statement);
         }
-        seconds.add(Run.secondsSince(start));
+        seconds.add(TimedRun.secondsSince(start));
       }
-      for (String relation : question.solution().outputs().keySet()) {
+      for (String relation : instance.solution().outputs().keySet()) {
         Path file = Files.createDirectory(output.resolve(relation)).resolve("rows.parquet");
         execute(connection, "COPY " + relation + " TO '" + file + "'");
       }
       return new Times(seconds, Optional.empty(), 0);
     } catch (SQLException e) {
       Optional<String> why = ("" + e.getMessage()).lines().findFirst();
-      return new Times(seconds, why.or(() -> Optional.of("failed")), Run.secondsSince(start));
+      return new Times(seconds, why.or(() -> Optional.of("failed")), TimedRun.secondsSince(start));
     }
   }
 
@@ -64,7 +65,7 @@ record DuckDb(Settings settings) implements Peer {
             .map(column -> "'" + column + "': 'BIGINT'")
             .collect(Collectors.joining(", "));
     String from =
-        settings.text
+        options.text
             ? "read_csv('%s.facts', delim = '\t', header = false, auto_detect = false, columns = {%s})"
                 .formatted(stem, columns)
             : "'" + stem + ".parquet'";
@@ -73,7 +74,7 @@ record DuckDb(Settings settings) implements Peer {
 
   private void execute(Connection connection, String sql) throws SQLException {
     try (Statement statement = connection.createStatement()) {
-      statement.setQueryTimeout(settings.timeLimitSeconds);
+      statement.setQueryTimeout(options.timeLimitSeconds);
       statement.execute(sql);
     }
   }

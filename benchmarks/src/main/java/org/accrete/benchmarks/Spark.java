@@ -11,12 +11,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.workloads.direct.Direct;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.workloads.direct.DirectSolver;
 import org.jspecify.annotations.Nullable;
 
 /** Spark in local mode: the module {@code benchmarks/spark}, in a JDK 17 process of its own. */
-record Spark(Settings settings) implements Peer {
+record Spark(BenchmarkOptions options) implements PeerEngine {
   private static final List<String> OPENED_PACKAGES =
       List.of("java.io", "java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
 
@@ -27,18 +27,18 @@ record Spark(Settings settings) implements Peer {
 
   @Override
   public boolean canAnswer(Workload workload) {
-    return List.of(Direct.LINEAGE, Direct.COMPONENTS, Direct.SHORTEST_PATHS)
-        .contains(workload.direct);
+    return List.of(DirectSolver.LINEAGE, DirectSolver.COMPONENTS, DirectSolver.SHORTEST_PATHS)
+        .contains(workload.solver);
   }
 
   /** The process prints a line with the seconds that each step took. */
   @Override
-  public Times time(Question question, Path input, Path output, int runs)
+  public Times time(WorkloadInstance instance, Path input, Path output, int runs)
       throws IOException, InterruptedException {
     Path log = output.resolve("log");
     List<String> command = launcher();
     command.addAll(
-        Stream.of(question.workload().programName(), input, output, settings.cores(), runs)
+        Stream.of(instance.workload().programName(), input, output, options.cores(), runs)
             .map(Object::toString)
             .toList());
     Process process =
@@ -51,11 +51,11 @@ record Spark(Settings settings) implements Peer {
         seconds.add(Double.valueOf(line));
       }
     }
-    double wasted = Run.secondsSince(start);
+    double wasted = TimedRun.secondsSince(start);
     if (process.waitFor() == 0) {
       return new Times(seconds, Optional.empty(), 0);
     }
-    String why = wasted >= settings.timeLimitSeconds ? "reached the time limit" : firstError(log);
+    String why = wasted >= options.timeLimitSeconds ? "reached the time limit" : firstError(log);
     return new Times(seconds, Optional.of(why), wasted);
   }
 
@@ -63,7 +63,7 @@ record Spark(Settings settings) implements Peer {
     CompletableFuture<?> alarm =
         CompletableFuture.runAsync(
             () -> process.toHandle().destroyForcibly(),
-            CompletableFuture.delayedExecutor(settings.timeLimitSeconds, TimeUnit.SECONDS));
+            CompletableFuture.delayedExecutor(options.timeLimitSeconds, TimeUnit.SECONDS));
     try {
       return lines.readLine();
     } finally {
@@ -106,7 +106,8 @@ record Spark(Settings settings) implements Peer {
           .map(home -> home.resolve("bin/java"))
           .filter(Files::isExecutable)
           .findFirst()
-          .orElseThrow(() -> Failure.badInput("Spark needs JDK 17. Set SPARK_JAVA_HOME to one."));
+          .orElseThrow(
+              () -> CommandFailure.badInput("Spark needs JDK 17. Set SPARK_JAVA_HOME to one."));
     }
   }
 }

@@ -9,46 +9,46 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.accrete.cluster.api.ProgramText;
-import org.accrete.cluster.library.RuleLibrary;
-import org.accrete.workloads.Kind;
-import org.accrete.workloads.Option;
-import org.accrete.workloads.Recipe;
-import org.accrete.workloads.direct.Direct;
+import org.accrete.client.api.ProgramText;
+import org.accrete.server.library.RuleLibrary;
+import org.accrete.workloads.GeneratorKind;
+import org.accrete.workloads.GeneratorOption;
+import org.accrete.workloads.GeneratorSpec;
+import org.accrete.workloads.direct.DirectSolver;
 
 /** A program, and the kind of data that it is timed on. */
 enum Workload {
-  LINEAGE(Direct.LINEAGE, Kind.UNIVERSE, 1),
-  COMPONENTS(Direct.COMPONENTS, Kind.GRAPH, 1),
-  SHORTEST_PATHS(Direct.SHORTEST_PATHS, Kind.GRAPH, 1),
-  HALO_COMPONENTS(Direct.COMPONENTS, Kind.HALO_GRAPH, 1),
-  HALO_PATHS(Direct.SHORTEST_PATHS, Kind.HALO_GRAPH, 1),
-  PATH_COMPONENTS(Direct.COMPONENTS, Kind.PATH, 1),
-  SAME_GENERATION(Direct.SAME_GENERATION, Kind.FAMILIES, 50),
-  TRANSITIVE_CLOSURE(Direct.TRANSITIVE_CLOSURE, Kind.CITATIONS, 50),
-  POINTS_TO(Direct.POINTS_TO, Kind.POINTERS, 10);
+  LINEAGE(DirectSolver.LINEAGE, GeneratorKind.UNIVERSE, 1),
+  COMPONENTS(DirectSolver.COMPONENTS, GeneratorKind.GRAPH, 1),
+  SHORTEST_PATHS(DirectSolver.SHORTEST_PATHS, GeneratorKind.GRAPH, 1),
+  HALO_COMPONENTS(DirectSolver.COMPONENTS, GeneratorKind.HALO_GRAPH, 1),
+  HALO_PATHS(DirectSolver.SHORTEST_PATHS, GeneratorKind.HALO_GRAPH, 1),
+  PATH_COMPONENTS(DirectSolver.COMPONENTS, GeneratorKind.PATH, 1),
+  SAME_GENERATION(DirectSolver.SAME_GENERATION, GeneratorKind.FAMILIES, 50),
+  TRANSITIVE_CLOSURE(DirectSolver.TRANSITIVE_CLOSURE, GeneratorKind.CITATIONS, 50),
+  POINTS_TO(DirectSolver.POINTS_TO, GeneratorKind.POINTERS, 10);
 
-  final Direct direct;
-  final Kind kind;
+  final DirectSolver solver;
+  final GeneratorKind kind;
 
   /** Programs whose answers dwarf their input get this many times fewer rows. */
   private final int shrinkage;
 
-  Workload(Direct direct, Kind kind, int shrinkage) {
-    this.direct = direct;
+  Workload(DirectSolver solver, GeneratorKind kind, int shrinkage) {
+    this.solver = solver;
     this.kind = kind;
     this.shrinkage = shrinkage;
   }
 
   /** Takes those of the options that its generator has. */
-  Recipe recipe(long seed, long rows, Map<String, String> options) {
+  GeneratorSpec spec(long seed, long rows, Map<String, String> options) {
     Map<String, String> own = new TreeMap<>(options);
-    own.keySet().retainAll(kind.options().stream().map(Option::name).toList());
-    return new Recipe(kind.label(), seed, Math.ceilDiv(rows, shrinkage), own);
+    own.keySet().retainAll(kind.options().stream().map(GeneratorOption::name).toList());
+    return new GeneratorSpec(kind.label(), seed, Math.ceilDiv(rows, shrinkage), own);
   }
 
   String programName() {
-    return label(direct);
+    return label(solver);
   }
 
   /** The examples are the very programs that users run by name. */

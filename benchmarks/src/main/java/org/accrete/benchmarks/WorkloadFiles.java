@@ -7,15 +7,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.Digest;
-import org.accrete.base.rows.Heading;
-import org.accrete.base.rows.RowSource;
-import org.accrete.cli.files.OutputFiles;
-import org.accrete.client.Parallel;
+import org.accrete.cli.files.OutputOptions;
+import org.accrete.client.ParallelJobs;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
+import org.accrete.core.columns.Digest;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RowSource;
 import org.accrete.formats.Inputs;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
-import org.accrete.workloads.direct.Answer;
+import org.accrete.workloads.direct.OutputDigest;
 
 /** The files through which peers get their input and give back their answers. */
 final class WorkloadFiles {
@@ -24,7 +24,7 @@ final class WorkloadFiles {
   static void write(Path folder, List<RowSource> sources, String ending) throws IOException {
     for (RowSource source : sources) {
       Path file = folder.resolve(source.heading().relation() + ending);
-      OutputFiles.write(source, file, (_, _) -> {});
+      OutputOptions.write(source, file, (_, _) -> {});
     }
   }
 
@@ -36,10 +36,11 @@ final class WorkloadFiles {
   }
 
   /** Sums up each output from the Parquet files in the folder of its name, by column position. */
-  static Map<String, Answer> answers(Path folder, Question question) throws IOException {
-    Program program = Compiler.compile("", question.workload().program().text());
-    Map<String, Answer> answers = new TreeMap<>();
-    for (String output : question.solution().outputs().keySet()) {
+  static Map<String, OutputDigest> answers(Path folder, WorkloadInstance instance)
+      throws IOException {
+    Program program = Compiler.compile("", instance.workload().program().text());
+    Map<String, OutputDigest> answers = new TreeMap<>();
+    for (String output : instance.solution().outputs().keySet()) {
       String[] positions =
           IntStream.range(0, program.relation(output).arity())
               .mapToObj(Integer::toString)
@@ -49,17 +50,17 @@ final class WorkloadFiles {
           output,
           Inputs.open(folder.resolve(output), heading, Map.of("filename", "*.parquet"))
               .map(WorkloadFiles::answer)
-              .orElse(new Answer(0, 0)));
+              .orElse(new OutputDigest(0, 0)));
     }
     return answers;
   }
 
-  private static Answer answer(RowSource source) {
+  private static OutputDigest answer(RowSource source) {
     LongAdder rows = new LongAdder();
     LongAdder digest = new LongAdder();
-    Parallel.forEach(
+    ParallelJobs.forEach(
         source.splits(),
-        Parallel.threads(),
+        ParallelJobs.threads(),
         split ->
             source.read(
                 split,
@@ -67,6 +68,6 @@ final class WorkloadFiles {
                   rows.add(block.rows());
                   digest.add(Digest.of(block));
                 }));
-    return new Answer(rows.sum(), digest.sum());
+    return new OutputDigest(rows.sum(), digest.sum());
   }
 }

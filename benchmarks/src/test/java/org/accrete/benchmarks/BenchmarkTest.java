@@ -8,7 +8,7 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.Json;
+import org.accrete.client.api.Json;
 import org.junit.jupiter.api.Test;
 
 /** The whole command, small: real processes, DuckDB and the direct algorithms must all agree. */
@@ -35,12 +35,12 @@ class BenchmarkTest {
         "--seed 1 --rows 4k --set snapshots=10 --nodes 2 --threads 1 --memory 512M --loss none"
             + " --repeats 1 --peers duckdb --text --json --workloads "
             + all);
-    List<Run> exact =
+    List<TimedRun> exact =
         out.toString(UTF_8)
             .lines()
             .filter(line -> line.contains("\"verdict\""))
-            .map(line -> Json.decode(Run.class, line.getBytes(UTF_8)))
-            .filter(run -> run.verdict() == Run.Verdict.EXACT)
+            .map(line -> Json.decode(TimedRun.class, line.getBytes(UTF_8)))
+            .filter(run -> run.verdict() == TimedRun.Verdict.EXACT)
             .toList();
     assertEquals(4 * Workload.values().length, exact.size(), "two runs each of two systems");
   }

@@ -6,7 +6,7 @@ import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
-import org.accrete.cli.command.Root;
+import org.accrete.cli.command.RootCommand;
 import picocli.CommandLine;
 
 /** The entry point of {@code bin/accrete}. */
@@ -19,19 +19,19 @@ public final class Accrete {
 
   /** Runs one command, and returns its exit code. */
   public static int run(PrintStream out, PrintStream err, String... arguments) {
-    Root root = new Root(out, err);
+    RootCommand root = new RootCommand(out, err);
     CommandLine line =
         Commands.parser(root, arguments)
             .setOut(new PrintWriter(out, true, UTF_8))
             .setErr(new PrintWriter(err, true, UTF_8))
             .setParameterExceptionHandler(
-                (mistake, all) -> Failures.report(mistake, root.terminalDespite(all)))
+                (mistake, all) -> ErrorReporter.report(mistake, root.terminalAfterParseError(all)))
             .setExecutionExceptionHandler(
-                (failure, _, _) -> Failures.report(failure, root.terminal()));
+                (failure, _, _) -> ErrorReporter.report(failure, root.terminal()));
     try {
       return line.execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
     } catch (Error failure) {
-      return Failures.report(failure, root.terminal());
+      return ErrorReporter.report(failure, root.terminal());
     }
   }
 

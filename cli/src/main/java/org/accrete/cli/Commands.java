@@ -2,8 +2,8 @@ package org.accrete.cli;
 
 import java.time.Duration;
 import java.util.List;
-import org.accrete.cli.command.Converters;
-import org.accrete.cli.command.Root;
+import org.accrete.cli.command.OptionConverters;
+import org.accrete.cli.command.RootCommand;
 import org.accrete.cli.command.cluster.ClusterCommand;
 import org.accrete.cli.command.cluster.ConsoleCommand;
 import org.accrete.cli.command.cluster.CredentialsCommand;
@@ -58,7 +58,7 @@ final class Commands {
   private Commands() {}
 
   /** If the arguments begin with a command, the parser knows only that one, and starts sooner. */
-  static CommandLine parser(Root root, String... arguments) {
+  static CommandLine parser(RootCommand root, String... arguments) {
     List<Class<?>> named =
         ALL.stream()
             .filter(each ->
@@ -75,6 +75,6 @@ final class Commands {
         .setExpandAtFiles(false)
         .setUsageHelpWidth(100)
         .setUsageHelpLongOptionsMaxWidth(28)
-        .registerConverter(Duration.class, Converters::time);
+        .registerConverter(Duration.class, OptionConverters::time);
   }
 }

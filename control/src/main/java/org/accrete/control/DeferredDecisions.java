@@ -3,24 +3,26 @@ package org.accrete.control;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Consumer;
-import org.accrete.engine.port.Decisions;
-import org.accrete.engine.port.Rewind;
-import org.accrete.language.plan.Fault;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageDecisions;
 
 /** Carries the engine's decisions from its threads to whoever leads on this node. */
-record DeferredDecisions(Consumer<Consumer<Decisions>> leader) implements Decisions {
+record DeferredDecisions(Consumer<Consumer<StageDecisions>> leader) implements StageDecisions {
   @Override
   public void rewind(long stage, Rewind rewind) {
     leader.accept(decisions -> decisions.rewind(stage, rewind));
   }
 
   @Override
-  public void sealed(long stage, long epoch, Map<Integer, Written> stores, Set<Fault> faults) {
-    leader.accept(decisions -> decisions.sealed(stage, epoch, stores, faults));
+  public void sealed(
+      long stage, long epoch, Map<Integer, WrittenTable> stores, Set<EvaluationError> errors) {
+    leader.accept(decisions -> decisions.sealed(stage, epoch, stores, errors));
   }
 
   @Override
-  public void snapshotTaken(long stage, long epoch, long firstTable, Map<Integer, Written> stores) {
+  public void snapshotTaken(
+      long stage, long epoch, long firstTable, Map<Integer, WrittenTable> stores) {
     leader.accept(decisions -> decisions.snapshotTaken(stage, epoch, firstTable, stores));
   }
 

@@ -4,32 +4,32 @@ import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import org.accrete.base.memory.Memory;
-import org.accrete.base.routing.Router;
-import org.accrete.base.wire.Codec;
-import org.accrete.base.wire.MalformedMessage;
-import org.accrete.base.world.Agent;
-import org.accrete.base.world.Disk;
-import org.accrete.base.world.Mailbox;
-import org.accrete.base.world.Network;
-import org.accrete.base.world.NodeId;
-import org.accrete.base.world.Scheduler;
-import org.accrete.control.api.Service;
-import org.accrete.control.gateway.Calls;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.gateway.BlockUploader;
 import org.accrete.control.gateway.Gateway;
-import org.accrete.control.gateway.Uploads;
+import org.accrete.control.gateway.LeaderClient;
 import org.accrete.control.leader.Leader;
-import org.accrete.control.message.Message;
-import org.accrete.control.message.Post;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.message.ControlSender;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
-import org.accrete.control.reign.LeaderContext;
 import org.accrete.control.state.CommittedState;
-import org.accrete.control.state.Identity;
-import org.accrete.control.tree.Courier;
-import org.accrete.control.tree.Relay;
-import org.accrete.control.tree.Watch;
-import org.accrete.engine.Engine;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.tree.PeerMonitor;
+import org.accrete.control.tree.TreeNode;
+import org.accrete.control.tree.TreeRouter;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.Disk;
+import org.accrete.core.env.Mailbox;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.routing.Router;
+import org.accrete.core.wire.Codec;
+import org.accrete.core.wire.MalformedMessage;
+import org.accrete.runtime.Engine;
 import org.accrete.storage.Storage;
 
 /**
@@ -44,22 +44,22 @@ public final class Node implements Network.Receiver {
   private static final long EAGER_NANOS = 2_000_000;
   private static final long COORDINATOR_NANOS = 10_000_000;
 
-  private final Identity self;
+  private final NodeIdentity self;
   private final Timings timings;
-  private final Courier courier;
-  private final Post post;
+  private final TreeRouter treeRouter;
+  private final ControlSender sender;
   private final Mailbox mailbox = new Mailbox();
   private final CommittedState committedState;
   private final Storage storage;
   private final Router router;
   private final Engine engine;
-  private final Watch watch;
-  private final Relay relay;
-  private final Dispatcher dispatcher;
-  private final Calls calls;
-  private final Service service;
-  private final Optional<Planning> planning;
-  private final Optional<Candidacy> candidacy;
+  private final PeerMonitor peerMonitor;
+  private final TreeNode treeNode;
+  private final StateDispatcher dispatcher;
+  private final LeaderClient leaderClient;
+  private final ClusterService service;
+  private final Optional<PlannerThread> plannerThread;
+  private final Optional<LeaderLifecycle> lifecycle;
 
   /**
    * Starts a node. A coordinator's consensus may start later, with {@link #stateMachine}.
@@ -67,7 +67,7 @@ public final class Node implements Network.Receiver {
    * @param log takes a line for each thing of note that this node commits as leader
    */
   public Node(
-      NodeSettings settings,
+      ControlSettings settings,
       Scheduler scheduler,
       InstantSource wallClock,
       Network network,
@@ -77,13 +77,14 @@ public final class Node implements Network.Receiver {
       Consumer<String> log) {
     self = settings.identity(consensus.isPresent());
     timings = settings.tuning().timings();
-    courier = new Courier(self.id(), timings, scheduler, network, this::wayUp, this::handle);
-    post = new Post(network, courier, (to, _, frame) -> courier.reply(to, frame));
+    treeRouter =
+        new TreeRouter(self.id(), timings, scheduler, network, this::ancestors, this::handle);
+    sender = new ControlSender(network, treeRouter, (to, _, frame) -> treeRouter.reply(to, frame));
     committedState = new CommittedState(scheduler);
-    watch = new Watch(self, timings, scheduler, post);
+    peerMonitor = new PeerMonitor(self, timings, scheduler, sender);
     Network watched =
         (to, traffic, frame) -> {
-          watch.contacted(to);
+          peerMonitor.contacted(to);
           network.send(to, traffic, frame);
         };
     storage =
@@ -100,7 +101,7 @@ public final class Node implements Network.Receiver {
         new Engine(
             self.id(),
             self.workers(),
-            settings.tuning().sizing(),
+            settings.tuning().limits(),
             scheduler,
             router,
             memory,
@@ -108,32 +109,34 @@ public final class Node implements Network.Receiver {
             storage.checkpoints(),
             new DeferredDecisions(
                 decision -> mailbox.execute(() -> ifLeading(leader -> leader.decide(decision)))));
-    relay =
-        new Relay(
+    treeNode =
+        new TreeNode(
             self,
             settings.coordinators(),
             timings,
             scheduler,
-            post,
-            watch,
+            sender,
+            peerMonitor,
             report -> ifLeading(leader -> leader.report(report)));
-    dispatcher = new Dispatcher(self, relay, engine, storage, router);
-    calls = new Calls(self.incarnation(), settings.coordinators(), scheduler, courier, mailbox);
+    dispatcher = new StateDispatcher(self, treeNode, engine, storage, router);
+    leaderClient =
+        new LeaderClient(
+            self.incarnation(), settings.coordinators(), scheduler, treeRouter, mailbox);
     service =
         new Gateway(
-            calls,
-            new Uploads(calls, scheduler, memory, storage),
+            leaderClient,
+            new BlockUploader(leaderClient, scheduler, memory, storage),
             storage,
             dispatcher::manifest,
             dispatcher::wasRunning);
-    planning = consensus.map(_ -> new Planning(scheduler));
-    candidacy =
-        consensus.map(
-            quorum -> new Candidacy(context(settings, scheduler, wallClock, quorum, log), relay));
+    plannerThread = consensus.map(_ -> new PlannerThread(scheduler));
+    lifecycle =
+        consensus.map(quorum ->
+            new LeaderLifecycle(context(settings, scheduler, wallClock, quorum, log), treeNode));
     mailbox.open(scheduler, "control", new Control());
   }
 
-  public Service service() {
+  public ClusterService service() {
     return service;
   }
 
@@ -166,13 +169,13 @@ public final class Node implements Network.Receiver {
 
   /** Frames to or from the peer may have been lost. */
   public void linkBroken(NodeId peer) {
-    mailbox.execute(() -> watch.trouble(peer, Message.Symptom.LINK_BROKEN));
+    mailbox.execute(() -> peerMonitor.linkFailed(peer, ControlMessage.Symptom.LINK_BROKEN));
   }
 
   /** Nothing listens at the peer's address. */
   public void peerRefused(NodeId peer) {
     mailbox.execute(() -> {
-      watch.trouble(peer, Message.Symptom.REFUSED);
+      peerMonitor.linkFailed(peer, ControlMessage.Symptom.REFUSED);
       ifLeading(leader -> leader.membership().refused(peer));
     });
   }
@@ -185,49 +188,51 @@ public final class Node implements Network.Receiver {
     }
   }
 
-  private List<NodeId> wayUp() {
-    return relay.wayUp();
+  private List<NodeId> ancestors() {
+    return treeNode.ancestors();
   }
 
   private void open(NodeId from, byte[] frame) {
     try {
-      courier.receive(from, Codec.decode(Message.class, frame));
+      treeRouter.receive(from, Codec.decode(ControlMessage.class, frame));
     } catch (MalformedMessage _) {
       // As good as lost, which every control message may be.
     }
   }
 
-  private void handle(NodeId from, Message message) {
+  private void handle(NodeId from, ControlMessage message) {
     switch (message) {
-      case Message.Ping ping -> relay.ping(from, ping);
-      case Message.Pong pong -> relay.pong(from, pong);
-      case Message.Update update -> relay.update(update);
-      case Message.Probe _ -> post.send(from, new Message.Echo(self.incarnation()));
-      case Message.Roll roll -> {
-        post.send(from, new Message.Echo(self.incarnation()));
-        candidacy.ifPresent(coordinator -> coordinator.vigil().called(from, roll));
+      case ControlMessage.Ping ping -> treeNode.ping(from, ping);
+      case ControlMessage.Pong pong -> treeNode.pong(from, pong);
+      case ControlMessage.Update update -> treeNode.update(update);
+      case ControlMessage.Probe _ ->
+          sender.send(from, new ControlMessage.ProbeReply(self.incarnation()));
+      case ControlMessage.FastProbe fastProbe -> {
+        sender.send(from, new ControlMessage.ProbeReply(self.incarnation()));
+        lifecycle.ifPresent(coordinator -> coordinator.watchdog().probed(from, fastProbe));
       }
-      case Message.Echo(long incarnation) -> {
-        if (relay.replica().state().roster().isLive(from, incarnation)) {
-          watch.heard(from);
+      case ControlMessage.ProbeReply(long incarnation) -> {
+        if (treeNode.sharedState().state().view().isLive(from, incarnation)) {
+          peerMonitor.heard(from);
         }
-        ifLeading(leader -> leader.membership().echo(from, incarnation));
+        ifLeading(leader -> leader.membership().probeAnswered(from, incarnation));
       }
-      case Message.Hello(Identity node) -> ifLeading(leader -> leader.membership().hello(node));
-      case Message.Suspicion doubt ->
+      case ControlMessage.JoinRequest(NodeIdentity node) ->
+          ifLeading(leader -> leader.membership().joinRequested(node));
+      case ControlMessage.Suspicion doubt ->
           ifLeading(leader -> leader.membership().suspicion(from, doubt));
-      case Message.Ask ask -> ifLeading(leader -> leader.ask(from, ask));
-      case Message.Tell tell -> calls.tell(from, tell);
-      case Message.Passed _ -> {} // The courier has unwrapped it.
+      case ControlMessage.Call call -> ifLeading(leader -> leader.ask(from, call));
+      case ControlMessage.CallReply callReply -> leaderClient.onReply(from, callReply);
+      case ControlMessage.Forwarded _ -> {} // The courier has unwrapped it.
     }
   }
 
   private void ifLeading(Consumer<Leader> duty) {
-    candidacy.flatMap(Candidacy::leader).ifPresent(duty);
+    lifecycle.flatMap(LeaderLifecycle::leader).ifPresent(duty);
   }
 
   private LeaderContext context(
-      NodeSettings settings,
+      ControlSettings settings,
       Scheduler scheduler,
       InstantSource wallClock,
       Consensus consensus,
@@ -240,11 +245,11 @@ public final class Node implements Network.Receiver {
         settings.tuning().planner(),
         scheduler,
         wallClock,
-        post,
+        sender,
         consensus,
         committedState,
         mailbox,
-        planning.orElseThrow(),
+        plannerThread.orElseThrow(),
         engine::progress,
         log);
   }
@@ -261,27 +266,28 @@ public final class Node implements Network.Receiver {
     public int step() {
       int done = mailbox.run(TASKS_PER_STEP);
       dispatcher.step();
-      candidacy.ifPresent(Candidacy::step);
-      relay.step();
-      watch.step();
+      lifecycle.ifPresent(LeaderLifecycle::step);
+      treeNode.step();
+      peerMonitor.step();
       if (dispatcher.epoch().number() != epoch) {
         if (epoch == 0 && !dispatcher.epoch().leader().equals(self.id())) {
-          planning.ifPresent(Planning::warmUp);
+          plannerThread.ifPresent(PlannerThread::warmUp);
         }
         epoch = dispatcher.epoch().number();
-        calls.follow(dispatcher.epoch().leader(), relay.replica().state().roster().live().size());
+        leaderClient.follow(
+            dispatcher.epoch().leader(), treeNode.sharedState().state().view().live().size());
       }
-      calls.step();
+      leaderClient.step();
       return done;
     }
 
     @Override
-    public long patienceNanos() {
+    public long maxSleepNanos() {
       long idle = timings.heartbeatNanos() / 2;
-      if (dispatcher.owesReport() || relay.owesReports()) {
+      if (dispatcher.owesReport() || treeNode.owesReports()) {
         return Math.min(idle, EAGER_NANOS);
       }
-      return candidacy.isPresent() ? Math.min(idle, COORDINATOR_NANOS) : idle;
+      return lifecycle.isPresent() ? Math.min(idle, COORDINATOR_NANOS) : idle;
     }
   }
 }

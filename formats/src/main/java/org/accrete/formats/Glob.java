@@ -10,8 +10,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.regex.PatternSyntaxException;
-import org.accrete.base.rows.InputError;
-import org.accrete.formats.common.Problems;
+import org.accrete.core.rows.InputError;
+import org.accrete.formats.common.FileErrors;
 
 /**
  * Expands {@code *}, {@code ?}, {@code [0-9]} and <code>{a,b}</code> in a path, as a shell does.
@@ -33,7 +33,7 @@ final class Glob {
       return found.stream().filter(Files::isRegularFile).sorted().toList();
     } catch (InvalidPathException | PatternSyntaxException e) {
       throw new InputError(
-          Problems.excerpt(pattern),
+          FileErrors.excerpt(pattern),
           "this is neither a file's name nor a pattern",
           "Write something like filename=\"trees/tree_*.dat\".");
     }
@@ -54,9 +54,9 @@ final class Glob {
         }
       }
     } catch (IOException e) {
-      throw Problems.unreadable(parent, e);
+      throw FileErrors.unreadable(parent, e);
     } catch (DirectoryIteratorException e) {
-      throw Problems.unreadable(parent, Objects.requireNonNull(e.getCause()));
+      throw FileErrors.unreadable(parent, Objects.requireNonNull(e.getCause()));
     }
     return matches;
   }

@@ -8,13 +8,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.rows.Heading;
-import org.accrete.base.rows.InputError;
-import org.accrete.base.rows.RowSource;
-import org.accrete.formats.common.Directive;
-import org.accrete.formats.common.Problems;
-import org.accrete.formats.common.Split;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.FileSplit;
 
 /** Finds and opens the files of an {@code .input}. Every failure is an {@link InputError}. */
 public final class Inputs {
@@ -33,13 +33,13 @@ public final class Inputs {
 
   /** Reads exactly these files, and no others. Only their headers are read now. */
   public static RowSource open(List<Path> files, Heading heading, Map<String, String> options) {
-    Directive directive = new Directive(heading, options);
+    FileDirective directive = new FileDirective(heading, options);
     long inputBytes = files.stream().mapToLong(Inputs::size).sum();
     return new FileRows(
         heading,
         files.stream()
             .flatMap(
-                file -> Format.of(file, directive).splits(file, directive, inputBytes).stream())
+                file -> FileFormat.of(file, directive).splits(file, directive, inputBytes).stream())
             .toList());
   }
 
@@ -67,11 +67,11 @@ public final class Inputs {
     try {
       return Files.size(file);
     } catch (IOException e) {
-      throw Problems.unreadable(file, e);
+      throw FileErrors.unreadable(file, e);
     }
   }
 
-  private record FileRows(Heading heading, List<Split> pieces) implements RowSource {
+  private record FileRows(Heading heading, List<FileSplit> pieces) implements RowSource {
     @Override
     public int splits() {
       return pieces.size();

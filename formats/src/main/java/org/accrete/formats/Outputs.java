@@ -4,11 +4,11 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Path;
 import java.util.Map;
-import org.accrete.base.rows.Heading;
-import org.accrete.formats.common.Directive;
-import org.accrete.formats.common.Encoder;
+import org.accrete.core.rows.Heading;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.RowEncoder;
 import org.accrete.formats.parquet.ParquetEncoder;
-import org.accrete.formats.text.Dialect;
+import org.accrete.formats.text.TextDialect;
 import org.accrete.formats.text.TextEncoder;
 
 /** Writes the file of an {@code .output}. */
@@ -18,25 +18,25 @@ public final class Outputs {
   /** Starts a file, in the format that the directive's options or else its name ask for. */
   public static RowWriter create(Path file, Heading heading, Map<String, String> options)
       throws IOException {
-    Directive directive = new Directive(heading, options);
+    FileDirective directive = new FileDirective(heading, options);
     return new RowWriter(file, out -> encoder(out, file, directive));
   }
 
   /** Writes text to a stream, such as standard output. */
-  public static Encoder text(OutputStream out, Heading heading, Map<String, String> options)
+  public static RowEncoder text(OutputStream out, Heading heading, Map<String, String> options)
       throws IOException {
     return new TextEncoder(
-        out, heading.columns(), Dialect.facts(new Directive(heading, options)), false);
+        out, heading.columns(), TextDialect.facts(new FileDirective(heading, options)), false);
   }
 
-  private static Encoder encoder(OutputStream out, Path file, Directive directive)
+  private static RowEncoder encoder(OutputStream out, Path file, FileDirective directive)
       throws IOException {
     Heading heading = directive.heading();
     boolean gzipped = directive.flag("compress", file.toString().endsWith(".gz"));
-    Format format = Format.of(file, directive);
+    FileFormat format = FileFormat.of(file, directive);
     return switch (format) {
-      case FACTS -> new TextEncoder(out, heading.columns(), Dialect.facts(directive), gzipped);
-      case CSV -> new TextEncoder(out, heading.columns(), Dialect.csv(directive), gzipped);
+      case FACTS -> new TextEncoder(out, heading.columns(), TextDialect.facts(directive), gzipped);
+      case CSV -> new TextEncoder(out, heading.columns(), TextDialect.csv(directive), gzipped);
       case PARQUET -> new ParquetEncoder(out, directive);
       default ->
           throw directive.error(

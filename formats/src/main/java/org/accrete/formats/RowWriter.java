@@ -7,8 +7,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.UUID;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.formats.common.Encoder;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.formats.common.RowEncoder;
 
 /**
  * A file being written. It takes its name only when committed, so that name never holds part of an
@@ -17,18 +17,18 @@ import org.accrete.formats.common.Encoder;
 public final class RowWriter implements Closeable {
   /** Begins a format on a stream. */
   interface Opening {
-    Encoder on(OutputStream out) throws IOException;
+    RowEncoder on(OutputStream out) throws IOException;
   }
 
   private final Path file;
-  private final Path draft;
+  private final Path temporaryFile;
   private final OutputStream out;
-  private final Encoder encoder;
+  private final RowEncoder encoder;
 
   RowWriter(Path file, Opening opening) throws IOException {
     this.file = file;
-    draft = file.resolveSibling("." + UUID.randomUUID() + ".draft");
-    out = Files.newOutputStream(draft);
+    temporaryFile = file.resolveSibling("." + UUID.randomUUID() + ".draft");
+    out = Files.newOutputStream(temporaryFile);
     try {
       encoder = opening.on(out);
     } catch (IOException | RuntimeException e) {
@@ -46,14 +46,14 @@ public final class RowWriter implements Closeable {
   public void commit() throws IOException {
     encoder.finish();
     out.close();
-    Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
   }
 
   /** Discards the file unless it was committed. */
   @Override
   public void close() throws IOException {
     try (out) {
-      Files.deleteIfExists(draft);
+      Files.deleteIfExists(temporaryFile);
     }
   }
 }

@@ -7,7 +7,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.Random;
-import org.accrete.base.rows.InputError;
+import org.accrete.core.rows.InputError;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,8 +36,8 @@ class DamagedFilesTest {
     Path file =
         OutputTest.write(
             folder.resolve(name),
-            Reading.heading(OutputTest.COLUMNS),
-            Reading.options(option),
+            TestInputs.heading(OutputTest.COLUMNS),
+            TestInputs.options(option),
             OutputTest.varied(8));
     fuzz(file, OutputTest.COLUMNS, option);
   }
@@ -52,20 +52,20 @@ class DamagedFilesTest {
   @CsvSource({"tree.0.hdf5", "tree_extended.0.hdf5"})
   void hdf5(String name) throws Exception {
     fuzz(
-        Files.copy(Reading.sample(name), folder.resolve(name)),
+        Files.copy(TestInputs.sample(name), folder.resolve(name)),
         "halo mass:float",
         "format=sublink");
   }
 
   private static void fuzz(Path file, String columns, String option) throws IOException {
-    Reading reading = Reading.of(file, columns, option);
-    assertTrue(reading.rows().size() > 1);
+    TestInputs testInputs = TestInputs.of(file, columns, option);
+    assertTrue(testInputs.rows().size() > 1);
     byte[] original = Files.readAllBytes(file);
     int refused = 0;
     for (int seed = 0; seed < MUTANTS; seed++) {
       Files.write(file, mutate(original, new Random(seed)));
       try {
-        reading.rows();
+        testInputs.rows();
       } catch (InputError error) {
         assertTrue(error.file().equals(file.toString()), error::getMessage);
         refused++;

@@ -1,6 +1,6 @@
 package org.accrete.formats;
 
-import static org.accrete.formats.Reading.sample;
+import static org.accrete.formats.TestInputs.sample;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -15,18 +15,18 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class Hdf5Test {
-  private static Reading shapes(String columns, String... options) throws Exception {
-    return Reading.of(sample("shapes.hdf5"), columns, options);
+  private static TestInputs shapes(String columns, String... options) throws Exception {
+    return TestInputs.of(sample("shapes.hdf5"), columns, options);
   }
 
   @Test
   void slicesCompressedChunks() throws Exception {
-    Reading reading =
+    TestInputs testInputs =
         shapes(
             "a:unsigned b c:float d:float",
             "group=long",
             "columns=id:small:position[0]:position[2]");
-    assertTrue(reading.source().splits() > 1);
+    assertTrue(testInputs.source().splits() > 1);
     assertEquals(
         IntStream.range(0, 20_000)
             .mapToObj(i ->
@@ -38,7 +38,7 @@ class Hdf5Test {
                     + "|"
                     + -(i % 2))
             .toList(),
-        reading.rows());
+        testInputs.rows());
   }
 
   @Test
@@ -64,7 +64,7 @@ class Hdf5Test {
             "50000000000673577|-1|99|2.5",
             "50000000000673578|50000000000673577|98|1.5",
             "50000000000673579|50000000000673577|97|0.5"),
-        Reading.of(sample(files), "id descendant snapshot mass:float", "format=sublink").rows());
+        TestInputs.of(sample(files), "id descendant snapshot mass:float", "format=sublink").rows());
   }
 
   @Test
@@ -89,8 +89,8 @@ class Hdf5Test {
   void refusesWhatIsCutShortOrNotHdf5(@TempDir Path folder) throws Exception {
     byte[] whole = Files.readAllBytes(sample("tree_extended.0.hdf5"));
     Path file = Files.write(folder.resolve("r.h5"), Arrays.copyOf(whole, whole.length - 1));
-    Reading.of(file, "SubhaloID").fails("r.h5", "cut short");
+    TestInputs.of(file, "SubhaloID").fails("r.h5", "cut short");
     Files.writeString(file, "1\t2\n");
-    Reading.of(file, "SubhaloID").fails("r.h5: cannot read the file as HDF5");
+    TestInputs.of(file, "SubhaloID").fails("r.h5: cannot read the file as HDF5");
   }
 }

@@ -10,9 +10,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.rows.Heading;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.rows.Heading;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -26,7 +26,7 @@ class OutputTest {
   /** Values of every length, beginning with the extremes. */
   static RowBlock varied(int rows) {
     Random random = new Random(rows);
-    Symbols symbols = new Symbols();
+    SymbolDictionary symbols = new SymbolDictionary();
     long[] extremes = {0, -1, Long.MIN_VALUE, Long.MAX_VALUE, 100_000_000, 10_000_000_000_000_000L};
     long[][] columns = new long[4][rows];
     for (int row = 0; row < rows; row++) {
@@ -38,7 +38,7 @@ class OutputTest {
           Double.doubleToRawLongBits(Math.scalb(random.nextGaussian(), row % 200 - 100));
       columns[3][row] = symbols.intern("ω \"" + row % 100 + "\", and so on");
     }
-    return new RowBlock(Reading.heading(COLUMNS).types(), columns, rows, symbols);
+    return new RowBlock(TestInputs.heading(COLUMNS).types(), columns, rows, symbols);
   }
 
   static Path write(Path file, Heading heading, Map<String, String> options, RowBlock... blocks)
@@ -65,26 +65,28 @@ class OutputTest {
   void whatIsWrittenReadsBackTheSame(String name, String option) throws IOException {
     RowBlock[] blocks = {varied(20_000), varied(0), varied(7)};
     Path file =
-        write(folder.resolve(name), Reading.heading(COLUMNS), Reading.options(option), blocks);
+        write(
+            folder.resolve(name), TestInputs.heading(COLUMNS), TestInputs.options(option), blocks);
     assertEquals(
-        Stream.of(blocks).flatMap(block -> Reading.print(block).stream()).toList(),
-        Reading.of(file, COLUMNS, option).rows());
+        Stream.of(blocks).flatMap(block -> TestInputs.print(block).stream()).toList(),
+        TestInputs.of(file, COLUMNS, option).rows());
   }
 
   @Test
   void writesAsSouffleDoes() throws IOException {
-    Heading pairs = Reading.heading("a b");
-    RowBlock two = new RowBlock(pairs.types(), new long[][] {{1, -20}, {0, 300}}, 2, new Symbols());
+    Heading pairs = TestInputs.heading("a b");
+    RowBlock two =
+        new RowBlock(pairs.types(), new long[][] {{1, -20}, {0, 300}}, 2, new SymbolDictionary());
     Path file = folder.resolve("r.csv");
     assertEquals("1\t0\n-20\t300\n", Files.readString(write(file, pairs, Map.of(), two)));
-    RowBlock truth = new RowBlock(List.of(), new long[0][], 1, new Symbols());
-    assertEquals("()\n", Files.readString(write(file, Reading.heading(""), Map.of(), truth)));
+    RowBlock truth = new RowBlock(List.of(), new long[0][], 1, new SymbolDictionary());
+    assertEquals("()\n", Files.readString(write(file, TestInputs.heading(""), Map.of(), truth)));
   }
 
   @Test
   void anUncommittedFileNeverAppears() throws IOException {
     Path file = folder.resolve("r.csv");
-    try (RowWriter writer = Outputs.create(file, Reading.heading(COLUMNS), Map.of())) {
+    try (RowWriter writer = Outputs.create(file, TestInputs.heading(COLUMNS), Map.of())) {
       writer.write(varied(10));
       assertFalse(Files.exists(file));
     }

@@ -16,8 +16,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.RowSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -47,11 +47,11 @@ class ParquetTest {
         export(
             "SELECT i, 's' || i % 3 AS tag, [i] AS unread FROM range(50000) t(i)",
             "r.parquet", "FORMAT parquet, ROW_GROUP_SIZE 4096, COMPRESSION " + compression);
-    Reading reading = Reading.of(file, "tag:symbol i again", "columns=tag:i:0");
-    assertTrue(reading.source().splits() > 3);
+    TestInputs testInputs = TestInputs.of(file, "tag:symbol i again", "columns=tag:i:0");
+    assertTrue(testInputs.source().splits() > 3);
     assertEquals(
         IntStream.range(0, 50_000).mapToObj(i -> "s" + i % 3 + "|" + i + "|" + i).toList(),
-        reading.rows());
+        testInputs.rows());
   }
 
   @Test
@@ -63,15 +63,15 @@ class ParquetTest {
                 + " money, NULL::BIGINT hole, 'nan'::DOUBLE nan");
     assertEquals(
         List.of("18446744073709551615|4294967295|-3|0.25|1"),
-        Reading.of(file, "big:unsigned wide tiny:float share:float flag").rows());
-    Reading.of(file, "big").fails("big[0]: 18446744073709551615", "Declare the column unsigned");
-    Reading.of(file, "tiny:unsigned").fails("-3 does not fit");
-    Reading.of(file, "odd:float").fails("9007199254740993 does not fit");
-    Reading.of(file, "share").fails("holds float values");
-    Reading.of(file, "money").fails("decimals");
-    Reading.of(file, "hole").fails("hole[0]: the value is null");
-    Reading.of(file, "nan:float").fails("NaN");
-    Reading.of(file, "absent").fails("big, wide, tiny");
+        TestInputs.of(file, "big:unsigned wide tiny:float share:float flag").rows());
+    TestInputs.of(file, "big").fails("big[0]: 18446744073709551615", "Declare the column unsigned");
+    TestInputs.of(file, "tiny:unsigned").fails("-3 does not fit");
+    TestInputs.of(file, "odd:float").fails("9007199254740993 does not fit");
+    TestInputs.of(file, "share").fails("holds float values");
+    TestInputs.of(file, "money").fails("decimals");
+    TestInputs.of(file, "hole").fails("hole[0]: the value is null");
+    TestInputs.of(file, "nan:float").fails("NaN");
+    TestInputs.of(file, "absent").fails("big, wide, tiny");
   }
 
   @Test
@@ -79,27 +79,31 @@ class ParquetTest {
     RowBlock block = OutputTest.varied(140_000);
     Path ours =
         OutputTest.write(
-            folder.resolve("ours.parquet"), Reading.heading(OutputTest.COLUMNS), Map.of(), block);
+            folder.resolve("ours.parquet"),
+            TestInputs.heading(OutputTest.COLUMNS),
+            Map.of(),
+            block);
     Path theirs = export("FROM '" + ours + "'", "theirs.csv", "FORMAT csv");
-    assertEquals(Reading.print(block), Reading.of(theirs, OutputTest.COLUMNS, "format=csv").rows());
+    assertEquals(
+        TestInputs.print(block), TestInputs.of(theirs, OutputTest.COLUMNS, "format=csv").rows());
   }
 
   @Test
   void anEmptyRelationIsStillAFile() throws IOException {
-    Path file = OutputTest.write(folder.resolve("r.parquet"), Reading.heading("a"), Map.of());
-    assertEquals(List.of(), Reading.of(file, "a").rows());
+    Path file = OutputTest.write(folder.resolve("r.parquet"), TestInputs.heading("a"), Map.of());
+    assertEquals(List.of(), TestInputs.of(file, "a").rows());
   }
 
   @Test
   void aTruncatedFileIsRefused() throws IOException, SQLException {
     Path file = parquet("SELECT i FROM range(1000) t(i)");
     Files.write(file, Arrays.copyOf(Files.readAllBytes(file), 500));
-    Reading.of(file, "i").fails("r.parquet: cannot read the file as Parquet");
+    TestInputs.of(file, "i").fails("r.parquet: cannot read the file as Parquet");
   }
 
   @Test
   void theReceiversFailureIsNotBlamedOnTheFile() throws SQLException {
-    RowSource source = Reading.of(parquet("SELECT 1 AS i"), "i").source();
+    RowSource source = TestInputs.of(parquet("SELECT 1 AS i"), "i").source();
     RuntimeException full = new IllegalStateException("the disk is full");
     assertSame(
         full,

@@ -12,11 +12,11 @@ import org.junit.jupiter.api.Test;
 
 /** Files that others wrote, against figures that were worked out with Python. */
 class RealFilesTest {
-  private static Reading real(String file, String columns, String... options) {
+  private static TestInputs real(String file, String columns, String... options) {
     String folder = System.getenv().getOrDefault("ACCRETE_TEST_DATA", "");
     assumeTrue(
         !folder.isEmpty(), "skipped: ACCRETE_TEST_DATA does not name the real data's folder");
-    return Reading.of(Path.of(folder, file), columns, options);
+    return TestInputs.of(Path.of(folder, file), columns, options);
   }
 
   @Test

@@ -17,11 +17,11 @@ import java.util.Optional;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.columns.Values;
-import org.accrete.base.rows.InputError;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -31,8 +31,8 @@ import org.junit.jupiter.params.provider.ValueSource;
 class TextInputTest {
   @TempDir Path folder;
 
-  private Reading text(String content, String columns, String... options) throws IOException {
-    return Reading.of(Files.writeString(folder.resolve("r.facts"), content), columns, options);
+  private TestInputs text(String content, String columns, String... options) throws IOException {
+    return TestInputs.of(Files.writeString(folder.resolve("r.facts"), content), columns, options);
   }
 
   @Test
@@ -47,7 +47,7 @@ class TextInputTest {
     assertEquals(
         List.of(
             "-9223372036854775808|18446744073709551615|-0| a \"b\" ",
-            "9223372036854775807|0|" + Values.print(Type.FLOAT, 2024, new Symbols()) + "|",
+            "9223372036854775807|0|" + Values.print(Type.FLOAT, 2024, new SymbolDictionary()) + "|",
             "7|16|-inf|ω"),
         text(content, "a b:unsigned c:float d:symbol").rows());
   }
@@ -67,7 +67,8 @@ class TextInputTest {
               + (random.nextLong() >>> random.nextInt(10, 64));
       content.append(signed + "\t" + unsigned + "\t" + decimal + "\n");
       long bits = Double.doubleToRawLongBits(Double.parseDouble(decimal));
-      expected.add(signed + "|" + unsigned + "|" + Values.print(Type.FLOAT, bits, new Symbols()));
+      expected.add(
+          signed + "|" + unsigned + "|" + Values.print(Type.FLOAT, bits, new SymbolDictionary()));
     }
     assertEquals(expected, text(content.toString(), "a b:unsigned c:float").rows());
   }
@@ -119,9 +120,9 @@ class TextInputTest {
   @ValueSource(strings = {"\n", "\r\n", "000\n"})
   void everyLineBelongsToExactlyOneSplit(String ending) throws IOException {
     List<String> lines = IntStream.range(1_000_000, 1_100_000).mapToObj(i -> i + ending).toList();
-    Reading reading = text(String.join("", lines).strip(), "a");
-    assertTrue(reading.source().splits() > 10);
-    assertEquals(lines.stream().map(String::strip).toList(), reading.rows());
+    TestInputs testInputs = text(String.join("", lines).strip(), "a");
+    assertTrue(testInputs.source().splits() > 10);
+    assertEquals(lines.stream().map(String::strip).toList(), testInputs.rows());
   }
 
   @Test
@@ -198,11 +199,11 @@ class TextInputTest {
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
       out.write("1\t2\n".repeat(100_000).getBytes(UTF_8));
     }
-    Reading reading = new Reading(folder, Reading.heading("a b"), Map.of());
-    assertEquals(100_000, reading.rows().size());
+    TestInputs testInputs = new TestInputs(folder, TestInputs.heading("a b"), Map.of());
+    assertEquals(100_000, testInputs.rows().size());
     byte[] whole = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(whole, whole.length - 3));
-    reading.fails("r.facts.gz: the file is cut short");
+    testInputs.fails("r.facts.gz: the file is cut short");
   }
 
   @Test
@@ -211,13 +212,13 @@ class TextInputTest {
       Files.createDirectories(folder.resolve(name.substring(0, 2)));
       Files.writeString(folder.resolve(name), name);
     }
-    var heading = Reading.heading("s:symbol");
+    var heading = TestInputs.heading("s:symbol");
     assertEquals(
         List.of("s1/a.tsv", "s2/b.tsv"),
-        new Reading(folder, heading, Map.of("filename", "s[0-9]/*.tsv")).rows());
+        new TestInputs(folder, heading, Map.of("filename", "s[0-9]/*.tsv")).rows());
     assertEquals(Optional.empty(), Inputs.open(folder, heading, Map.of("filename", "*/*.dat")));
     assertEquals(Optional.empty(), Inputs.open(folder, heading, Map.of()));
-    new Reading(folder, heading, Map.of("filename", "s1")).fails("not an ordinary file");
-    new Reading(folder, heading, Map.of("filename", "s[1")).fails("pattern");
+    new TestInputs(folder, heading, Map.of("filename", "s1")).fails("not an ordinary file");
+    new TestInputs(folder, heading, Map.of("filename", "s[1")).fails("pattern");
   }
 }

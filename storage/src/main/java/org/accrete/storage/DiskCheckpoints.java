@@ -16,10 +16,10 @@ import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
-import org.accrete.base.world.Disk;
-import org.accrete.base.world.Network;
-import org.accrete.engine.port.Checkpoints;
-import org.accrete.storage.files.Writeback;
+import org.accrete.core.env.Disk;
+import org.accrete.core.env.Network;
+import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.storage.files.BackgroundSync;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * when its end may have been lost. The build is checksummed too, since another could misread a
  * piece.
  */
-final class DiskCheckpoints implements Checkpoints {
+final class DiskCheckpoints implements CheckpointStorage {
   private static final String FOLDER = "checkpoints";
   private static final Pattern NAME =
       Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})");
@@ -38,7 +38,7 @@ final class DiskCheckpoints implements Checkpoints {
   private static final long CLOSED = -1;
 
   private final Disk disk;
-  private final Writeback writeback;
+  private final BackgroundSync backgroundSync;
   private final byte[] build;
 
   /** Where each stream's next piece goes. */
@@ -48,9 +48,9 @@ final class DiskCheckpoints implements Checkpoints {
               .thenComparingInt(Stream::partition)
               .thenComparingLong(Stream::id));
 
-  DiskCheckpoints(Disk disk, Writeback writeback, String build) {
+  DiskCheckpoints(Disk disk, BackgroundSync backgroundSync, String build) {
     this.build = build.getBytes(UTF_8);
-    this.writeback = writeback;
+    this.backgroundSync = backgroundSync;
     this.disk = disk;
     try {
       disk.list(FOLDER).stream()
@@ -75,7 +75,7 @@ final class DiskCheckpoints implements Checkpoints {
     disk.write(name(stream), end, MemorySegment.ofArray(header.array()));
     disk.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(piece));
     ends.put(stream, end + HEADER_BYTES + piece.length);
-    writeback.syncLater(name(stream));
+    backgroundSync.syncLater(name(stream));
   }
 
   @Override
@@ -86,7 +86,7 @@ final class DiskCheckpoints implements Checkpoints {
             .toList();
     if (!earlier.isEmpty()) {
       earlier.forEach(ends::remove);
-      writeback.replace(earlier.stream().map(DiskCheckpoints::name).toList(), name(stream));
+      backgroundSync.replace(earlier.stream().map(DiskCheckpoints::name).toList(), name(stream));
     }
   }
 

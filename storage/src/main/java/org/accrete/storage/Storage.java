@@ -10,39 +10,39 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import org.accrete.base.memory.Memory;
-import org.accrete.base.table.Part;
-import org.accrete.base.table.Unread;
-import org.accrete.base.world.Disk;
-import org.accrete.base.world.Network;
-import org.accrete.base.world.NodeId;
-import org.accrete.base.world.Scheduler;
-import org.accrete.engine.port.Checkpoints;
-import org.accrete.engine.port.Decisions.Durable;
-import org.accrete.engine.port.Parts;
-import org.accrete.storage.download.Borrowed;
-import org.accrete.storage.files.Fullness;
+import org.accrete.core.env.Disk;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Unread;
+import org.accrete.storage.download.PartLease;
+import org.accrete.storage.files.BackgroundSync;
+import org.accrete.storage.files.DiskFullMonitor;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
-import org.accrete.storage.files.Writeback;
-import org.accrete.storage.manifest.Holdings;
 import org.accrete.storage.manifest.Manifest;
+import org.accrete.storage.manifest.ReplicaReport;
 import org.accrete.storage.message.Chunking;
-import org.accrete.storage.message.Frame;
-import org.accrete.storage.message.Surroundings;
+import org.accrete.storage.message.StorageFrame;
+import org.accrete.storage.message.StorageIo;
 
 /** One node's table files, and its share in keeping each on two hosts. Safe for any thread. */
-public final class Storage implements Parts {
+public final class Storage implements PartStorage {
   /** Further frames are dropped, which the protocol mends like any other loss. */
   private static final long MAX_QUEUED_FRAME_BYTES = 48 << 20;
 
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
-  private final Surroundings world;
+  private final StorageIo world;
   private final LocalParts local;
   private final PartFiles files;
-  private final Fullness fullness;
-  private final Checkpoints checkpoints;
+  private final DiskFullMonitor diskFull;
+  private final CheckpointStorage checkpoints;
   private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
   private final AtomicReference<Manifest> latest = new AtomicReference<>(Manifest.UNKNOWN);
@@ -58,13 +58,13 @@ public final class Storage implements Parts {
       Disk disk,
       Memory memory,
       Chunking chunking) {
-    world = new Surroundings(self, scheduler, network, chunking);
-    fullness = new Fullness(world, disk);
-    Writeback writeback = new Writeback(disk, scheduler::nanos, scheduler::blocking);
-    checkpoints = new DiskCheckpoints(disk, writeback, build);
-    files = new PartFiles(disk, fullness, writeback);
+    world = new StorageIo(self, scheduler, network, chunking);
+    diskFull = new DiskFullMonitor(world, disk);
+    BackgroundSync backgroundSync = new BackgroundSync(disk, scheduler::nanos, scheduler::blocking);
+    checkpoints = new DiskCheckpoints(disk, backgroundSync, build);
+    files = new PartFiles(disk, diskFull, backgroundSync);
     local = new LocalParts(world, files);
-    agent = new StorageAgent(world, files, local, fullness, writeback, memory);
+    agent = new StorageAgent(world, files, local, diskFull, backgroundSync, memory);
     world.start(agent);
   }
 
@@ -79,12 +79,12 @@ public final class Storage implements Parts {
   }
 
   /** The checkpoints that are kept on the same disk. */
-  public Checkpoints checkpoints() {
+  public CheckpointStorage checkpoints() {
     return checkpoints;
   }
 
-  public Holdings holdings() {
-    return agent.holdings();
+  public ReplicaReport report() {
+    return agent.report();
   }
 
   /**
@@ -93,7 +93,7 @@ public final class Storage implements Parts {
    * @throws MalformedMessage if it is garbage
    */
   public void receive(NodeId from, byte[] bytes) {
-    Frame frame = Frame.decode(bytes);
+    StorageFrame frame = StorageFrame.decode(bytes);
     long cost = (long) bytes.length + FRAME_OVERHEAD_BYTES;
     if (queuedFrameBytes.get() < MAX_QUEUED_FRAME_BYTES) {
       queuedFrameBytes.addAndGet(cost);
@@ -123,16 +123,16 @@ public final class Storage implements Parts {
 
   @Override
   public void diskRefused(String reason) {
-    fullness.refused(reason, 0);
+    diskFull.refused(reason, 0);
   }
 
   /** Works from any node: the part goes to its partition's replicas, be this node one or not. */
   @Override
-  public CompletableFuture<Durable> publish(Part part, MemorySegment bytes) {
+  public CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes) {
     if (bytes.byteSize() != part.bytes()) {
       throw new IllegalArgumentException(part + " cannot be " + bytes.byteSize() + " bytes long");
     }
-    CompletableFuture<Durable> outcome = new CompletableFuture<>();
+    CompletableFuture<DurablePart> outcome = new CompletableFuture<>();
     world.post(() -> agent.publish(part, bytes, outcome));
     return outcome;
   }
@@ -141,8 +141,8 @@ public final class Storage implements Parts {
    * Lends a part, wherever it is kept. Fails with an {@link java.io.IOException} if no node that
    * can be reached has it.
    */
-  public CompletableFuture<Borrowed> read(Part part) {
-    CompletableFuture<Borrowed> outcome = new CompletableFuture<>();
+  public CompletableFuture<PartLease> read(Part part) {
+    CompletableFuture<PartLease> outcome = new CompletableFuture<>();
     world.post(() -> agent.read(part, outcome));
     return outcome;
   }

@@ -4,32 +4,32 @@ import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import org.accrete.base.memory.Memory;
-import org.accrete.base.table.Part;
-import org.accrete.base.table.Unread;
-import org.accrete.base.world.Agent;
-import org.accrete.base.world.NodeId;
-import org.accrete.engine.port.Decisions.Durable;
-import org.accrete.storage.download.Borrowed;
-import org.accrete.storage.download.Downloads;
-import org.accrete.storage.download.Intake;
-import org.accrete.storage.download.Reads;
-import org.accrete.storage.download.Repair;
-import org.accrete.storage.files.Disposal;
-import org.accrete.storage.files.Fullness;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Unread;
+import org.accrete.storage.download.DownloadScheduler;
+import org.accrete.storage.download.PartFetcher;
+import org.accrete.storage.download.PartLease;
+import org.accrete.storage.download.PartReads;
+import org.accrete.storage.download.ReplicaRepair;
+import org.accrete.storage.files.BackgroundSync;
+import org.accrete.storage.files.DiskFullMonitor;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
-import org.accrete.storage.files.Patrol;
-import org.accrete.storage.files.Writeback;
-import org.accrete.storage.manifest.Holdings;
+import org.accrete.storage.files.ReplicaGc;
+import org.accrete.storage.files.Scrubber;
 import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.manifest.ManifestView;
-import org.accrete.storage.message.Frame;
-import org.accrete.storage.message.Message;
-import org.accrete.storage.message.Surroundings;
-import org.accrete.storage.upload.Publication;
-import org.accrete.storage.upload.Publications;
-import org.accrete.storage.upload.Supply;
+import org.accrete.storage.manifest.ReplicaReport;
+import org.accrete.storage.message.StorageFrame;
+import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.message.StorageMessage;
+import org.accrete.storage.upload.ChunkServer;
+import org.accrete.storage.upload.PartUpload;
+import org.accrete.storage.upload.PartUploads;
 
 /**
  * The one thread that owns a node's storage state: it routes each event, then moves everything on.
@@ -39,77 +39,77 @@ final class StorageAgent implements Agent {
   private static final long BUSY_PATIENCE_NANOS = 20_000_000;
   private static final long IDLE_PATIENCE_NANOS = 500_000_000;
 
-  private final Surroundings world;
+  private final StorageIo world;
   private final ManifestView view;
-  private final Downloads downloads;
-  private final Intake intake;
-  private final Publications publications;
-  private final Supply supply;
-  private final Reads reads;
-  private final Repair repair;
-  private final Disposal disposal;
-  private final Patrol patrol;
+  private final DownloadScheduler downloads;
+  private final PartFetcher fetcher;
+  private final PartUploads uploads;
+  private final ChunkServer chunkServer;
+  private final PartReads reads;
+  private final ReplicaRepair repair;
+  private final ReplicaGc gc;
+  private final Scrubber scrubber;
   private final LocalParts local;
-  private final Fullness fullness;
-  private final Writeback writeback;
-  private volatile Holdings holdings =
-      new Holdings(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
+  private final DiskFullMonitor diskFull;
+  private final BackgroundSync backgroundSync;
+  private volatile ReplicaReport report =
+      new ReplicaReport(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
   StorageAgent(
-      Surroundings world,
+      StorageIo world,
       PartFiles files,
       LocalParts local,
-      Fullness fullness,
-      Writeback writeback,
+      DiskFullMonitor diskFull,
+      BackgroundSync backgroundSync,
       Memory memory) {
-    this.writeback = writeback;
+    this.backgroundSync = backgroundSync;
     this.local = local;
-    this.fullness = fullness;
+    this.diskFull = diskFull;
     this.world = world;
     view = new ManifestView(world.self());
-    downloads = new Downloads(world, view);
-    intake = new Intake(world, view, files, local, downloads);
-    publications = new Publications(world, files, local, intake);
-    supply = new Supply(world, files, local, publications);
-    reads = new Reads(local, downloads, memory);
-    repair = new Repair(view, local, intake);
-    disposal = new Disposal(world, view, local);
-    patrol = new Patrol(world, files, local);
+    downloads = new DownloadScheduler(world, view);
+    fetcher = new PartFetcher(world, view, files, local, downloads);
+    uploads = new PartUploads(world, files, local, fetcher);
+    chunkServer = new ChunkServer(world, files, local, uploads);
+    reads = new PartReads(local, downloads, memory);
+    repair = new ReplicaRepair(view, local, fetcher);
+    gc = new ReplicaGc(world, view, local);
+    scrubber = new Scrubber(world, files, local);
   }
 
   @Override
   public int step() {
     int events = world.runPosted(EVENTS_PER_STEP);
-    patrol.advance();
-    writeback.advance();
-    if (patrol.hasListed()) {
-      publications.advance();
-      supply.advance();
+    scrubber.advance();
+    backgroundSync.advance();
+    if (scrubber.hasListed()) {
+      uploads.advance();
+      chunkServer.advance();
       reads.advance();
       repair.advance();
-      intake.advance();
+      fetcher.advance();
       downloads.advance();
-      disposal.advance();
-      fullness.advance(view.manifest(), local);
-      holdings =
-          new Holdings(
+      gc.advance();
+      diskFull.advance(view.manifest(), local);
+      report =
+          new ReplicaReport(
               view.manifest().version(),
               repair.whole(),
               repair.lacking(),
-              intake.unavailable(),
-              fullness.reason());
+              fetcher.unavailable(),
+              diskFull.reason());
     }
     return events;
   }
 
   @Override
-  public long patienceNanos() {
-    return downloads.isIdle() && publications.isIdle() ? IDLE_PATIENCE_NANOS : BUSY_PATIENCE_NANOS;
+  public long maxSleepNanos() {
+    return downloads.isIdle() && uploads.isIdle() ? IDLE_PATIENCE_NANOS : BUSY_PATIENCE_NANOS;
   }
 
   /** Safe for any thread. */
-  Holdings holdings() {
-    return holdings;
+  ReplicaReport report() {
+    return report;
   }
 
   void update(Manifest next) {
@@ -117,9 +117,9 @@ final class StorageAgent implements Agent {
     if (next.version() < previous.version()) {
       return;
     }
-    repair.takeStock(view.update(next));
+    repair.recheck(view.update(next));
     if (!next.placement().equals(previous.placement())) {
-      disposal.placementChanged();
+      gc.placementChanged();
     }
     if (!next.hosts().equals(previous.hosts())) {
       downloads.nodesChanged();
@@ -127,35 +127,38 @@ final class StorageAgent implements Agent {
   }
 
   void demand(Part part, Unread unread) {
-    intake.demand(part, unread);
+    fetcher.demand(part, unread);
   }
 
-  void publish(Part part, MemorySegment bytes, CompletableFuture<Durable> outcome) {
-    publications.add(new Publication(world, view, part, bytes, outcome));
+  void publish(Part part, MemorySegment bytes, CompletableFuture<DurablePart> outcome) {
+    uploads.add(new PartUpload(world, view, part, bytes, outcome));
   }
 
-  void read(Part part, CompletableFuture<Borrowed> outcome) {
+  void read(Part part, CompletableFuture<PartLease> outcome) {
     reads.add(part, outcome);
   }
 
-  void receive(NodeId from, Frame frame) {
-    if (!patrol.hasListed()) {
+  void receive(NodeId from, StorageFrame frame) {
+    if (!scrubber.hasListed()) {
       return;
     }
     switch (frame.message()) {
-      case Message.Offer(Part part) -> intake.offered(from, part, frame.payload());
-      case Message.Stored(Part part) -> publications.of(part).forEach(each -> each.storedAt(from));
-      case Message.Refused(Part part, String reason) ->
-          publications.of(part).forEach(each -> each.refusedAt(from, reason));
-      case Message.Ask(Part part) -> supply.asked(from, part);
-      case Message.Present(Part part) -> downloads.of(part).forEach(each -> each.presentAt(from));
-      case Message.Absent(Part part) -> downloads.of(part).forEach(each -> each.absentAt(from));
-      case Message.Want(Part part, int chunk) -> supply.wanted(from, part, chunk);
-      case Message.Chunk(Part part, int chunk) ->
+      case StorageMessage.Offer(Part part) -> fetcher.offered(from, part, frame.payload());
+      case StorageMessage.Stored(Part part) ->
+          uploads.of(part).forEach(each -> each.storedAt(from));
+      case StorageMessage.Refused(Part part, String reason) ->
+          uploads.of(part).forEach(each -> each.refusedAt(from, reason));
+      case StorageMessage.Ask(Part part) -> chunkServer.asked(from, part);
+      case StorageMessage.Present(Part part) ->
+          downloads.of(part).forEach(each -> each.presentAt(from));
+      case StorageMessage.Absent(Part part) ->
+          downloads.of(part).forEach(each -> each.absentAt(from));
+      case StorageMessage.Want(Part part, int chunk) -> chunkServer.wanted(from, part, chunk);
+      case StorageMessage.Chunk(Part part, int chunk) ->
           downloads.of(part).forEach(each -> each.accept(from, chunk, frame.payload()));
-      case Message.Suspect(Part part) -> patrol.suspect(part);
-      case Message.Confirm request -> disposal.confirm(from, request);
-      case Message.Confirmed reply -> disposal.confirmed(from, reply);
+      case StorageMessage.Suspect(Part part) -> scrubber.suspect(part);
+      case StorageMessage.Confirm request -> gc.confirm(from, request);
+      case StorageMessage.Confirmed reply -> gc.confirmed(from, reply);
     }
   }
 }

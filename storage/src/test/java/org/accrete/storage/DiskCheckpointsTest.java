@@ -13,9 +13,9 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
-import org.accrete.engine.port.Checkpoints;
-import org.accrete.engine.port.Checkpoints.Stream;
-import org.accrete.storage.files.Writeback;
+import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.storage.CheckpointStorage.Stream;
+import org.accrete.storage.files.BackgroundSync;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -27,14 +27,14 @@ class DiskCheckpointsTest {
   private FlakyDisk disk;
   private final List<Runnable> background = new ArrayList<>();
   private long nowNanos;
-  private Writeback writeback;
-  private Checkpoints checkpoints;
+  private BackgroundSync backgroundSync;
+  private CheckpointStorage checkpoints;
 
   @BeforeEach
   void appendThreePieces() throws IOException {
     disk = new FlakyDisk(folder);
-    writeback = new Writeback(disk, () -> nowNanos, background::add);
-    checkpoints = new DiskCheckpoints(disk, writeback, "this");
+    backgroundSync = new BackgroundSync(disk, () -> nowNanos, background::add);
+    checkpoints = new DiskCheckpoints(disk, backgroundSync, "this");
     for (String piece : List.of("first", "", "third")) {
       checkpoints.append(STREAM, piece.getBytes(UTF_8));
     }
@@ -45,7 +45,7 @@ class DiskCheckpointsTest {
     Stream earlier = new Stream(5, 3, 9);
     checkpoints.append(earlier, new byte[1]);
     checkpoints.append(new Stream(5, 4, 1), new byte[1]);
-    checkpoints = new DiskCheckpoints(disk, writeback, "this");
+    checkpoints = new DiskCheckpoints(disk, backgroundSync, "this");
     assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
     assertEquals(List.of("first", "", "third"), pieces());
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
@@ -58,7 +58,7 @@ class DiskCheckpointsTest {
       assertTrue(seconds < 30);
       checkpoints.append(STREAM, new byte[1]);
       nowNanos += 1_000_000_000L;
-      writeback.advance();
+      backgroundSync.advance();
     }
     assertTrue(seconds > 5, "a short stage's checkpoints need never reach the disk");
     assertEquals(1, disk.unsynced.size());
@@ -73,15 +73,15 @@ class DiskCheckpointsTest {
     checkpoints.supersedeEarlier(later);
     assertEquals(List.of(later), checkpoints.streams(5, 3));
     assertEquals(
-        List.of(STREAM, later), new DiskCheckpoints(disk, writeback, "this").streams(5, 3));
+        List.of(STREAM, later), new DiskCheckpoints(disk, backgroundSync, "this").streams(5, 3));
     background.forEach(Runnable::run);
-    assertEquals(List.of(later), new DiskCheckpoints(disk, writeback, "this").streams(5, 3));
+    assertEquals(List.of(later), new DiskCheckpoints(disk, backgroundSync, "this").streams(5, 3));
     assertFalse(disk.unsynced.contains(disk.list("checkpoints").getFirst()));
   }
 
   @Test
   void anotherBuildReadsNothing() {
-    checkpoints = new DiskCheckpoints(disk, writeback, "next");
+    checkpoints = new DiskCheckpoints(disk, backgroundSync, "next");
     assertEquals(List.of(), pieces());
   }
 

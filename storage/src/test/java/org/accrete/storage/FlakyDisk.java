@@ -8,8 +8,8 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
-import org.accrete.base.table.Part;
-import org.accrete.base.world.Disk;
+import org.accrete.core.env.Disk;
+import org.accrete.core.table.Part;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.local.FileDisk;
 
@@ -55,8 +55,8 @@ final class FlakyDisk implements Disk {
   }
 
   @Override
-  public long roomBytes() throws IOException {
-    return full ? 0 : real.roomBytes();
+  public long freeBytes() throws IOException {
+    return full ? 0 : real.freeBytes();
   }
 
   @Override

@@ -10,8 +10,8 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
-import org.accrete.base.table.Part;
-import org.accrete.engine.port.Decisions.Durable;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Part;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -27,7 +27,7 @@ class PublishTest {
     cluster.loss = 0.2;
     for (int publisher = 0; publisher < 3; publisher++) {
       Part part = cluster.invent(bytes);
-      Durable durable = cluster.await(cluster.publish(publisher, part));
+      DurablePart durable = cluster.await(cluster.publish(publisher, part));
       assertEquals(List.of(0, 1), cluster.holders(part));
       assertEquals(List.of(cluster.node(0).id, cluster.node(1).id), durable.holders());
     }
@@ -37,7 +37,7 @@ class PublishTest {
   void twoNodesOfOneHostAreNotEnough() throws IOException {
     StorageCluster cluster = new StorageCluster(folder, 1, "a", "a", "b");
     Part part = cluster.invent(500);
-    CompletableFuture<Durable> published = cluster.publish(0, part);
+    CompletableFuture<DurablePart> published = cluster.publish(0, part);
     cluster.runFor(10);
     assertFalse(published.isDone());
     cluster.place(0, 1, 2);
@@ -49,7 +49,7 @@ class PublishTest {
   void itFollowsAChangeOfFollower() throws IOException {
     StorageCluster cluster = new StorageCluster(folder, 1, "a", "b", "c");
     Part part = cluster.invent(50_000);
-    CompletableFuture<Durable> published = cluster.publish(0, part);
+    CompletableFuture<DurablePart> published = cluster.publish(0, part);
     cluster.runUntil(() -> !cluster.node(1).disk.unsynced.isEmpty());
     cluster.node(1).kill();
     cluster.place(0, 2);
@@ -62,7 +62,7 @@ class PublishTest {
   void aFullDiskFailsThatPartAndNoOther(int fullNode) throws IOException {
     StorageCluster cluster = new StorageCluster(folder, 1, "a", "b");
     cluster.node(fullNode).disk.full = true;
-    CompletableFuture<Durable> refused = cluster.publish(0, cluster.invent(500));
+    CompletableFuture<DurablePart> refused = cluster.publish(0, cluster.invent(500));
     Exception failure = assertThrows(CompletionException.class, () -> cluster.await(refused));
     assertTrue(
         failure.toString().contains("node" + fullNode + " cannot store a table: the disk is full"));
@@ -73,7 +73,7 @@ class PublishTest {
   @Test
   void anAbandonedTableFailsItsPartsAndLeavesNoFiles() throws IOException {
     StorageCluster cluster = new StorageCluster(folder, 1, "a", "b");
-    CompletableFuture<Durable> published = cluster.publish(0, cluster.invent(50_000));
+    CompletableFuture<DurablePart> published = cluster.publish(0, cluster.invent(50_000));
     cluster.runUntil(() -> !cluster.node(1).disk.unsynced.isEmpty());
     cluster.open.clear();
     cluster.announce();

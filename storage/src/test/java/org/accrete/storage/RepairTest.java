@@ -15,15 +15,15 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.memory.NativeMemory;
-import org.accrete.base.table.Part;
-import org.accrete.base.table.TableImage;
-import org.accrete.base.table.TableWriter;
-import org.accrete.base.table.Unread;
-import org.accrete.storage.download.Borrowed;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.TableImage;
+import org.accrete.core.table.TableWriter;
+import org.accrete.core.table.Unread;
+import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.Manifest;
 import org.junit.jupiter.api.BeforeEach;
@@ -48,7 +48,7 @@ class RepairTest {
         IntStream.range(0, 20).mapToObj(index -> cluster.commit(index * 70)).toList();
     cluster.node(1).kill();
     cluster.place(0, 2);
-    cluster.runUntil(() -> cluster.node(2).storage.holdings().whole().contains(0));
+    cluster.runUntil(() -> cluster.node(2).storage.report().completePartitions().contains(0));
     parts.forEach(each -> assertTrue(cluster.holders(each).contains(2)));
   }
 
@@ -78,15 +78,15 @@ class RepairTest {
     cluster.node(1).disk.corrupt(part);
     cluster.node(0).kill();
     cluster.place(2, 1);
-    cluster.runUntil(() -> cluster.node(2).storage.holdings().unavailable().contains(part));
+    cluster.runUntil(() -> cluster.node(2).storage.report().unavailable().contains(part));
     assertEquals(Optional.empty(), cluster.node(2).storage.open(part, Unread.NONE));
-    assertEquals(Set.of(), cluster.node(1).storage.holdings().whole());
-    assertEquals(Set.of(part.table()), cluster.node(1).storage.holdings().lacking());
+    assertEquals(Set.of(), cluster.node(1).storage.report().completePartitions());
+    assertEquals(Set.of(part.table()), cluster.node(1).storage.report().incompleteTables());
 
     cluster.node(0).restart();
     cluster.announce();
     assertOpens(2);
-    assertEquals(Set.of(), cluster.node(2).storage.holdings().unavailable());
+    assertEquals(Set.of(), cluster.node(2).storage.report().unavailable());
   }
 
   @Test
@@ -95,7 +95,7 @@ class RepairTest {
     cluster.node(1).kill();
     cluster.place(0, 2);
     cluster.runFor(10);
-    assertEquals(Set.of(), cluster.node(2).storage.holdings().whole());
+    assertEquals(Set.of(), cluster.node(2).storage.report().completePartitions());
   }
 
   @Test
@@ -103,7 +103,7 @@ class RepairTest {
     cluster.node(1).disk.unsynced.add(PartFiles.name(part));
     cluster.node(1).restart();
     cluster.announce();
-    cluster.runUntil(() -> cluster.node(1).storage.holdings().whole().contains(0));
+    cluster.runUntil(() -> cluster.node(1).storage.report().completePartitions().contains(0));
     assertEquals(List.of(0, 1), cluster.holders(part));
   }
 
@@ -157,7 +157,7 @@ class RepairTest {
     cluster.node(0).kill();
     cluster.node(1).kill();
     cluster.runFor(30);
-    assertEquals(Set.of(), cluster.node(2).storage.holdings().unavailable());
+    assertEquals(Set.of(), cluster.node(2).storage.report().unavailable());
   }
 
   @Test
@@ -166,7 +166,7 @@ class RepairTest {
     cluster.place(2, 3);
     cluster.runFor(30);
     assertEquals(List.of(0, 1, 2), cluster.holders(part));
-    assertEquals(Optional.of("the disk is full"), cluster.node(3).storage.holdings().diskFault());
+    assertEquals(Optional.of("the disk is full"), cluster.node(3).storage.report().diskFault());
     cluster.node(3).disk.full = false;
     cluster.runFor(30);
     assertEquals(List.of(2, 3), cluster.holders(part));
@@ -204,12 +204,12 @@ class RepairTest {
     cluster.node(2).disk.full = true;
     cluster.place(0, 2);
     cluster.runFor(2);
-    assertEquals(Set.of(), cluster.node(2).storage.holdings().whole());
+    assertEquals(Set.of(), cluster.node(2).storage.report().completePartitions());
     cluster.committed.clear();
     cluster.announce();
     cluster.runFor(1);
-    assertEquals(Set.of(0), cluster.node(2).storage.holdings().whole());
-    assertEquals(Set.of(), cluster.node(2).storage.holdings().lacking());
+    assertEquals(Set.of(0), cluster.node(2).storage.report().completePartitions());
+    assertEquals(Set.of(), cluster.node(2).storage.report().incompleteTables());
   }
 
   @Test
@@ -224,8 +224,8 @@ class RepairTest {
   void anyNodeCanReadAPartWithoutUsingItsDisk() {
     for (StorageCluster.Member member : cluster.members) {
       member.disk.full = true;
-      try (Borrowed borrowed = cluster.await(member.storage.read(part))) {
-        assertEquals(-1, borrowed.bytes().mismatch(cluster.bytes(part)));
+      try (PartLease lease = cluster.await(member.storage.read(part))) {
+        assertEquals(-1, lease.bytes().mismatch(cluster.bytes(part)));
       }
     }
     cluster.node(0).kill();
@@ -238,7 +238,8 @@ class RepairTest {
   private void damageTheMiddleOfThreeColumns() throws IOException {
     long[][] columns = new long[3][];
     Arrays.setAll(columns, _ -> cluster.random.longs(200).toArray());
-    RowBlock rows = new RowBlock(Collections.nCopies(3, Type.NUMBER), columns, 200, new Symbols());
+    RowBlock rows =
+        new RowBlock(Collections.nCopies(3, Type.NUMBER), columns, 200, new SymbolDictionary());
     try (TableImage image = TableWriter.segment(rows, new NativeMemory())) {
       part = cluster.commit(cluster.invent(image.bytes().toArray(ValueLayout.JAVA_BYTE)));
     }

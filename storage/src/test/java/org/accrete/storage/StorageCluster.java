@@ -1,7 +1,7 @@
 package org.accrete.storage;
 
 import static java.util.Objects.requireNonNull;
-import static org.accrete.storage.message.Surroundings.SECOND;
+import static org.accrete.storage.message.StorageIo.SECOND;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
@@ -22,16 +22,16 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
-import org.accrete.base.memory.NativeMemory;
-import org.accrete.base.table.Checksums;
-import org.accrete.base.table.Part;
-import org.accrete.base.world.Agent;
-import org.accrete.base.world.Network;
-import org.accrete.base.world.Network.Traffic;
-import org.accrete.base.world.NodeId;
-import org.accrete.base.world.Scheduler;
-import org.accrete.engine.port.Decisions.Durable;
-import org.accrete.engine.port.Orders.Replicas;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.Replicas;
+import org.accrete.core.table.Checksums;
+import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.Manifest;
 import org.accrete.storage.message.Chunking;
 
@@ -120,7 +120,7 @@ final class StorageCluster {
     return MemorySegment.ofArray(requireNonNull(contents.get(part)));
   }
 
-  CompletableFuture<Durable> publish(int from, Part part) {
+  CompletableFuture<DurablePart> publish(int from, Part part) {
     return node(from).storage.publish(part, bytes(part));
   }
 
@@ -234,7 +234,7 @@ final class StorageCluster {
 
     private void tick(Agent agent) {
       inThisLife(
-          agent.patienceNanos(),
+          agent.maxSleepNanos(),
           () -> {
             agent.step();
             tick(agent);

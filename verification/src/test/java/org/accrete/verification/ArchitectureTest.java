@@ -22,9 +22,9 @@ class ArchitectureTest {
   /** What the simulator runs, and so must get its world through the seams. */
   private static final DescribedPredicate<JavaClass> CORE =
       resideInAnyPackage(
-              "org.accrete.base..",
-              "org.accrete.language..",
-              "org.accrete.engine..",
+              "org.accrete.core..",
+              "org.accrete.compiler..",
+              "org.accrete.runtime..",
               "org.accrete.storage..",
               "org.accrete.control..")
           .and(DescribedPredicate.not(resideInAnyPackage("org.accrete.storage.local..")));
@@ -53,12 +53,12 @@ class ArchitectureTest {
   void dependenciesPointOneWay() {
     layeredArchitecture()
         .consideringOnlyDependenciesInLayers()
-        .layer("base")
-        .definedBy("org.accrete.base..")
-        .layer("language")
-        .definedBy("org.accrete.language..")
-        .layer("engine")
-        .definedBy("org.accrete.engine..")
+        .layer("core")
+        .definedBy("org.accrete.core..")
+        .layer("compiler")
+        .definedBy("org.accrete.compiler..")
+        .layer("runtime")
+        .definedBy("org.accrete.runtime..")
         .layer("storage")
         .definedBy("org.accrete.storage..")
         .layer("control")
@@ -67,30 +67,30 @@ class ArchitectureTest {
         .definedBy("org.accrete.formats..")
         .layer("workloads")
         .definedBy("org.accrete.workloads..")
-        .layer("cluster")
-        .definedBy("org.accrete.cluster..")
+        .layer("server")
+        .definedBy("org.accrete.server..")
         .layer("client")
         .definedBy("org.accrete.client..")
         .layer("cli")
         .definedBy("org.accrete.cli..")
-        .whereLayer("base")
+        .whereLayer("core")
         .mayNotAccessAnyLayer()
-        .whereLayer("language")
-        .mayOnlyAccessLayers("base")
+        .whereLayer("compiler")
+        .mayOnlyAccessLayers("core")
         .whereLayer("formats")
-        .mayOnlyAccessLayers("base")
+        .mayOnlyAccessLayers("core")
         .whereLayer("workloads")
-        .mayOnlyAccessLayers("base")
-        .whereLayer("engine")
-        .mayOnlyAccessLayers("base", "language")
+        .mayOnlyAccessLayers("core")
+        .whereLayer("runtime")
+        .mayOnlyAccessLayers("core")
         .whereLayer("storage")
-        .mayOnlyAccessLayers("base", "language", "engine")
+        .mayOnlyAccessLayers("core")
         .whereLayer("control")
-        .mayOnlyAccessLayers("base", "language", "engine", "storage")
-        .whereLayer("cluster")
-        .mayOnlyBeAccessedByLayers("client", "cli")
+        .mayOnlyAccessLayers("core", "compiler", "runtime", "storage")
+        .whereLayer("server")
+        .mayOnlyBeAccessedByLayers("cli")
         .whereLayer("client")
-        .mayOnlyAccessLayers("base", "workloads", "cluster")
+        .mayOnlyAccessLayers("core", "workloads")
         .check(CLASSES);
   }
 
@@ -124,7 +124,7 @@ class ArchitectureTest {
         .should()
         .dependOnClassesThat()
         .resideInAnyPackage(
-            "org.accrete.engine..", "org.accrete.language.planner..", "org.accrete.language.plan..")
+            "org.accrete.runtime..", "org.accrete.compiler.planner..", "org.accrete.core.plan..")
         .check(CLASSES);
   }
 }

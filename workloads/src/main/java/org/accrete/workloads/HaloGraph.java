@@ -1,7 +1,7 @@
 package org.accrete.workloads;
 
 import java.util.List;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.RowSource;
 
 /**
  * The haloes of a {@link MergerHistory} as a deep, thin graph. Edges lead from each halo to its
@@ -13,23 +13,24 @@ final class HaloGraph {
 
   private final MergerHistory history;
 
-  HaloGraph(Recipe recipe) {
+  HaloGraph(GeneratorSpec spec) {
     // How long haloes live depends on how large they grow, so measure a first try.
-    MergerHistory trial = new MergerHistory(recipe, 0.5);
+    MergerHistory trial = new MergerHistory(spec, 0.5);
     double edges = 0;
     for (int cell = 0; cell < trial.cells; cell++) {
       int life = trial.mergesAt(cell);
       edges += life + (life < trial.snapshots ? Math.min(life, SNAPSHOTS_AS_SATELLITE) : -1);
     }
-    history = new MergerHistory(recipe, 0.98 * edges / trial.cells / trial.snapshots);
+    history = new MergerHistory(spec, 0.98 * edges / trial.cells / trial.snapshots);
   }
 
   List<RowSource> sources() {
     return List.of(
-        history.bySnapshot(Graphs.EDGE, 2, this::edges), history.galaxies(Graphs.SOURCE));
+        history.bySnapshot(GraphRelations.EDGE, 2, this::edges),
+        history.galaxies(GraphRelations.SOURCE));
   }
 
-  private void edges(int snapshot, int fromCell, int toCell, Generated.Rows rows) {
+  private void edges(int snapshot, int fromCell, int toCell, GeneratedRelation.RowAppender rows) {
     if (snapshot == history.snapshots - 1) {
       return;
     }

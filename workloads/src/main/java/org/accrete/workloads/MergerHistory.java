@@ -2,8 +2,8 @@ package org.accrete.workloads;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.accrete.base.rows.Heading;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RowSource;
 
 /**
  * Which haloes there are in each snapshot of a toy universe.
@@ -14,9 +14,11 @@ import org.accrete.base.rows.RowSource;
  * times smaller than the data) for every machine to work out for itself.
  */
 final class MergerHistory {
-  static final Option SNAPSHOTS = new Option("snapshots", "900", "how many snapshots there are");
-  static final Option GALAXIES =
-      new Option("galaxies", "25", "the percentage of the last snapshot's haloes to start from");
+  static final GeneratorOption SNAPSHOTS =
+      new GeneratorOption("snapshots", "900", "how many snapshots there are");
+  static final GeneratorOption GALAXIES =
+      new GeneratorOption(
+          "galaxies", "25", "the percentage of the last snapshot's haloes to start from");
 
   /** Haloes of more than m cells number about m to the minus this, as in simulations. */
   private static final double MASS_SLOPE = 0.9;
@@ -26,28 +28,28 @@ final class MergerHistory {
   private static final int LOST_ONE_IN = 25;
 
   /** Adds the rows of some cells in one snapshot. */
-  interface Slice {
-    void make(int snapshot, int fromCell, int toCell, Generated.Rows rows);
+  interface CellRangeGenerator {
+    void make(int snapshot, int fromCell, int toCell, GeneratedRelation.RowAppender rows);
   }
 
   final int snapshots;
   final int cells;
   private final int[] mergesAt;
   private final long galaxyPercent;
-  private final Dice sizes;
-  private final Dice times;
-  private final Dice losses;
-  private final Dice ids;
+  private final StatelessRandom sizes;
+  private final StatelessRandom times;
+  private final StatelessRandom losses;
+  private final StatelessRandom ids;
 
   /** A history large enough for the recipe, if a cell makes so many rows in each snapshot. */
-  MergerHistory(Recipe recipe, double rowsPerCell) {
-    snapshots = (int) recipe.number(SNAPSHOTS, Math.max(2, recipe.rows() / 100_000_000), 100_000);
-    galaxyPercent = recipe.number(GALAXIES, 1, 100);
-    cells = (int) Math.max(FEWEST_CELLS, recipe.rows() / rowsPerCell / snapshots);
-    sizes = recipe.dice("sizes");
-    times = recipe.dice("times");
-    losses = recipe.dice("losses");
-    ids = recipe.dice("haloes");
+  MergerHistory(GeneratorSpec spec, double rowsPerCell) {
+    snapshots = (int) spec.number(SNAPSHOTS, Math.max(2, spec.rows() / 100_000_000), 100_000);
+    galaxyPercent = spec.number(GALAXIES, 1, 100);
+    cells = (int) Math.max(FEWEST_CELLS, spec.rows() / rowsPerCell / snapshots);
+    sizes = spec.random("sizes");
+    times = spec.random("times");
+    losses = spec.random("losses");
+    ids = spec.random("haloes");
     mergesAt = new int[cells];
     int largest = Math.max(FEWEST_CELLS, cells / LARGEST_HALO_SHARE);
     for (int first = 0; first < cells; ) {
@@ -100,7 +102,7 @@ final class MergerHistory {
       bySize[i] = -size << Integer.SIZE | firsts[i];
     }
     Arrays.sort(bySize);
-    return Generated.rowByRow(
+    return GeneratedRelation.rowByRow(
         heading,
         Math.ceilDiv(firsts.length * galaxyPercent, 100),
         (index, rows) ->
@@ -108,15 +110,15 @@ final class MergerHistory {
   }
 
   /** A relation that runs through the snapshots in order, as a simulation's files do. */
-  RowSource bySnapshot(Heading heading, int mostRowsPerCell, Slice slice) {
-    return new Generated(
+  RowSource bySnapshot(Heading heading, int mostRowsPerCell, CellRangeGenerator cellRange) {
+    return new GeneratedRelation(
         heading,
         position(snapshots, 0),
         mostRowsPerCell,
         (from, to, rows) -> {
           for (int snapshot = (int) (from / cells); position(snapshot, 0) < to; snapshot++) {
             long start = position(snapshot, 0);
-            slice.make(
+            cellRange.make(
                 snapshot, (int) Math.max(0, from - start), (int) Math.min(cells, to - start), rows);
           }
         });

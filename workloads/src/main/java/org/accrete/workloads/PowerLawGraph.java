@@ -1,7 +1,7 @@
 package org.accrete.workloads;
 
 import java.util.List;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.RowSource;
 
 /**
  * An R-MAT graph with Graph500's parameters and about 16 edges a vertex. Each edge picks its place
@@ -9,10 +9,10 @@ import org.accrete.base.rows.RowSource;
  * indexes are the busy ones. The source is the busiest vertex, and the hub the next.
  */
 final class PowerLawGraph {
-  static final Option HUB =
-      new Option("hub", "0", "how many of the edges join one hub to distinct vertices");
-  static final Option HUB_DIRECTION =
-      new Option(
+  static final GeneratorOption HUB =
+      new GeneratorOption("hub", "0", "how many of the edges join one hub to distinct vertices");
+  static final GeneratorOption HUB_DIRECTION =
+      new GeneratorOption(
           "hub-direction",
           "out",
           "out of the hub, in to it, or spread: the same edges out of ordinary vertices");
@@ -30,29 +30,30 @@ final class PowerLawGraph {
   private final boolean inward;
   private final boolean spread;
   private final int scale;
-  private final Dice places;
-  private final Dice weights;
-  private final Dice ids;
+  private final StatelessRandom places;
+  private final StatelessRandom weights;
+  private final StatelessRandom ids;
 
-  PowerLawGraph(Recipe recipe) {
-    edges = recipe.rows();
-    spokes = recipe.number(HUB, 0, edges);
-    String direction = recipe.choice(HUB_DIRECTION, "out", "in", "spread");
+  PowerLawGraph(GeneratorSpec spec) {
+    edges = spec.rows();
+    spokes = spec.number(HUB, 0, edges);
+    String direction = spec.choice(HUB_DIRECTION, "out", "in", "spread");
     inward = direction.equals("in");
     spread = direction.equals("spread");
     double bits = StrictMath.log((double) edges / EDGES_PER_VERTEX) / StrictMath.log(2);
     scale = Math.clamp(Math.round(bits), 2, Integer.SIZE);
-    places = recipe.dice("places");
-    weights = recipe.dice("weights");
-    ids = recipe.dice("vertices");
+    places = spec.random("places");
+    weights = spec.random("weights");
+    ids = spec.random("vertices");
   }
 
   List<RowSource> sources() {
     return List.of(
-        Generated.rowByRow(Graphs.EDGE, edges, this::edge), Graphs.source(ids.bits(SOURCE_INDEX)));
+        GeneratedRelation.rowByRow(GraphRelations.EDGE, edges, this::edge),
+        GraphRelations.source(ids.bits(SOURCE_INDEX)));
   }
 
-  private void edge(long edge, Generated.Rows rows) {
+  private void edge(long edge, GeneratedRelation.RowAppender rows) {
     long tail = 0;
     long head = 0;
     for (int roll = 0; roll < 2; roll++) {
@@ -70,7 +71,7 @@ final class PowerLawGraph {
       tail = inward ? edge : centre;
       head = inward ? centre : edge;
     }
-    rows.add(ids.bits(tail), ids.bits(head), Graphs.weight(weights, edge));
+    rows.add(ids.bits(tail), ids.bits(head), GraphRelations.weight(weights, edge));
   }
 
   private static byte[] fourLevels() {

@@ -12,9 +12,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.accrete.workloads.direct.Answer;
-import org.accrete.workloads.direct.Direct;
-import org.accrete.workloads.direct.Solution;
+import org.accrete.workloads.direct.DirectSolution;
+import org.accrete.workloads.direct.DirectSolver;
+import org.accrete.workloads.direct.OutputDigest;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,14 +23,14 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Each direct algorithm against its rules, applied with plain collections until nothing changes.
  */
 class DirectTest {
-  private static Answer answer(Collection<List<Long>> rows) {
+  private static OutputDigest answer(Collection<List<Long>> rows) {
     assertTrue(rows.size() > 100, "the sample should not be trivial");
-    Answer.Tally tally = new Answer.Tally();
-    rows.forEach(row -> tally.add(row.stream().mapToLong(Long::longValue).toArray()));
-    return tally.answer();
+    OutputDigest.Accumulator accumulator = new OutputDigest.Accumulator();
+    rows.forEach(row -> accumulator.add(row.stream().mapToLong(Long::longValue).toArray()));
+    return accumulator.answer();
   }
 
-  private static Answer answer(Map<Long, Long> values) {
+  private static OutputDigest answer(Map<Long, Long> values) {
     return answer(values.entrySet().stream().map(e -> List.of(e.getKey(), e.getValue())).toList());
   }
 
@@ -58,8 +58,8 @@ class DirectTest {
   @ParameterizedTest
   @ValueSource(strings = {"graph", "halo-graph", "path"})
   void componentsAndShortestPaths(String kind) {
-    Sample sample =
-        Sample.of(
+    GeneratedSample sample =
+        GeneratedSample.of(
             kind,
             5,
             kind.equals("path") ? 500 : 20_000,
@@ -85,8 +85,8 @@ class DirectTest {
         });
     assertEquals(
         Map.of("component", answer(labels)),
-        Direct.COMPONENTS.solve(sample.sources(), 2).outputs());
-    Solution paths = Direct.SHORTEST_PATHS.solve(sample.sources(), 2);
+        DirectSolver.COMPONENTS.solve(sample.sources(), 2).outputs());
+    DirectSolution paths = DirectSolver.SHORTEST_PATHS.solve(sample.sources(), 2);
     assertEquals(Map.of("distance", answer(distances)), paths.outputs());
     assertEquals(
         edges.stream().filter(e -> distances.containsKey(e.get(0))).count(), paths.joined());
@@ -94,7 +94,8 @@ class DirectTest {
 
   @Test
   void lineage() {
-    Sample sample = Sample.of("universe", 5, 150_000, Map.of("snapshots", "40", "galaxies", "50"));
+    GeneratedSample sample =
+        GeneratedSample.of("universe", 5, 150_000, Map.of("snapshots", "40", "galaxies", "50"));
     List<List<Long>> members = sample.rows("member");
     Map<List<Long>, Long> haloOf = new HashMap<>();
     members.forEach(row -> haloOf.put(row.subList(0, 2), row.get(2)));
@@ -120,33 +121,34 @@ class DirectTest {
     }
     assertEquals(
         Map.of("ancestor", answer(ancestors), "origin", answer(origins.values())),
-        Direct.LINEAGE.solve(sample.sources(), 2).outputs());
+        DirectSolver.LINEAGE.solve(sample.sources(), 2).outputs());
   }
 
   @Test
   void sameGeneration() {
-    Sample sample = Sample.of("families", 5, 1000, Map.of());
+    GeneratedSample sample = GeneratedSample.of("families", 5, 1000, Map.of());
     List<List<Long>> parents = sample.rows("parent");
     Set<List<Long>> peers = new HashSet<>(compose(parents, flip(parents)));
     peers.removeIf(pair -> pair.get(0).equals(pair.get(1)));
     untilStable(peers::size, () -> peers.addAll(compose(compose(parents, peers), flip(parents))));
     assertEquals(
-        Map.of("peer", answer(peers)), Direct.SAME_GENERATION.solve(sample.sources(), 2).outputs());
+        Map.of("peer", answer(peers)),
+        DirectSolver.SAME_GENERATION.solve(sample.sources(), 2).outputs());
   }
 
   @Test
   void transitiveClosure() {
-    Sample sample = Sample.of("citations", 5, 2000, Map.of());
+    GeneratedSample sample = GeneratedSample.of("citations", 5, 2000, Map.of());
     Set<List<Long>> reaches = new HashSet<>(sample.rows("cites"));
     untilStable(reaches::size, () -> reaches.addAll(compose(reaches, reaches)));
     assertEquals(
         Map.of("reaches", answer(reaches)),
-        Direct.TRANSITIVE_CLOSURE.solve(sample.sources(), 2).outputs());
+        DirectSolver.TRANSITIVE_CLOSURE.solve(sample.sources(), 2).outputs());
   }
 
   @Test
   void pointsTo() {
-    Sample sample = Sample.of("pointers", 5, 3000, Map.of());
+    GeneratedSample sample = GeneratedSample.of("pointers", 5, 3000, Map.of());
     Set<List<Long>> pointsTo = new HashSet<>(sample.rows("address"));
     untilStable(
         pointsTo::size,
@@ -158,6 +160,6 @@ class DirectTest {
         });
     assertEquals(
         Map.of("points_to", answer(pointsTo)),
-        Direct.POINTS_TO.solve(sample.sources(), 2).outputs());
+        DirectSolver.POINTS_TO.solve(sample.sources(), 2).outputs());
   }
 }

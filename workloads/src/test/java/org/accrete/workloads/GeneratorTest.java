@@ -11,9 +11,9 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.accrete.base.columns.Digest;
-import org.accrete.base.rows.InputError;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.columns.Digest;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,10 +24,12 @@ class GeneratorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Kind.class)
-  void anyMachineMakesTheSameSplitOfTwoBillionRows(Kind kind) {
-    RowSource here = Sample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
-    RowSource there = Sample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
+  @EnumSource(GeneratorKind.class)
+  void anyMachineMakesTheSameSplitOfTwoBillionRows(GeneratorKind kind) {
+    RowSource here =
+        GeneratedSample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
+    RowSource there =
+        GeneratedSample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
     int split = here.splits() / 2;
     assertTrue(here.splits() > 900);
     here.read(0, _ -> {});
@@ -37,23 +39,25 @@ class GeneratorTest {
   }
 
   @ParameterizedTest
-  @EnumSource(Kind.class)
-  void makesAboutTheRowsAskedForWithSparseIdsThatFollowTheSeed(Kind kind) {
-    Sample sample = Sample.of(kind.label(), 1, 400_000, Map.of());
+  @EnumSource(GeneratorKind.class)
+  void makesAboutTheRowsAskedForWithSparseIdsThatFollowTheSeed(GeneratorKind kind) {
+    GeneratedSample sample = GeneratedSample.of(kind.label(), 1, 400_000, Map.of());
     long rows =
         sample.sources().stream().mapToLong(s -> sample.rows(s.heading().relation()).size()).sum();
     assertEquals(400_000, (double) rows, 40_000);
-    List<List<Long>> first = Sample.split(sample.sources().getFirst(), 0);
+    List<List<Long>> first = GeneratedSample.split(sample.sources().getFirst(), 0);
     assertTrue(first.stream().allMatch(row -> Math.abs((double) row.getFirst()) > 1e9));
     assertNotEquals(
-        first, Sample.split(Sample.of(kind.label(), 2, 400_000, Map.of()).sources().getFirst(), 0));
-    assertTrue(Sample.of(kind.label(), 1, 1, Map.of()).sources().getFirst().splits() > 0);
+        first,
+        GeneratedSample.split(
+            GeneratedSample.of(kind.label(), 2, 400_000, Map.of()).sources().getFirst(), 0));
+    assertTrue(GeneratedSample.of(kind.label(), 1, 1, Map.of()).sources().getFirst().splits() > 0);
   }
 
   @Test
   void aUniverseHasMergersGapsAndHaloesOfAllSizes() {
     List<List<Long>> members =
-        Sample.of("universe", 3, 600_000, Map.of("snapshots", "30")).rows("member");
+        GeneratedSample.of("universe", 3, 600_000, Map.of("snapshots", "30")).rows("member");
     assertEquals(30, counts(members, 1).size());
     Map<Long, Long> first = counts(members.stream().filter(row -> row.get(1) == 0).toList(), 2);
     Map<Long, Long> last = counts(members.stream().filter(row -> row.get(1) == 29).toList(), 2);
@@ -75,12 +79,12 @@ class GeneratorTest {
     for (int side = 0; side < 2; side++) {
       Map<String, String> options =
           Map.of("hub", "30000", "hub-direction", side == 0 ? "out" : "in");
-      List<List<Long>> edges = Sample.of("graph", 1, 100_000, options).rows("edge");
+      List<List<Long>> edges = GeneratedSample.of("graph", 1, 100_000, options).rows("edge");
       assertTrue(Collections.max(counts(edges, side).values()) >= 30_000);
       assertTrue(counts(edges, 1 - side).size() >= 30_000);
     }
     List<List<Long>> spread =
-        Sample.of("graph", 1, 100_000, Map.of("hub", "30000", "hub-direction", "spread"))
+        GeneratedSample.of("graph", 1, 100_000, Map.of("hub", "30000", "hub-direction", "spread"))
             .rows("edge");
     assertEquals(
         2800, (double) Collections.max(counts(spread, 0).values()), 500, "0.76^13 of them");
@@ -89,20 +93,22 @@ class GeneratorTest {
   @Test
   void pathsRiseAndFall() {
     assertTrue(
-        Sample.of("path", 1, 9000, Map.of("order", "rising")).rows("edge").stream()
+        GeneratedSample.of("path", 1, 9000, Map.of("order", "rising")).rows("edge").stream()
             .allMatch(edge -> edge.get(0) < edge.get(1)));
     assertTrue(
-        Sample.of("path", 1, 9000, Map.of("order", "falling")).rows("edge").stream()
+        GeneratedSample.of("path", 1, 9000, Map.of("order", "falling")).rows("edge").stream()
             .allMatch(edge -> edge.get(0) > edge.get(1)));
   }
 
   @Test
   void nonsenseIsRefused() {
-    assertThrows(InputError.class, () -> Sample.of("galaxy", 1, 10, Map.of()));
-    assertThrows(InputError.class, () -> Sample.of("graph", 1, 0, Map.of()));
-    assertThrows(InputError.class, () -> Sample.of("graph", 1, 10, Map.of("hub", "11")));
-    assertThrows(InputError.class, () -> Sample.of("graph", 1, 10, Map.of("hub", "many")));
-    assertThrows(InputError.class, () -> Sample.of("graph", 1, 10, Map.of("order", "rising")));
-    assertThrows(InputError.class, () -> Sample.of("path", 1, 10, Map.of("order", "sideways")));
+    assertThrows(InputError.class, () -> GeneratedSample.of("galaxy", 1, 10, Map.of()));
+    assertThrows(InputError.class, () -> GeneratedSample.of("graph", 1, 0, Map.of()));
+    assertThrows(InputError.class, () -> GeneratedSample.of("graph", 1, 10, Map.of("hub", "11")));
+    assertThrows(InputError.class, () -> GeneratedSample.of("graph", 1, 10, Map.of("hub", "many")));
+    assertThrows(
+        InputError.class, () -> GeneratedSample.of("graph", 1, 10, Map.of("order", "rising")));
+    assertThrows(
+        InputError.class, () -> GeneratedSample.of("path", 1, 10, Map.of("order", "sideways")));
   }
 }

@@ -18,8 +18,8 @@ public abstract class Subcommand implements Callable<Integer> {
     return spec;
   }
 
-  protected final Root root() {
-    return (Root) spec.root().userObject();
+  protected final RootCommand root() {
+    return (RootCommand) spec.root().userObject();
   }
 
   protected final Terminal terminal() {
@@ -27,7 +27,7 @@ public abstract class Subcommand implements Callable<Integer> {
   }
 
   protected final Client connect() throws IOException {
-    return Whereabouts.of(root().cluster()).connect();
+    return ClusterLocation.of(root().cluster()).connect();
   }
 
   /** Prints the result, and returns {@link #DONE}. */

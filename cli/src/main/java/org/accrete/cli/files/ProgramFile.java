@@ -5,11 +5,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cluster.api.ProgramText;
-import org.accrete.cluster.library.RuleLibrary;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.client.api.ProgramText;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
+import org.accrete.server.library.RuleLibrary;
 import org.jspecify.annotations.Nullable;
 
 /** A program's text. It is compiled only if need be, since a cluster checks it anyway. */
@@ -34,7 +34,7 @@ public final class ProgramFile {
     String problem = ": there is no such file, and no such program in the library.";
     String remedy = "\n  Check the path, or see `accrete rules`.";
     return new ProgramFile(
-        RuleLibrary.find(name).orElseThrow(() -> Failure.badInput(name + problem + remedy)));
+        RuleLibrary.find(name).orElseThrow(() -> CommandFailure.badInput(name + problem + remedy)));
   }
 
   public ProgramText source() {

@@ -12,12 +12,12 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.time.Duration;
 import java.util.Optional;
-import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.Client;
 import org.accrete.client.HttpTransport;
-import org.accrete.cluster.api.Json;
-import org.accrete.cluster.security.Credentials;
-import org.accrete.cluster.security.Tls;
+import org.accrete.client.api.Json;
+import org.accrete.server.security.Credentials;
+import org.accrete.server.security.Tls;
 
 /**
  * Where a local cluster keeps things. A node's own folder holds only what a machine's disk would,
@@ -28,17 +28,18 @@ public record ClusterFolder(Path path) {
     return Files.isRegularFile(layoutFile());
   }
 
-  public Layout layout() throws IOException {
+  public LocalClusterConfig config() throws IOException {
     if (!exists()) {
-      throw new Failure(
-          Failure.UNAVAILABLE,
+      throw new CommandFailure(
+          CommandFailure.UNAVAILABLE,
           "there is no cluster in %s. Start one with: accrete cluster start --dir %s --nodes 4"
               .formatted(path, path));
     }
     try {
-      return Json.decode(Layout.class, Files.readAllBytes(layoutFile()));
+      return Json.decode(LocalClusterConfig.class, Files.readAllBytes(layoutFile()));
     } catch (IllegalArgumentException e) {
-      throw Failure.badInput(layoutFile() + " is damaged, and must be mended: " + e.getMessage());
+      throw CommandFailure.badInput(
+          layoutFile() + " is damaged, and must be mended: " + e.getMessage());
     }
   }
 
@@ -52,15 +53,15 @@ public record ClusterFolder(Path path) {
   }
 
   public Client connect(String token, Duration patience) throws IOException {
-    Layout layout = layout();
+    LocalClusterConfig config = config();
     Credentials credentials = new Credentials(credentials());
     HttpTransport transport =
         new HttpTransport(
             token,
-            layout.settings().tls()
+            config.settings().tls()
                 ? Optional.of(Tls.forClient(credentials.certificate()))
                 : Optional.empty());
-    return new Client(transport, layout.addresses(), patience);
+    return new Client(transport, config.addresses(), patience);
   }
 
   /** Waits for any other command that is starting or stopping this cluster. Close it to let go. */
@@ -70,21 +71,21 @@ public record ClusterFolder(Path path) {
     return channel;
   }
 
-  void save(Layout layout) throws IOException {
+  void save(LocalClusterConfig config) throws IOException {
     Path draft = path.resolve("cluster.json.new");
-    Files.write(draft, Json.encode(layout), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
+    Files.write(draft, Json.encode(config), CREATE, TRUNCATE_EXISTING, WRITE, SYNC);
     Files.move(draft, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
   }
 
-  Path data(Layout.Node node) {
+  Path data(LocalClusterConfig.Node node) {
     return path.resolve(node.name());
   }
 
-  Path log(Layout.Node node) {
+  Path log(LocalClusterConfig.Node node) {
     return path.resolve("logs").resolve(node.name() + ".log");
   }
 
-  Path pidFile(Layout.Node node) {
+  Path pidFile(LocalClusterConfig.Node node) {
     return path.resolve("pids").resolve(node.name());
   }
 

@@ -9,15 +9,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
-import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
-import org.accrete.cluster.api.ClusterStatus;
-import org.accrete.cluster.security.Credentials;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.server.security.Credentials;
 
 /** Creates, starts and stops the processes of a cluster on this machine. */
 public final class LocalCluster {
   private static final Duration TIME_TO_EXIT = Duration.ofSeconds(5);
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ClusterFolder folder;
   private final boolean temporary;
@@ -36,34 +36,35 @@ public final class LocalCluster {
   }
 
   /** Chooses ports and makes credentials, unless the folder holds a cluster already. */
-  public void create(int nodes, Layout.Settings settings) throws IOException {
+  public void create(int nodes, LocalClusterConfig.Settings settings) throws IOException {
     try (FileChannel _ = folder.lock()) {
       if (!folder.exists()) {
-        save(Layout.of(settings, Ports.reserve(nodes, folder.path())));
+        save(LocalClusterConfig.of(settings, PortRegistry.reserve(nodes, folder.path())));
       }
     }
   }
 
   /** Changes the settings that nodes get when they next start, and adds workers. */
-  public void amend(Layout.Settings settings, int moreNodes) throws IOException {
+  public void reconfigure(LocalClusterConfig.Settings settings, int moreNodes) throws IOException {
     try (FileChannel _ = folder.lock()) {
-      Layout layout = new Layout(settings, folder.layout().nodes());
-      save(layout.plus(Ports.reserve(moreNodes, folder.path())));
+      LocalClusterConfig config = new LocalClusterConfig(settings, folder.config().nodes());
+      save(config.plus(PortRegistry.reserve(moreNodes, folder.path())));
     }
   }
 
   /** Starts the nodes that are not running, and returns when they are up. */
   public ClusterStatus start(Terminal terminal) throws IOException {
-    List<Readiness.Launched> launched = new ArrayList<>();
+    List<StartupWaiter.Launched> launched = new ArrayList<>();
     try (FileChannel _ = folder.lock()) {
-      Layout layout = folder.layout();
+      LocalClusterConfig config = folder.config();
       List<NodeLauncher> down = launchers().stream().filter(each -> each.find().isEmpty()).toList();
       down.forEach(launcher -> requireFreePort(launcher.node()));
       for (NodeLauncher launcher : down) {
-        launched.add(new Readiness.Launched(launcher.node(), launcher.launch(layout, temporary)));
+        launched.add(
+            new StartupWaiter.Launched(launcher.node(), launcher.launch(config, temporary)));
       }
     }
-    return new Readiness(folder, launched, terminal).await();
+    return new StartupWaiter(folder, launched, terminal).await();
   }
 
   /** Returns how many nodes were running, once none is. Their data stays. */
@@ -76,26 +77,27 @@ public final class LocalCluster {
         running(nodes).forEach(ProcessHandle::destroyForcibly);
       }
       if (!eventually(() -> running(nodes).isEmpty())) {
-        throw new Failure(
-            Failure.FAILED, "these processes of the cluster will not stop: " + running(nodes));
+        throw new CommandFailure(
+            CommandFailure.FAILED,
+            "these processes of the cluster will not stop: " + running(nodes));
       }
       nodes.forEach(
-          node -> eventually(() -> running.isEmpty() || Ports.isFree(node.node().port())));
+          node -> eventually(() -> running.isEmpty() || PortRegistry.isFree(node.node().port())));
       return running.size();
     }
   }
 
-  private void save(Layout layout) throws IOException {
-    if (layout.settings().tls()) {
+  private void save(LocalClusterConfig config) throws IOException {
+    if (config.settings().tls()) {
       Credentials.createWithTls(folder.credentials());
     } else {
       Credentials.create(folder.credentials());
     }
-    folder.save(layout);
+    folder.save(config);
   }
 
   private List<NodeLauncher> launchers() throws IOException {
-    return folder.layout().nodes().stream().map(node -> new NodeLauncher(folder, node)).toList();
+    return folder.config().nodes().stream().map(node -> new NodeLauncher(folder, node)).toList();
   }
 
   private static List<ProcessHandle> running(List<NodeLauncher> nodes) {
@@ -103,9 +105,9 @@ public final class LocalCluster {
   }
 
   /** A node that has just been killed holds its port for a moment longer. */
-  private static void requireFreePort(Layout.Node node) {
-    if (!eventually(() -> Ports.isFree(node.port()))) {
-      throw Failure.badInput(
+  private static void requireFreePort(LocalClusterConfig.Node node) {
+    if (!eventually(() -> PortRegistry.isFree(node.port()))) {
+      throw CommandFailure.badInput(
           "%s cannot start, because its port %d is in use. Stop whatever listens on %s."
               .formatted(node.name(), node.port(), node.address()));
     }
@@ -117,7 +119,7 @@ public final class LocalCluster {
       if (System.nanoTime() - deadline > 0) {
         return false;
       }
-      LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
+      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
     }
     return true;
   }

@@ -8,15 +8,15 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.cluster.MemoryPlan;
+import org.accrete.server.MemoryPlan;
 
 /** Starts one node of a local cluster as a process of its own, and finds that process again. */
-record NodeLauncher(ClusterFolder folder, Layout.Node node) {
+record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
   private static final String MAIN_CLASS = "org.accrete.cli.Accrete";
 
   /** A temporary node ends when this process does, however that happens. */
-  Process launch(Layout layout, boolean temporary) throws IOException {
-    Layout.Settings settings = layout.settings();
+  Process launch(LocalClusterConfig config, boolean temporary) throws IOException {
+    LocalClusterConfig.Settings settings = config.settings();
     List<String> command = new ArrayList<>(ownSession());
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add(mark());
@@ -26,7 +26,7 @@ record NodeLauncher(ClusterFolder folder, Layout.Node node) {
     String extra = System.getenv().getOrDefault("ACCRETE_NODE_JAVA_OPTIONS", "").strip();
     command.addAll(extra.isEmpty() ? List.of() : List.of(extra.split("\\s+")));
     command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));
-    command.addAll(arguments(layout));
+    command.addAll(arguments(config));
     if (temporary) {
       command.add("--exit-with=" + ProcessHandle.current().pid());
     }
@@ -53,18 +53,18 @@ record NodeLauncher(ClusterFolder folder, Layout.Node node) {
     }
   }
 
-  private List<String> arguments(Layout layout) {
-    Layout.Settings settings = layout.settings();
+  private List<String> arguments(LocalClusterConfig config) {
+    LocalClusterConfig.Settings settings = config.settings();
     List<String> arguments =
         new ArrayList<>(
             List.of(
                 "--data=" + folder.data(node),
                 "--listen=" + node.address(),
-                "--coordinators=" + String.join(",", layout.coordinators()),
+                "--coordinators=" + String.join(",", config.coordinators()),
                 "--host-id=" + node.host(),
                 "--threads=" + settings.threads(),
                 "--memory=" + settings.memoryBytes(),
-                "--expect-nodes=" + layout.nodes().size(),
+                "--expect-nodes=" + config.nodes().size(),
                 "--partitions=" + settings.partitions(),
                 "--credentials=" + folder.credentials()));
     settings.allowedFolders().forEach(allowed -> arguments.add("--allow=" + allowed));

@@ -11,9 +11,9 @@ import java.util.List;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.Client;
-import org.accrete.client.Transport;
-import org.accrete.cluster.NodeProcess;
-import org.accrete.cluster.StartFailure;
+import org.accrete.client.ClientTransport;
+import org.accrete.server.NodeProcess;
+import org.accrete.server.StartFailure;
 
 /** A cluster for one command. It leaves nothing behind, even after Ctrl-C. */
 public final class TemporaryCluster implements Closeable {
@@ -21,28 +21,28 @@ public final class TemporaryCluster implements Closeable {
   private final Deque<Closeable> cleanUps = new ArrayDeque<>();
 
   public TemporaryCluster() throws IOException {
-    cleanUps.push(Ports::forgetDeletedClusters);
+    cleanUps.push(PortRegistry::forgetDeletedClusters);
     cleanUps.push(() -> Folders.delete(folder));
     Runtime.getRuntime().addShutdownHook(new Thread(this::close));
   }
 
   /** Starts one node inside this process, with no sockets. */
-  public Client startHere(Layout.Settings settings) throws StartFailure {
+  public Client startHere(LocalClusterConfig.Settings settings) throws StartFailure {
     NodeProcess node = NodeProcess.embedded(folder, settings.threads(), settings.memoryBytes());
     onClose(node::close);
-    Transport direct =
+    ClientTransport direct =
         (_, request, _) -> node.answer(request.method(), request.target(), request.body());
     // No other node could answer instead, so there is no point in giving up on a slow one.
     return new Client(direct, List.of("this process"), Duration.ofDays(1));
   }
 
-  public Client startProcesses(int nodes, Layout.Settings settings, Terminal terminal)
+  public Client startProcesses(int nodes, LocalClusterConfig.Settings settings, Terminal terminal)
       throws IOException {
     LocalCluster cluster = processes();
     cluster.create(nodes, settings);
     onClose(cluster::stop);
     cluster.start(terminal);
-    return cluster.folder().connect(Client.USUAL_PATIENCE);
+    return cluster.folder().connect(Client.DEFAULT_TIMEOUT);
   }
 
   /** What {@link #startProcesses} starts, for whoever would restart one of them. */

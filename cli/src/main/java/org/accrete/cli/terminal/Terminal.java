@@ -2,8 +2,8 @@ package org.accrete.cli.terminal;
 
 import java.io.PrintStream;
 import java.time.Duration;
-import org.accrete.client.Meter;
-import org.accrete.cluster.api.Json;
+import org.accrete.client.ProgressListener;
+import org.accrete.client.api.Json;
 
 /**
  * A command's two output streams. On a terminal, progress is one line that is redrawn; in a log it
@@ -83,7 +83,7 @@ public final class Terminal {
   }
 
   /** Shows the progress of something that moves rows. */
-  public Meter meter(String activity) {
+  public ProgressListener progressListener(String activity) {
     return (rows, fraction) ->
         progress(activity + ": " + (int) (100 * fraction) + "%, " + Units.count(rows) + " rows");
   }

@@ -28,7 +28,7 @@ public final class Units {
   }
 
   /** Such as "1 row" or "2 rows". */
-  public static String several(long count, String noun) {
+  public static String plural(long count, String noun) {
     return count + " " + noun + (count == 1 ? "" : "s");
   }
 

@@ -1,7 +1,7 @@
 package org.accrete.control.api;
 
 import java.util.List;
-import org.accrete.base.rows.Heading;
+import org.accrete.core.rows.Heading;
 
 /**
  * The start of a load.

@@ -2,7 +2,7 @@ package org.accrete.control.api;
 
 import java.util.Objects;
 import java.util.concurrent.CompletionException;
-import org.accrete.base.memory.MemoryExhausted;
+import org.accrete.core.memory.MemoryExhausted;
 
 /** Why a request was not done. The message is for the user. */
 public final class Refusal extends RuntimeException {

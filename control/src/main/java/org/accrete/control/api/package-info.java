@@ -1,2 +1,4 @@
-/** What clients ask of a cluster and get back, whatever carries it. Start at {@link Service}. */
+/**
+ * What clients ask of a cluster and get back, whatever carries it. Start at {@link ClusterService}.
+ */
 package org.accrete.control.api;

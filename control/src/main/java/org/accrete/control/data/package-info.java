@@ -1,5 +1,5 @@
 /**
  * The leader's decisions about data: loads, data sets, and what is deleted when. Start at {@link
- * Loads}.
+ * LoadManager}.
  */
 package org.accrete.control.data;

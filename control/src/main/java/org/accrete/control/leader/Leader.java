@@ -5,28 +5,28 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.accrete.base.world.NodeId;
-import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.data.Datasets;
-import org.accrete.control.data.Loads;
-import org.accrete.control.data.Sweeper;
-import org.accrete.control.membership.Membership;
-import org.accrete.control.membership.Seating;
-import org.accrete.control.membership.Succession;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.data.CatalogGc;
+import org.accrete.control.data.DatasetManager;
+import org.accrete.control.data.LoadManager;
+import org.accrete.control.leadership.DeferredReply;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.membership.MembershipManager;
+import org.accrete.control.membership.Rebalancer;
+import org.accrete.control.membership.Takeover;
+import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.FileReport;
-import org.accrete.control.message.Message;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
-import org.accrete.control.query.Queries;
-import org.accrete.control.reign.Census;
-import org.accrete.control.reign.DeferredReply;
-import org.accrete.control.reign.Journal;
-import org.accrete.control.reign.LeaderContext;
-import org.accrete.control.state.Identity;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.query.QueryManager;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Roster;
-import org.accrete.control.state.Seats;
-import org.accrete.engine.port.Decisions;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.port.StageDecisions;
 
 /**
  * One reign of one coordinator. It starts from the committed state alone and with a new epoch, and
@@ -37,16 +37,16 @@ public final class Leader {
   private static final long PLANNING_GRACE_NANOS = 5_000_000;
 
   private final LeaderContext context;
-  private final Journal journal;
-  private final Census census;
-  private final Seating seating;
-  private final Membership membership;
-  private final Datasets datasets;
-  private final Loads loads;
-  private final Queries queries;
-  private final Sweeper sweeper;
-  private final Decisions decisions;
-  private final OpenRequests requests;
+  private final WorkingState workingState;
+  private final ReplicaTracker replicaTracker;
+  private final Rebalancer rebalancer;
+  private final MembershipManager membership;
+  private final DatasetManager datasets;
+  private final LoadManager loads;
+  private final QueryManager queries;
+  private final CatalogGc catalogGc;
+  private final StageDecisions decisions;
+  private final PendingRequests requests;
   private long flushBy = Long.MAX_VALUE;
 
   /**
@@ -57,130 +57,138 @@ public final class Leader {
   public Leader(
       LeaderContext context,
       long author,
-      Succession succession,
-      Consumer<Message.Update> publisher) {
+      Takeover takeover,
+      Consumer<ControlMessage.Update> publisher) {
     this.context = context;
-    journal = new Journal(context, author, publisher);
-    census = new Census(journal.state());
-    seating = new Seating(context, journal, census);
-    datasets = new Datasets(journal);
-    loads = new Loads(journal, census, seating, datasets);
-    queries = new Queries(context, journal, census, seating, datasets);
-    sweeper = new Sweeper(journal);
-    membership = new Membership(context, journal, census, seating, queries::setBack, succession);
+    workingState = new WorkingState(context, author, publisher);
+    replicaTracker = new ReplicaTracker(workingState.state());
+    rebalancer = new Rebalancer(context, workingState, replicaTracker);
+    datasets = new DatasetManager(workingState);
+    loads = new LoadManager(workingState, replicaTracker, rebalancer, datasets);
+    queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
+    catalogGc = new CatalogGc(workingState);
+    membership =
+        new MembershipManager(
+            context, workingState, replicaTracker, rebalancer, queries::recordRecovery, takeover);
     decisions =
-        queries.decisions(_ -> membership.startEpoch("a message was lost", journal.millis()));
-    requests = new OpenRequests(journal, context.post());
+        queries.decisions(_ -> membership.startEpoch("a message was lost", workingState.millis()));
+    requests = new PendingRequests(workingState, context.sender());
   }
 
   public boolean isDeposed() {
-    return journal.failed();
+    return workingState.failed();
   }
 
-  public Membership membership() {
+  public MembershipManager membership() {
     return membership;
   }
 
   public void report(FileReport report) {
-    census.record(report);
+    replicaTracker.record(report);
   }
 
-  public void decide(Consumer<Decisions> decision) {
-    if (membership.reigns()) {
+  public void decide(Consumer<StageDecisions> decision) {
+    if (membership.hasStartedEpoch()) {
       decision.accept(decisions);
     }
   }
 
-  public void ask(NodeId from, Message.Ask ask) {
-    if (membership.reigns()) {
-      requests.accept(from, ask, () -> begin(from, ask.request()));
+  public void ask(NodeId from, ControlMessage.Call call) {
+    if (membership.hasStartedEpoch()) {
+      requests.accept(from, call, () -> begin(from, call.request()));
     } else {
-      context.post().send(from, new Message.Tell(ask.id(), new Reply.Working()));
+      context
+          .sender()
+          .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
     }
   }
 
   public void step() {
     membership.step();
-    if (!membership.reigns()) {
+    if (!membership.hasStartedEpoch()) {
       return;
     }
-    seating.step();
+    rebalancer.step();
     requests.step();
     queries.step();
     requests.step();
     loads.step();
-    sweeper.step();
+    catalogGc.step();
     long now = context.scheduler().nanos();
     flushBy = Math.min(flushBy, now + PLANNING_GRACE_NANOS);
     if (!queries.arePlanning() || now >= flushBy) {
       flushBy = Long.MAX_VALUE;
-      journal.flush();
+      workingState.flush();
     }
   }
 
-  private DeferredReply begin(NodeId from, Request request) {
+  private DeferredReply begin(NodeId from, LeaderRequest request) {
     return switch (request) {
-      case Request.DescribeCluster _ -> DeferredReply.of(new Reply.Cluster(describe()));
-      case Request.Drain r -> done(() -> seating.drain(r.caller(), r.node(), r.draining()));
-      case Request.BeginLoad r -> loads.begin(r.caller(), r.load());
-      case Request.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
-      case Request.RecordBlock r -> done(() -> loads.record(r));
-      case Request.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
-      case Request.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
-      case Request.ListDatasets _ -> DeferredReply.of(new Reply.Datasets(datasets.statuses()));
-      case Request.Drop r -> done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset()));
-      case Request.Submit r -> queries.submit(r.caller(), r.query());
-      case Request.Explain r -> queries.explain(r.query());
-      case Request.Await r -> queries.await(r.query(), r.patienceNanos());
-      case Request.FindProgram r -> DeferredReply.of(queries.program(r.query()));
-      case Request.ListQueries _ -> DeferredReply.of(queries.list());
-      case Request.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
-      case Request.Forget r ->
-          done(() -> queries.toForget(r.caller(), r.query()).ifPresent(sweeper::forget));
-      case Request.TakeSnapshot r -> queries.snapshot(r.query());
-      case Request.FindSnapshot r -> DeferredReply.of(queries.snapshot(r.query(), r.sequence()));
-      case Request.FindResult r -> DeferredReply.of(queries.result(r.query()));
+      case LeaderRequest.DescribeCluster _ -> DeferredReply.of(new LeaderReply.Cluster(describe()));
+      case LeaderRequest.Drain r ->
+          done(() -> rebalancer.drain(r.caller(), r.node(), r.draining()));
+      case LeaderRequest.BeginLoad r -> loads.begin(r.caller(), r.load());
+      case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
+      case LeaderRequest.RecordBlock r -> done(() -> loads.record(r));
+      case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
+      case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
+      case LeaderRequest.ListDatasets _ ->
+          DeferredReply.of(new LeaderReply.Datasets(datasets.statuses()));
+      case LeaderRequest.Drop r ->
+          done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset()));
+      case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query());
+      case LeaderRequest.Explain r -> queries.explain(r.query());
+      case LeaderRequest.Await r -> queries.await(r.query(), r.patienceNanos());
+      case LeaderRequest.FindProgram r -> DeferredReply.of(queries.program(r.query()));
+      case LeaderRequest.ListQueries _ -> DeferredReply.of(queries.list());
+      case LeaderRequest.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
+      case LeaderRequest.Forget r ->
+          done(() -> queries.toForget(r.caller(), r.query()).ifPresent(catalogGc::forget));
+      case LeaderRequest.TakeSnapshot r -> queries.snapshot(r.query());
+      case LeaderRequest.FindSnapshot r ->
+          DeferredReply.of(queries.snapshot(r.query(), r.sequence()));
+      case LeaderRequest.FindResult r -> DeferredReply.of(queries.result(r.query()));
     };
   }
 
   private static DeferredReply done(Runnable action) {
     action.run();
-    return DeferredReply.of(new Reply.Done());
+    return DeferredReply.of(new LeaderReply.Done());
   }
 
-  private ClusterStatus describe() {
-    Roster roster = journal.state().roster();
+  private ClusterReport describe() {
+    ClusterView view = workingState.state().view();
     Map<NodeId, List<Integer>> owned = new HashMap<>();
     Map<NodeId, Integer> held = new HashMap<>();
-    for (Seats seats : roster.placement()) {
-      owned.computeIfAbsent(seats.owner(), _ -> new ArrayList<>()).add(seats.partition());
-      seats.holders().forEach(holder -> held.merge(holder, 1, Integer::sum));
+    for (ReplicaSet replicaSet : view.placement()) {
+      owned.computeIfAbsent(replicaSet.owner(), _ -> new ArrayList<>()).add(replicaSet.partition());
+      replicaSet.holders().forEach(holder -> held.merge(holder, 1, Integer::sum));
     }
-    List<ClusterStatus.NodeStatus> nodes = new ArrayList<>();
-    for (Member member : journal.state().all(Member.class)) {
-      Identity node = member.identity();
-      ClusterStatus.State settled =
-          member.live() ? ClusterStatus.State.UP : ClusterStatus.State.DOWN;
+    List<ClusterReport.NodeStatus> nodes = new ArrayList<>();
+    for (Member member : workingState.state().all(Member.class)) {
+      NodeIdentity node = member.identity();
+      ClusterReport.State settled =
+          member.live() ? ClusterReport.State.UP : ClusterReport.State.DOWN;
       nodes.add(
-          new ClusterStatus.NodeStatus(
+          new ClusterReport.NodeStatus(
               node.id(),
               node.host(),
               node.pid(),
               node.dataDirectory(),
               node.workers(),
-              membership.isJoining(node.id()) ? ClusterStatus.State.JOINING : settled,
+              membership.isJoining(node.id()) ? ClusterReport.State.JOINING : settled,
               node.coordinator(),
-              node.id().equals(roster.epoch().leader()),
+              node.id().equals(view.epoch().leader()),
               member.draining(),
               owned.getOrDefault(node.id(), List.of()),
               held.getOrDefault(node.id(), 0)));
     }
-    return new ClusterStatus(
-        roster.epoch().number(),
-        roster.placement().size(),
-        census.underReplicated(),
-        seating.moving(),
-        roster.epoch().redundant(),
+    return new ClusterReport(
+        view.epoch().number(),
+        view.placement().size(),
+        replicaTracker.underReplicated(),
+        rebalancer.moving(),
+        view.epoch().redundant(),
         nodes);
   }
 }

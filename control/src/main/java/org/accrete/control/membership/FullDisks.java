@@ -5,11 +5,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
-import org.accrete.base.world.NodeId;
-import org.accrete.control.reign.Census;
-import org.accrete.control.reign.Journal;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Roster;
+import org.accrete.core.env.NodeId;
 
 /**
  * The nodes that are spared from holding partitions because their disks are full. They stay
@@ -19,39 +19,41 @@ final class FullDisks {
   /** If more are full then so is the cluster, and moving their data would only fill the rest. */
   private static final int MOST_SPARED_DIVISOR = 4;
 
-  private final Journal journal;
-  private final Census census;
+  private final WorkingState workingState;
+  private final ReplicaTracker replicaTracker;
   private final Set<NodeId> spared = new TreeSet<>();
 
-  FullDisks(Journal journal, Census census) {
-    this.journal = journal;
-    this.census = census;
+  FullDisks(WorkingState workingState, ReplicaTracker replicaTracker) {
+    this.workingState = workingState;
+    this.replicaTracker = replicaTracker;
   }
 
   /** The live members that may hold partitions: all of them, if the others are too few. */
-  List<Member> seatable() {
-    Roster roster = journal.state().roster();
-    return spared.isEmpty() || !canDoWithoutSpared(roster)
-        ? roster.live()
-        : roster.live().stream().filter(member -> !spared.contains(member.id())).toList();
+  List<Member> eligible() {
+    ClusterView view = workingState.state().view();
+    return spared.isEmpty() || !canDoWithoutSpared(view)
+        ? view.live()
+        : view.live().stream().filter(member -> !spared.contains(member.id())).toList();
   }
 
   /** Takes back the nodes that have room, and says whether there were any. */
   boolean takeBack() {
-    List<NodeId> roomy = spared.stream().filter(node -> !census.full().containsKey(node)).toList();
+    List<NodeId> roomy =
+        spared.stream().filter(node -> !replicaTracker.full().containsKey(node)).toList();
     roomy.forEach(spared::remove);
     roomy.stream()
-        .filter(census::knows)
-        .forEach(node -> journal.announce("node " + node + " has room on its disk again"));
+        .filter(replicaTracker::knows)
+        .forEach(
+            node -> workingState.logAfterCommit("node " + node + " has room on its disk again"));
     return !roomy.isEmpty();
   }
 
   /** Spares one more node if it is full and that can be afforded, and says why. */
   Optional<String> spareAnother() {
-    Roster roster = journal.state().roster();
-    for (Map.Entry<NodeId, String> full : census.full().entrySet()) {
-      if (roster.isLive(full.getKey()) && spared.add(full.getKey())) {
-        if (canDoWithoutSpared(roster) && isFew(roster)) {
+    ClusterView view = workingState.state().view();
+    for (Map.Entry<NodeId, String> full : replicaTracker.full().entrySet()) {
+      if (view.isLive(full.getKey()) && spared.add(full.getKey())) {
+        if (canDoWithoutSpared(view) && isFew(view)) {
           return Optional.of(
               "node " + full.getKey() + " gave up its partitions: " + full.getValue());
         }
@@ -61,16 +63,16 @@ final class FullDisks {
     return Optional.empty();
   }
 
-  private boolean isFew(Roster roster) {
-    long hosts = roster.hosts(roster.liveIds().stream());
-    return roster.hosts(spared.stream()) <= Math.max(1, hosts / MOST_SPARED_DIVISOR);
+  private boolean isFew(ClusterView view) {
+    long hosts = view.hosts(view.liveIds().stream());
+    return view.hosts(spared.stream()) <= Math.max(1, hosts / MOST_SPARED_DIVISOR);
   }
 
-  private boolean canDoWithoutSpared(Roster roster) {
-    return roster.hosts(
-            roster.live().stream()
+  private boolean canDoWithoutSpared(ClusterView view) {
+    return view.hosts(
+            view.live().stream()
                 .filter(member -> !member.draining() && !spared.contains(member.id()))
                 .map(Member::id))
-        >= roster.copies();
+        >= view.copies();
   }
 }

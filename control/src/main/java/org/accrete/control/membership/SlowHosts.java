@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import org.accrete.base.world.NodeId;
 import org.accrete.control.port.Timings;
+import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Roster;
+import org.accrete.core.env.NodeId;
 
 /**
  * Tells a slow host from a lost one, and from one with a frozen process. Many nodes on one host
@@ -23,9 +23,9 @@ import org.accrete.control.state.Roster;
 final class SlowHosts {
   private static final int FEWEST_NODES = 16;
   private static final int WITNESSES = 3;
-  private static final int SILENCES_BORNE = 5;
+  private static final int TIMEOUTS_TOLERATED = 5;
 
-  private final Supplier<Roster> roster;
+  private final Supplier<ClusterView> view;
   private final Timings timings;
   private final Map<NodeId, Long> heardAt;
   private final Map<NodeId, Long> lateAt = new HashMap<>();
@@ -35,15 +35,15 @@ final class SlowHosts {
    *
    * @param heardAt when each node last answered the leader, which the caller keeps up to date
    */
-  SlowHosts(Supplier<Roster> roster, Timings timings, Map<NodeId, Long> heardAt) {
-    this.roster = roster;
+  SlowHosts(Supplier<ClusterView> view, Timings timings, Map<NodeId, Long> heardAt) {
+    this.view = view;
     this.timings = timings;
     this.heardAt = heardAt;
   }
 
   /** How long the silences and disputes of a slow host's nodes are borne. */
   long limitNanos() {
-    return SILENCES_BORNE * timings.silenceNanos();
+    return TIMEOUTS_TOLERATED * timings.silenceNanos();
   }
 
   /** A host's own nodes do not reach each other by its network, so their word says nothing. */
@@ -72,7 +72,7 @@ final class SlowHosts {
   /** Whom to ask whether the node's host is still there: those that most likely have a link. */
   Stream<NodeId> witnesses(NodeId node) {
     return others(node)
-        .filter(other -> !other.equals(roster.get().epoch().leader()))
+        .filter(other -> !other.equals(view.get().epoch().leader()))
         .sorted(Comparator.comparingLong(this::lastHeard).reversed())
         .limit(WITNESSES);
   }
@@ -89,12 +89,12 @@ final class SlowHosts {
   /** The live nodes of this one's host, itself among them. */
   Stream<NodeId> hostmates(NodeId node) {
     Optional<String> host = host(node);
-    return roster.get().live().stream()
+    return view.get().live().stream()
         .filter(member -> host.equals(Optional.of(member.host())))
         .map(Member::id);
   }
 
   private Optional<String> host(NodeId node) {
-    return roster.get().findLive(node).map(Member::host);
+    return view.get().findLive(node).map(Member::host);
   }
 }

@@ -1,5 +1,5 @@
 /**
  * The leader's decisions about nodes: who is dead, who may join, and who holds what. Start at
- * {@link Membership}.
+ * {@link MembershipManager}.
  */
 package org.accrete.control.membership;

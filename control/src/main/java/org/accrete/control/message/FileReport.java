@@ -2,7 +2,7 @@ package org.accrete.control.message;
 
 import java.util.Optional;
 import java.util.Set;
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.NodeId;
 
 /**
  * What a node says of its files. All the sets are empty when all is well, so reports are sent only
@@ -17,7 +17,7 @@ import org.accrete.base.world.NodeId;
  */
 public record FileReport(
     NodeId node,
-    long audit,
+    long reportVersion,
     long serial,
     Set<Integer> partial,
     Set<Long> lacking,
@@ -27,6 +27,6 @@ public record FileReport(
 
   public FileReport numbered(long next) {
     return new FileReport(
-        node, audit, next, partial, lacking, unavailable, uncheckpointed, diskFault);
+        node, reportVersion, next, partial, lacking, unavailable, uncheckpointed, diskFault);
   }
 }

@@ -1,5 +1,5 @@
 /**
  * What control agents say to each other. Any message may be lost, late or overtaken. Start at
- * {@link Message}.
+ * {@link ControlMessage}.
  */
 package org.accrete.control.message;

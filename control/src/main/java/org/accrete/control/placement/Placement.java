@@ -6,15 +6,15 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.stream.Stream;
-import org.accrete.base.world.NodeId;
 import org.accrete.control.state.Member;
-import org.accrete.control.state.Seats;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.NodeId;
 
 /**
  * Places partitions.
  *
  * <p>A partition's owner and backup are on different hosts whenever there are two. Nodes own
- * partitions in proportion to their {@link Weights} and their speed. One owner's backups are
+ * partitions in proportion to their {@link NodeWeights} and their speed. One owner's backups are
  * scattered evenly over the other hosts' nodes, and so are one host's, so that when either dies its
  * work is too.
  */
@@ -37,8 +37,8 @@ public final class Placement {
    * among the surviving nodes, so all workers still have equal shares after a loss.
    */
   public static int partitionsFor(List<Member> live) {
-    List<Member> willing = SeatCounts.willing(live);
-    Weights weights = new Weights(willing);
+    List<Member> willing = ReplicaCounts.notDraining(live);
+    NodeWeights weights = new NodeWeights(willing);
     List<Member> nodes = willing.stream().filter(node -> !weights.isSpared(node)).toList();
     int workers = nodes.stream().mapToInt(node -> node.identity().workers()).sum();
     int step = isSmall(nodes) ? Math.max(1, nodes.size() - 1) : 1;
@@ -56,11 +56,11 @@ public final class Placement {
   }
 
   /** A placement for a cluster that holds nothing. */
-  public static List<Seats> fresh(int partitions, List<Member> live) {
-    SeatCounts counts = new SeatCounts(live);
-    List<Seats> placement = new ArrayList<>();
+  public static List<ReplicaSet> fresh(int partitions, List<Member> live) {
+    ReplicaCounts counts = new ReplicaCounts(live);
+    List<ReplicaSet> placement = new ArrayList<>();
     for (int partition = 0; partition < partitions; partition++) {
-      placement.add(new Seats(partition, counts.takeOwner(), List.of(), List.of()));
+      placement.add(new ReplicaSet(partition, counts.takeOwner(), List.of(), List.of()));
     }
     return counts.withBackups(placement);
   }
@@ -71,55 +71,56 @@ public final class Placement {
    *
    * @param whole whether a node is known to have all of a partition's parts
    */
-  public static List<Seats> repaired(
-      List<Seats> placement,
+  public static List<ReplicaSet> repaired(
+      List<ReplicaSet> placement,
       List<Member> live,
       Set<NodeId> restarted,
       BiPredicate<NodeId, Integer> whole) {
-    SeatCounts counts = new SeatCounts(live);
+    ReplicaCounts counts = new ReplicaCounts(live);
     List<List<NodeId>> survivors = new ArrayList<>();
-    for (Seats seats : placement) {
-      List<NodeId> holders = seats.holders();
+    for (ReplicaSet replicaSet : placement) {
+      List<NodeId> holders = replicaSet.holders();
       holders.removeIf(node -> !counts.isLive(node));
-      if (!counts.isLive(seats.owner()) || restarted.contains(seats.owner())) {
+      if (!counts.isLive(replicaSet.owner()) || restarted.contains(replicaSet.owner())) {
         holders.sort(
-            Comparator.comparing((NodeId node) -> node.equals(seats.owner()))
-                .thenComparing(node -> !whole.test(node, seats.partition())));
+            Comparator.comparing((NodeId node) -> node.equals(replicaSet.owner()))
+                .thenComparing(node -> !whole.test(node, replicaSet.partition())));
       }
       holders.stream().limit(1).forEach(counts::countOwner);
       survivors.add(holders);
     }
-    List<Seats> repaired = new ArrayList<>();
-    for (Seats seats : placement) {
-      List<NodeId> holders = survivors.get(seats.partition());
+    List<ReplicaSet> repaired = new ArrayList<>();
+    for (ReplicaSet replicaSet : placement) {
+      List<NodeId> holders = survivors.get(replicaSet.partition());
       repaired.add(
-          Seats.of(
-              seats.partition(),
+          ReplicaSet.of(
+              replicaSet.partition(),
               holders.isEmpty() ? List.of(counts.takeOwner()) : holders,
-              Stream.concat(seats.holders().stream(), seats.formers().stream()).toList()));
+              Stream.concat(replicaSet.holders().stream(), replicaSet.formerHolders().stream())
+                  .toList()));
     }
     return counts.withBackups(repaired);
   }
 
   /** An even placement, one backup each, that keeps as much of the given one as it can. */
-  public static List<Seats> balanced(List<Seats> placement, List<Member> live) {
-    List<NodeId> owners = new Shares(placement, SeatCounts.willing(live)).owners();
-    SeatCounts counts = new SeatCounts(live);
+  public static List<ReplicaSet> balanced(List<ReplicaSet> placement, List<Member> live) {
+    List<NodeId> owners = new OwnerBalancer(placement, ReplicaCounts.notDraining(live)).owners();
+    ReplicaCounts counts = new ReplicaCounts(live);
     owners.forEach(counts::countOwner);
-    List<Seats> balanced = new ArrayList<>();
-    for (Seats seats : placement) {
-      NodeId owner = owners.get(seats.partition());
+    List<ReplicaSet> balanced = new ArrayList<>();
+    for (ReplicaSet replicaSet : placement) {
+      NodeId owner = owners.get(replicaSet.partition());
       List<NodeId> holders = new ArrayList<>(List.of(owner));
-      Stream.concat(seats.formers().stream(), seats.holders().stream())
+      Stream.concat(replicaSet.formerHolders().stream(), replicaSet.holders().stream())
           .filter(node -> counts.hasRoom(owner, node))
           .findFirst()
           .ifPresent(backup -> {
             counts.countBackup(owner, backup);
             holders.add(backup);
           });
-      balanced.add(Seats.of(seats.partition(), holders, seats.formers()));
+      balanced.add(ReplicaSet.of(replicaSet.partition(), holders, replicaSet.formerHolders()));
     }
-    SeatCounts fresh = new SeatCounts(live);
+    ReplicaCounts fresh = new ReplicaCounts(live);
     owners.forEach(fresh::countOwner);
     return fresh.withBackups(balanced);
   }
@@ -128,15 +129,16 @@ public final class Placement {
    * Whether running stages would gain more from the handovers than they would lose. Among many
    * nodes one more adds little, and having just started it is at first the slowest of them.
    */
-  public static boolean isWorthAnEpoch(List<Seats> now, List<Seats> then, List<Member> live) {
+  public static boolean isWorthAnEpoch(
+      List<ReplicaSet> now, List<ReplicaSet> then, List<Member> live) {
     double leastGain = isSmall(live) ? 1 : LEAST_GAIN_AMONG_MANY;
     return busiestWorker(now, live) > leastGain * busiestWorker(then, live);
   }
 
   /** The most partitions that any worker has for its speed, which is what a stage waits for. */
-  public static double busiestWorker(List<Seats> placement, List<Member> live) {
-    SeatCounts counts = new SeatCounts(live);
-    placement.forEach(seats -> counts.countOwner(seats.owner()));
+  public static double busiestWorker(List<ReplicaSet> placement, List<Member> live) {
+    ReplicaCounts counts = new ReplicaCounts(live);
+    placement.forEach(replicaSet -> counts.countOwner(replicaSet.owner()));
     return counts.busiestWorker();
   }
 }

@@ -2,7 +2,7 @@ package org.accrete.control.port;
 
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.NodeId;
 
 /** A coordinator's part in the replicated log. Safe for any thread, and never blocks. */
 public interface Consensus {

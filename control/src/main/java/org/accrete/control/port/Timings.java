@@ -8,7 +8,7 @@ package org.accrete.control.port;
  * @param fanOut how many children a node has in the tree
  * @param helloNanos how often a worker that is outside the cluster asks to be let in
  */
-public record Timings(long heartbeatNanos, long silenceNanos, int fanOut, long helloNanos) {
+public record Timings(long heartbeatNanos, long silenceNanos, int fanOut, long joinRequestNanos) {
   public static final Timings DEFAULT = new Timings(100_000_000, 1_500_000_000, 32, 100_000_000);
 
   private static final int HELLOS_PER_HEARTBEAT = 8;
@@ -26,11 +26,11 @@ public record Timings(long heartbeatNanos, long silenceNanos, int fanOut, long h
 
   /** Joining costs a running stage an epoch, so nodes that start together join together. */
   public long admissionNanos() {
-    return Math.max(heartbeatNanos / 2, helloNanos / MOST_ADMISSIONS_PER_HELLO);
+    return Math.max(heartbeatNanos / 2, joinRequestNanos / MOST_ADMISSIONS_PER_HELLO);
   }
 
   /** How often the roll is called, while it is. */
-  public long rollNanos() {
+  public long fastProbeNanos() {
     return heartbeatNanos / 5;
   }
 

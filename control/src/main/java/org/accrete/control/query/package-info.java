@@ -1,5 +1,5 @@
 /**
  * The leader's decisions about queries, from submission through stages to the answer. Start at
- * {@link Runs}.
+ * {@link QueryScheduler}.
  */
 package org.accrete.control.query;

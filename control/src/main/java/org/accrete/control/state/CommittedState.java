@@ -1,8 +1,8 @@
 package org.accrete.control.state;
 
-import org.accrete.base.wire.Codec;
-import org.accrete.base.world.Scheduler;
 import org.accrete.control.port.Consensus;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.wire.Codec;
 
 /**
  * A coordinator's copy of the replicated state.
@@ -16,7 +16,7 @@ public final class CommittedState implements Consensus.StateMachine {
   private Catalogue catalogue = new Catalogue();
   private long version;
   private long author;
-  private Moment moment = Moment.ORIGIN;
+  private ClusterTime time = ClusterTime.ORIGIN;
   private long changedAt;
 
   public CommittedState(Scheduler clock) {
@@ -26,22 +26,22 @@ public final class CommittedState implements Consensus.StateMachine {
 
   @Override
   public void apply(byte[] entry) {
-    Change change = Codec.decode(Change.class, entry);
+    LogEntry logEntry = Codec.decode(LogEntry.class, entry);
     synchronized (this) {
-      if (change.version() == version + 1) {
-        accept(change);
+      if (logEntry.version() == version + 1) {
+        accept(logEntry);
       }
     }
   }
 
   @Override
   public byte[] snapshot() {
-    return Codec.encode(Change.class, whole());
+    return Codec.encode(LogEntry.class, asLogEntry());
   }
 
   @Override
   public void restore(byte[] snapshot) {
-    Change whole = Codec.decode(Change.class, snapshot);
+    LogEntry whole = Codec.decode(LogEntry.class, snapshot);
     synchronized (this) {
       catalogue = new Catalogue();
       accept(whole);
@@ -49,8 +49,8 @@ public final class CommittedState implements Consensus.StateMachine {
   }
 
   /** The change that makes the present state out of nothing. */
-  public synchronized Change whole() {
-    return new Change(version, author, moment, catalogue.everything());
+  public synchronized LogEntry asLogEntry() {
+    return new LogEntry(version, author, time, catalogue.everything());
   }
 
   /** Whether this change is the last that took effect. */
@@ -63,11 +63,11 @@ public final class CommittedState implements Consensus.StateMachine {
     return clock.nanos() - changedAt;
   }
 
-  private void accept(Change change) {
-    catalogue.apply(change.edits());
-    version = change.version();
-    author = change.author();
-    moment = change.moment();
+  private void accept(LogEntry logEntry) {
+    catalogue.apply(logEntry.edits());
+    version = logEntry.version();
+    author = logEntry.author();
+    time = logEntry.time();
     changedAt = clock.nanos();
   }
 }

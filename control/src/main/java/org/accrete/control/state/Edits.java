@@ -3,7 +3,7 @@ package org.accrete.control.state;
 import java.util.List;
 
 /** Entries to put and keys to remove. No key occurs twice. */
-public record Edits(List<Entry> puts, List<Key> removals) {
+public record Edits(List<CatalogueEntry> puts, List<EntryKey> removals) {
   public static final Edits NONE = new Edits(List.of(), List.of());
 
   /** Those that workers are told. */

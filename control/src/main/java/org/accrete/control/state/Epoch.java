@@ -1,6 +1,6 @@
 package org.accrete.control.state;
 
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.NodeId;
 
 /**
  * The current epoch.
@@ -9,19 +9,20 @@ import org.accrete.base.world.NodeId;
  *     so with every change of members or placement
  * @param redundant whether the cluster has ever had two hosts
  */
-public record Epoch(long number, NodeId leader, long audit, boolean redundant) implements Entry {
+public record Epoch(long number, NodeId leader, long reportVersion, boolean redundant)
+    implements CatalogueEntry {
   static final Epoch NONE = new Epoch(0, new NodeId(""), 0, false);
 
-  public Epoch nextAudit() {
-    return new Epoch(number, leader, audit + 1, redundant);
+  public Epoch nextReportVersion() {
+    return new Epoch(number, leader, reportVersion + 1, redundant);
   }
 
   public Epoch next() {
-    return new Epoch(number + 1, leader, audit + 1, redundant);
+    return new Epoch(number + 1, leader, reportVersion + 1, redundant);
   }
 
   @Override
-  public Key key() {
-    return Key.of(Kind.EPOCH, 0);
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.EPOCH, 0);
   }
 }

@@ -1,18 +1,18 @@
 package org.accrete.control.state;
 
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.NodeId;
 
 /**
  * A node that has joined at some time. It is live from its admission until its eviction.
  *
  * @param speed of each of its workers, where a typical one has {@link #USUAL_SPEED}
  */
-public record Member(Identity identity, boolean live, boolean draining, int speed)
-    implements Entry {
+public record Member(NodeIdentity identity, boolean live, boolean draining, int speed)
+    implements CatalogueEntry {
   public static final int USUAL_SPEED = 20;
 
   /** A member that has not been found slower or faster than the rest. */
-  public Member(Identity identity, boolean live, boolean draining) {
+  public Member(NodeIdentity identity, boolean live, boolean draining) {
     this(identity, live, draining, USUAL_SPEED);
   }
 
@@ -25,7 +25,7 @@ public record Member(Identity identity, boolean live, boolean draining, int spee
   }
 
   @Override
-  public Key key() {
-    return Key.of(Kind.MEMBER, id().address());
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.MEMBER, id().address());
   }
 }

@@ -17,37 +17,38 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.accrete.base.rows.Heading;
-import org.accrete.base.table.Part;
-import org.accrete.base.table.Statistics;
-import org.accrete.base.wire.Codec;
-import org.accrete.base.world.NodeId;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
-import org.accrete.control.api.Provenance;
-import org.accrete.control.api.QueryStatus;
-import org.accrete.control.membership.Succession;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ManualClock;
+import org.accrete.control.membership.Takeover;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.FileReport;
-import org.accrete.control.message.Message;
-import org.accrete.control.message.Post;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
-import org.accrete.control.reign.LeaderContext;
-import org.accrete.control.reign.ManualClock;
-import org.accrete.control.state.Block;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
-import org.accrete.control.state.Identity;
+import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
-import org.accrete.control.state.Seats;
-import org.accrete.control.state.Stage;
-import org.accrete.engine.port.Decisions;
-import org.accrete.engine.port.Progress;
-import org.accrete.language.plan.Seal;
-import org.accrete.language.planner.Thresholds;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.control.state.RunningStage;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
+import org.accrete.core.wire.Codec;
+import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageProgress;
 
 /**
  * A real {@link Leader}, with the test playing the log, the engine and four nodes on four hosts.
@@ -57,7 +58,8 @@ final class LeaderFixture implements Consensus {
   static final Caller ADA = new Caller("ada", false);
   static final Caller BOB = new Caller("bob", false);
   static final Heading EDGE = Heading.ofNumbers("edge", "from", "to");
-  static final List<Identity> NODES = Members.of(4, 1, 1).stream().map(Member::identity).toList();
+  static final List<NodeIdentity> NODES =
+      Members.of(4, 1, 1).stream().map(Member::identity).toList();
 
   /** Whether the log commits anything. */
   boolean quorum = true;
@@ -69,7 +71,7 @@ final class LeaderFixture implements Consensus {
   final Set<Integer> uncheckpointed = new TreeSet<>();
 
   /** What the engine says of every stage. */
-  Optional<Progress> progress = Optional.empty();
+  Optional<StageProgress> progress = Optional.empty();
 
   final Set<Long> unavailable = new TreeSet<>();
 
@@ -80,8 +82,8 @@ final class LeaderFixture implements Consensus {
   final CommittedState committedState = new CommittedState(clock);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> rounds = new ArrayDeque<>();
-  private final Map<Long, Reply> replies = new HashMap<>();
-  private final Map<NodeId, Identity> up = new TreeMap<>();
+  private final Map<Long, LeaderReply> replies = new HashMap<>();
+  private final Map<NodeId, NodeIdentity> up = new TreeMap<>();
   private final LeaderContext context;
   private Leader leader;
   private long serial;
@@ -90,14 +92,14 @@ final class LeaderFixture implements Consensus {
     context =
         new LeaderContext(
             NODES.getFirst(),
-            NODES.stream().limit(3).map(Identity::id).toList(),
+            NODES.stream().limit(3).map(NodeIdentity::id).toList(),
             4,
             Timings.DEFAULT,
-            Thresholds.DEFAULT,
+            PlannerThresholds.DEFAULT,
             clock,
             () -> Instant.ofEpochMilli(clock.millis() + wallErrorMillis),
-            new Post(
-                (to, _, frame) -> tasks.add(() -> deliver(to, Codec.decode(Message.class, frame)))),
+            new ControlSender((to, _, frame) ->
+                tasks.add(() -> deliver(to, Codec.decode(ControlMessage.class, frame)))),
             this,
             committedState,
             tasks::add,
@@ -111,13 +113,13 @@ final class LeaderFixture implements Consensus {
   /** The committed state. */
   Catalogue state() {
     Catalogue state = new Catalogue();
-    state.apply(committedState.whole().edits());
+    state.apply(committedState.asLogEntry().edits());
     return state;
   }
 
   /** How many nodes own a partition. */
   long owners() {
-    return state().roster().placement().stream().map(Seats::owner).distinct().count();
+    return state().view().placement().stream().map(ReplicaSet::owner).distinct().count();
   }
 
   void replaceLeader() {
@@ -125,9 +127,9 @@ final class LeaderFixture implements Consensus {
     pass(50);
   }
 
-  void start(Identity node) {
+  void start(NodeIdentity node) {
     up.put(node.id(), node);
-    leader.membership().hello(node);
+    leader.membership().joinRequested(node);
     pass(100);
   }
 
@@ -137,7 +139,7 @@ final class LeaderFixture implements Consensus {
     pass(50);
   }
 
-  void decide(Consumer<Decisions> decision) {
+  void decide(Consumer<StageDecisions> decision) {
     leader.decide(decision);
     pass(50);
   }
@@ -158,41 +160,44 @@ final class LeaderFixture implements Consensus {
   }
 
   /** Sends a request, and returns where its reply will be. */
-  Supplier<Optional<Reply>> send(Request request) {
+  Supplier<Optional<LeaderReply>> send(LeaderRequest request) {
     long id = ++serial;
-    leader.ask(Members.id(0), new Message.Ask(id, request));
+    leader.ask(Members.id(0), new ControlMessage.Call(id, request));
     pass(50);
     return () -> Optional.ofNullable(replies.get(id));
   }
 
-  <R extends Reply> R ask(Request request, Class<R> type) {
+  <R extends LeaderReply> R ask(LeaderRequest request, Class<R> type) {
     return assertInstanceOf(type, send(request).get().orElseThrow());
   }
 
-  Reply.Refused refusal(Request request) {
-    return ask(request, Reply.Refused.class);
+  LeaderReply.Refused refusal(LeaderRequest request) {
+    return ask(request, LeaderReply.Refused.class);
   }
 
   long beginLoad(String dataset, boolean append) {
     LoadRequest load = new LoadRequest("load" + ++serial, dataset, List.of(EDGE), append);
-    return ask(new Request.BeginLoad(ADA, load), Reply.Begun.class).load();
+    return ask(new LeaderRequest.BeginLoad(ADA, load), LeaderReply.Begun.class).load();
   }
 
   /** Stores a block, unless the leader has it already. */
   void putBlock(long load, int block, long rows) {
-    putBlock(load, block, Provenance.UNKNOWN, rows);
+    putBlock(load, block, BlockOrigin.UNKNOWN, rows);
   }
 
-  void putBlock(long load, int block, Provenance provenance, long rows) {
-    Request place =
-        new Request.PlaceBlock(ADA, load, "edge", block, provenance, EDGE.types(), rows);
-    if (ask(place, Reply.class) instanceof Reply.Slot slot) {
-      Part part = new Part(slot.table(), slot.partition(), block, rows, 100, 0);
-      List<NodeId> holders = state().roster().placement().get(slot.partition()).holders();
+  void putBlock(long load, int block, BlockOrigin origin, long rows) {
+    LeaderRequest place =
+        new LeaderRequest.PlaceBlock(ADA, load, "edge", block, origin, EDGE.types(), rows);
+    if (ask(place, LeaderReply.class) instanceof LeaderReply.BlockPlacement placement) {
+      Part part = new Part(placement.table(), placement.partition(), block, rows, 100, 0);
+      List<NodeId> holders = state().view().placement().get(placement.partition()).holders();
       ask(
-          new Request.RecordBlock(
-              load, new Block(part, Statistics.counted(rows)), holders, slot.holdersMark()),
-          Reply.Done.class);
+          new LeaderRequest.RecordBlock(
+              load,
+              new LoadedBlock(part, Statistics.counted(rows)),
+              holders,
+              placement.holdersVersion()),
+          LeaderReply.Done.class);
     }
   }
 
@@ -200,26 +205,26 @@ final class LeaderFixture implements Consensus {
   long load(String dataset, long rows) {
     long load = beginLoad(dataset, false);
     putBlock(load, 0, rows);
-    ask(new Request.CommitLoad(ADA, load, 1), Reply.Datasets.class);
+    ask(new LeaderRequest.CommitLoad(ADA, load, 1), LeaderReply.Datasets.class);
     return load;
   }
 
-  QueryStatus status(long query) {
-    return ask(new Request.Await(query, 0), Reply.Queries.class).statuses().getFirst();
+  QueryReport status(long query) {
+    return ask(new LeaderRequest.Await(query, 0), LeaderReply.Queries.class).statuses().getFirst();
   }
 
   /** What an engine would have written for these stores: one part each, where it belongs. */
-  Map<Integer, Decisions.Written> written(
-      Stage stage, long firstTable, long rows, Predicate<Seal> wanted) {
-    List<NodeId> holders = state().roster().placement().getFirst().holders();
-    Map<Integer, Decisions.Written> stores = new TreeMap<>();
+  Map<Integer, StageDecisions.WrittenTable> written(
+      RunningStage stage, long firstTable, long rows, Predicate<Seal> wanted) {
+    List<NodeId> holders = state().view().placement().getFirst().holders();
+    Map<Integer, StageDecisions.WrittenTable> stores = new TreeMap<>();
     for (int store = 0; store < stage.plan().stores().size(); store++) {
       if (stage.plan().stores().get(store).seal().filter(wanted).isPresent()) {
         Part part = new Part(firstTable + store, 0, 0, rows, 100, 0);
         stores.put(
             store,
-            new Decisions.Written(
-                List.of(new Decisions.Durable(part, holders)), Statistics.counted(rows)));
+            new StageDecisions.WrittenTable(
+                List.of(new DurablePart(part, holders)), Statistics.counted(rows)));
       }
     }
     return stores;
@@ -241,21 +246,22 @@ final class LeaderFixture implements Consensus {
   }
 
   private Leader nextLeader() {
-    return new Leader(context, ++serial, Succession.UNKNOWN, _ -> {});
+    return new Leader(context, ++serial, Takeover.UNKNOWN, _ -> {});
   }
 
-  private void deliver(NodeId to, Message message) {
-    Identity node = up.get(to);
-    if (message instanceof Message.Tell(long id, Reply reply)) {
+  private void deliver(NodeId to, ControlMessage message) {
+    NodeIdentity node = up.get(to);
+    if (message instanceof ControlMessage.CallReply(long id, LeaderReply reply)) {
       replies.put(id, reply);
-    } else if ((message instanceof Message.Probe || message instanceof Message.Roll)
+    } else if ((message instanceof ControlMessage.Probe
+            || message instanceof ControlMessage.FastProbe)
         && node != null) {
-      leader.membership().echo(to, node.incarnation());
+      leader.membership().probeAnswered(to, node.incarnation());
     }
   }
 
   private void report() {
-    long audit = state().epoch().audit();
+    long audit = state().epoch().reportVersion();
     Set<Integer> partial =
         lacking.isEmpty() && unavailable.isEmpty() ? Set.of() : Set.of(0, 1, 2, 3);
     Set<Long> all = new TreeSet<>(lacking);

@@ -13,20 +13,20 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.accrete.base.columns.Type;
-import org.accrete.base.rows.Heading;
-import org.accrete.base.table.Part;
-import org.accrete.base.table.Statistics;
-import org.accrete.base.world.NodeId;
+import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
-import org.accrete.control.api.Provenance;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
-import org.accrete.control.state.Block;
-import org.accrete.control.state.Identity;
-import org.accrete.control.state.Load;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.columns.Type;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
 import org.junit.jupiter.api.Test;
 
 class LoadingTest {
@@ -48,21 +48,22 @@ class LoadingTest {
   void aBlockIsCheckedIfAHolderRestartedWhileItWasStored() {
     long load = cluster.beginLoad("sky", false);
     List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
-    Reply.Slot slot =
+    LeaderReply.BlockPlacement placement =
         cluster.ask(
-            new Request.PlaceBlock(ADA, load, "edge", 0, Provenance.UNKNOWN, types, 1),
-            Reply.Slot.class);
-    Part part = new Part(slot.table(), slot.partition(), 0, 1, 100, 0);
-    List<NodeId> holders = cluster.state().roster().placement().get(slot.partition()).holders();
-    Identity was = cluster.state().roster().findLive(holders.getLast()).orElseThrow().identity();
+            new LeaderRequest.PlaceBlock(ADA, load, "edge", 0, BlockOrigin.UNKNOWN, types, 1),
+            LeaderReply.BlockPlacement.class);
+    Part part = new Part(placement.table(), placement.partition(), 0, 1, 100, 0);
+    List<NodeId> holders = cluster.state().view().placement().get(placement.partition()).holders();
+    NodeIdentity was = cluster.state().view().findLive(holders.getLast()).orElseThrow().identity();
     cluster.start(
-        new Identity(
+        new NodeIdentity(
             was.id(), was.host(), 1, was.memoryBytes(), 99, was.coordinator(), 99, "data"));
     cluster.pass(30_000);
-    assertTrue(cluster.state().roster().isWherePlaced(part, holders));
-    Block block = new Block(part, Statistics.counted(1));
+    assertTrue(cluster.state().view().isWherePlaced(part, holders));
+    LoadedBlock block = new LoadedBlock(part, Statistics.counted(1));
     cluster.ask(
-        new Request.RecordBlock(load, block, holders, slot.holdersMark()), Reply.Done.class);
+        new LeaderRequest.RecordBlock(load, block, holders, placement.holdersVersion()),
+        LeaderReply.Done.class);
     assertEquals(List.of(part), cluster.state().parts(load));
   }
 
@@ -71,7 +72,8 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     cluster.putBlock(load, 0, 100);
     assertEquals(
-        Refusal.Kind.BAD_REQUEST, cluster.refusal(new Request.CommitLoad(ADA, load, 2)).kind());
+        Refusal.Kind.BAD_REQUEST,
+        cluster.refusal(new LeaderRequest.CommitLoad(ADA, load, 2)).kind());
     assertEquals(List.of(), datasets());
   }
 
@@ -80,7 +82,7 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     for (int turn = 0; turn < 80; turn++) {
       int split = turn % 4 * 20 + turn / 4;
-      cluster.putBlock(load, split, new Provenance(split, 80), split < 20 ? 300 : 100);
+      cluster.putBlock(load, split, new BlockOrigin(split, 80), split < 20 ? 300 : 100);
     }
     commit(load, 80);
     List<Part> parts = cluster.state().parts(load);
@@ -109,13 +111,13 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     cluster.putBlock(load, 0, 100);
     cluster.lacking.add(load);
-    var reply = cluster.send(new Request.CommitLoad(ADA, load, 1));
+    var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
     cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());
     assertEquals(List.of(), datasets());
     cluster.lacking.clear();
     cluster.pass(50);
-    assertInstanceOf(Reply.Datasets.class, reply.get().orElseThrow());
+    assertInstanceOf(LeaderReply.Datasets.class, reply.get().orElseThrow());
   }
 
   @Test
@@ -123,9 +125,10 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     cluster.putBlock(load, 0, 100);
     List.of(1, 2, 3).forEach(cluster::kill);
-    var reply = cluster.send(new Request.CommitLoad(ADA, load, 1));
+    var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
     cluster.pass(30_000);
-    assertEquals(Refusal.Kind.UNAVAILABLE, ((Reply.Refused) reply.get().orElseThrow()).kind());
+    assertEquals(
+        Refusal.Kind.UNAVAILABLE, ((LeaderReply.Refused) reply.get().orElseThrow()).kind());
   }
 
   @Test
@@ -133,9 +136,9 @@ class LoadingTest {
     long load = cluster.beginLoad("sky", false);
     cluster.putBlock(load, 0, 100);
     cluster.unavailable.add(load);
-    var reply = cluster.send(new Request.CommitLoad(ADA, load, 1));
+    var reply = cluster.send(new LeaderRequest.CommitLoad(ADA, load, 1));
     cluster.pass(30_000);
-    assertEquals(Refusal.Kind.FAILED, ((Reply.Refused) reply.get().orElseThrow()).kind());
+    assertEquals(Refusal.Kind.FAILED, ((LeaderReply.Refused) reply.get().orElseThrow()).kind());
     assertFalse(cluster.state().hasTable(load));
   }
 
@@ -152,19 +155,21 @@ class LoadingTest {
   void anAbandonedLoadIsForgotten() {
     cluster.putBlock(cluster.beginLoad("sky", false), 0, 100);
     cluster.pass(Duration.ofMinutes(20).toMillis());
-    assertEquals(0, cluster.state().count(Load.class) + cluster.state().count(Block.class));
+    assertEquals(
+        0, cluster.state().count(LoadEntry.class) + cluster.state().count(LoadedBlock.class));
   }
 
   @Test
   void onlyAnAppendAddsToARelationAndItsTypesMustAgree() {
     cluster.load("sky", 100);
     LoadRequest again = new LoadRequest("again", "sky", List.of(LeaderFixture.EDGE), false);
-    assertTrue(cluster.refusal(new Request.BeginLoad(ADA, again)).message().contains("--append"));
+    assertTrue(
+        cluster.refusal(new LeaderRequest.BeginLoad(ADA, again)).message().contains("--append"));
     LoadRequest narrow =
         new LoadRequest("narrow", "sky", List.of(Heading.ofNumbers("edge", "x")), true);
     assertTrue(
         cluster
-            .refusal(new Request.BeginLoad(ADA, narrow))
+            .refusal(new LeaderRequest.BeginLoad(ADA, narrow))
             .message()
             .contains("edge(from: number, to: number)"));
     long append = cluster.beginLoad("sky", true);
@@ -175,10 +180,11 @@ class LoadingTest {
   @Test
   void aRepeatedDropSparesTheNextDataSetOfThatName() {
     long table = cluster.load("sky", 100);
-    assertEquals(Refusal.Kind.FORBIDDEN, cluster.refusal(new Request.Drop(BOB, "d", "sky")).kind());
-    cluster.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    assertEquals(
+        Refusal.Kind.FORBIDDEN, cluster.refusal(new LeaderRequest.Drop(BOB, "d", "sky")).kind());
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky"), LeaderReply.Done.class);
     cluster.load("sky", 5);
-    cluster.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky"), LeaderReply.Done.class);
     cluster.pass(1_000);
     assertEquals(1, datasets().size());
     assertFalse(cluster.state().hasTable(table));
@@ -186,12 +192,12 @@ class LoadingTest {
 
   private DatasetStatus commit(long load, long blocks) {
     return cluster
-        .ask(new Request.CommitLoad(ADA, load, blocks), Reply.Datasets.class)
+        .ask(new LeaderRequest.CommitLoad(ADA, load, blocks), LeaderReply.Datasets.class)
         .statuses()
         .getFirst();
   }
 
   private List<DatasetStatus> datasets() {
-    return cluster.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses();
+    return cluster.ask(new LeaderRequest.ListDatasets(), LeaderReply.Datasets.class).statuses();
   }
 }

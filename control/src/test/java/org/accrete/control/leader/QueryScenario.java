@@ -5,17 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import org.accrete.control.api.Answer;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.control.api.QueryStatus;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
-import org.accrete.control.state.Stage;
-import org.accrete.engine.port.Progress;
-import org.accrete.engine.port.Strain;
-import org.accrete.language.plan.Hub;
-import org.accrete.language.plan.Seal;
+import org.accrete.control.api.QueryResult;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.RunningStage;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.Seal;
+import org.accrete.runtime.port.LoadStats;
+import org.accrete.runtime.port.StageProgress;
 
 /** A leader with one data set, and the means to play its engine's part in a query. */
 abstract class QueryScenario {
@@ -41,24 +41,24 @@ abstract class QueryScenario {
   final long edges = cluster.load("sky", 10_000_000);
   private int requests;
 
-  Answer snapshot(long query, List<Long> previous) {
-    var reply = cluster.send(new Request.TakeSnapshot(query));
-    Stage stage = stage(query);
-    Stage.Exposure order = stage.snapshot().orElseThrow();
+  QueryResult snapshot(long query, List<Long> previous) {
+    var reply = cluster.send(new LeaderRequest.TakeSnapshot(query));
+    RunningStage stage = stage(query);
+    RunningStage.PendingSnapshot order = stage.snapshot().orElseThrow();
     assertEquals(previous, List.copyOf(order.previous().values()));
     var stores = cluster.written(stage, order.firstTable(), 5, QueryScenario::isOutput);
     long epoch = cluster.state().epoch().number();
     cluster.decide(engine -> engine.snapshotTaken(stage.id(), epoch, order.firstTable(), stores));
-    return ((Reply.Outputs) reply.get().orElseThrow()).answer();
+    return ((LeaderReply.Outputs) reply.get().orElseThrow()).result();
   }
 
-  void show(Progress.Phase phase, Strain strain, long effort, List<Hub> hubs) {
+  void show(StageProgress.Phase phase, LoadStats loadStats, long effort, List<Hub> hubs) {
     cluster.progress =
         Optional.of(
-            new Progress(
+            new StageProgress(
                 0,
                 phase,
-                phase == Progress.Phase.RECOVERING ? -1 : 0,
+                phase == StageProgress.Phase.RECOVERING ? -1 : 0,
                 0,
                 effort,
                 0,
@@ -66,12 +66,12 @@ abstract class QueryScenario {
                 List.of(),
                 List.of(),
                 List.of(),
-                strain,
+                loadStats,
                 hubs));
     cluster.pass(50);
   }
 
-  Stage outputStage(long query) {
+  RunningStage outputStage(long query) {
     while (stage(query).plan().stores().stream()
         .noneMatch(s -> s.seal().filter(QueryScenario::isOutput).isPresent())) {
       seal(stage(query));
@@ -79,25 +79,25 @@ abstract class QueryScenario {
     return stage(query);
   }
 
-  QueryStatus finish(long query) {
-    while (cluster.state().find(Stage.class, query).isPresent()) {
+  QueryReport finish(long query) {
+    while (cluster.state().find(RunningStage.class, query).isPresent()) {
       seal(stage(query));
     }
     return cluster.status(query);
   }
 
-  void seal(Stage stage) {
+  void seal(RunningStage stage) {
     var stores = cluster.written(stage, stage.id(), 10_000_000, _ -> true);
     long epoch = cluster.state().epoch().number();
     cluster.decide(engine -> engine.sealed(stage.id(), epoch, stores, Set.of()));
   }
 
   static boolean isOutput(Seal seal) {
-    return seal.role() instanceof Seal.Shown;
+    return seal.role() instanceof Seal.Visible;
   }
 
-  Stage stage(long query) {
-    return cluster.state().get(Stage.class, query);
+  RunningStage stage(long query) {
+    return cluster.state().get(RunningStage.class, query);
   }
 
   QueryRequest request(String program) {
@@ -106,7 +106,7 @@ abstract class QueryScenario {
 
   long submit(Caller caller, QueryRequest request) {
     return cluster
-        .ask(new Request.Submit(caller, request), Reply.Queries.class)
+        .ask(new LeaderRequest.Submit(caller, request), LeaderReply.Queries.class)
         .statuses()
         .getFirst()
         .id();

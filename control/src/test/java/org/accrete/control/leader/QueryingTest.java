@@ -13,19 +13,19 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.accrete.base.query.QueryState;
-import org.accrete.base.rows.Heading;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
-import org.accrete.control.state.Contents;
-import org.accrete.control.state.Stage;
-import org.accrete.control.state.Submission;
-import org.accrete.engine.port.Progress;
-import org.accrete.engine.port.Strain;
-import org.accrete.language.plan.Hub;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.query.QueryState;
+import org.accrete.core.rows.Heading;
+import org.accrete.runtime.port.LoadStats;
+import org.accrete.runtime.port.StageProgress;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -49,13 +49,13 @@ class QueryingTest extends QueryScenario {
     assertTrue(refusal(request(REACH.replace("number", "unsigned"))).contains("schema mismatch"));
     assertTrue(refusal(request(REACH.replace("edge", "link"))).contains("no such relation"));
     assertTrue(refusal(request(REACH + "reach(z) :- reach(x).")).contains("program.dl:7"));
-    assertEquals(0, cluster.state().count(Submission.class));
+    assertEquals(0, cluster.state().count(SubmissionEntry.class));
   }
 
   @Test
   void aSealFromBeforeAFaultIsIgnored() {
     long query = submit(ADA, request(REACH));
-    Stage stage = stage(query);
+    RunningStage stage = stage(query);
     long epoch = cluster.state().epoch().number();
     cluster.kill(3);
     cluster.decide(engine ->
@@ -71,7 +71,7 @@ class QueryingTest extends QueryScenario {
     long query = submit(ADA, request(REACH));
     cluster.lacking.addAll(outputStage(query).openTables().boxed().toList());
     assertEquals(QueryState.RUNNING, finish(query).state());
-    assertEquals(Refusal.Kind.FAILED, cluster.refusal(new Request.FindResult(query)).kind());
+    assertEquals(Refusal.Kind.FAILED, cluster.refusal(new LeaderRequest.FindResult(query)).kind());
     cluster.lacking.clear();
     cluster.lacking.add(edges);
     cluster.pass(50);
@@ -83,9 +83,10 @@ class QueryingTest extends QueryScenario {
     long first = submit(ADA, request(REACH));
     long second = submit(BOB, request(REACH));
     long third = submit(BOB, request(REACH));
-    assertEquals(1, cluster.state().count(Stage.class));
-    assertEquals(Refusal.Kind.FORBIDDEN, cluster.refusal(new Request.Cancel(BOB, first)).kind());
-    cluster.ask(new Request.Cancel(ADA, first), Reply.Queries.class);
+    assertEquals(1, cluster.state().count(RunningStage.class));
+    assertEquals(
+        Refusal.Kind.FORBIDDEN, cluster.refusal(new LeaderRequest.Cancel(BOB, first)).kind());
+    cluster.ask(new LeaderRequest.Cancel(ADA, first), LeaderReply.Queries.class);
     int withIndex = finish(second).stages().size();
     assertTrue(finish(third).stages().size() < withIndex);
     assertEquals(QueryState.CANCELLED, cluster.status(first).state());
@@ -141,14 +142,14 @@ class QueryingTest extends QueryScenario {
   @Test
   void aDroppedDataSetOutlivesTheQueryThatUsesItAndNoMore() {
     long query = submit(ADA, request(REACH));
-    cluster.ask(new Request.Drop(ADA, "d", "sky"), Reply.Done.class);
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky"), LeaderReply.Done.class);
     cluster.pass(1_000);
     assertEquals(QueryState.COMPLETE, finish(query).state());
     cluster.pass(1_000);
-    assertEquals(1, cluster.state().count(Contents.class));
+    assertEquals(1, cluster.state().count(TableParts.class));
     cluster.pass(Duration.ofDays(8).toMillis());
     assertEquals(
-        0, cluster.state().count(Contents.class) + cluster.state().count(Submission.class));
+        0, cluster.state().count(TableParts.class) + cluster.state().count(SubmissionEntry.class));
   }
 
   @Test
@@ -159,10 +160,13 @@ class QueryingTest extends QueryScenario {
             new QueryRequest(
                 "s", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.of("trees"), 0, 0));
     finish(query);
-    cluster.ask(new Request.Forget(ADA, query), Reply.Done.class);
+    cluster.ask(new LeaderRequest.Forget(ADA, query), LeaderReply.Done.class);
     cluster.pass(1_000);
     DatasetStatus saved =
-        cluster.ask(new Request.ListDatasets(), Reply.Datasets.class).statuses().getLast();
+        cluster
+            .ask(new LeaderRequest.ListDatasets(), LeaderReply.Datasets.class)
+            .statuses()
+            .getLast();
     assertEquals(Heading.ofNumbers("reach", "x"), saved.relations().getFirst().heading());
     assertEquals(10_000_000, saved.relations().getFirst().rows());
   }
@@ -176,7 +180,7 @@ class QueryingTest extends QueryScenario {
                 "t", "p.dl", REACH, Optional.of("sky"), Map.of(), Optional.empty(), 2_000, 0));
     cluster.pass(3_000);
     assertEquals(QueryState.FAILED, cluster.status(query).state());
-    assertEquals(0, cluster.state().count(Stage.class));
+    assertEquals(0, cluster.state().count(RunningStage.class));
   }
 
   @Test
@@ -199,9 +203,9 @@ class QueryingTest extends QueryScenario {
   void recursionsThatProveHeavyMakeRoomAndWaitTheirTurn(long joined, long effort) {
     finish(submit(ADA, request(REACH)));
     List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
-    assertEquals(10, cluster.state().count(Stage.class));
-    show(Progress.Phase.RUNNING, new Strain(joined, joined / 4, 0), effort, List.of());
-    assertEquals(8, cluster.state().count(Stage.class));
+    assertEquals(10, cluster.state().count(RunningStage.class));
+    show(StageProgress.Phase.RUNNING, new LoadStats(joined, joined / 4, 0), effort, List.of());
+    assertEquals(8, cluster.state().count(RunningStage.class));
     assertEquals(QueryState.QUEUED, cluster.status(queries.getLast()).state());
     queries.forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
   }
@@ -209,13 +213,13 @@ class QueryingTest extends QueryScenario {
   @Test
   void aStageIsPlannedAgainOnceForAKeyWithMoreThanAWorkersShare() {
     long query = submit(ADA, request(COUNTING));
-    Stage first = outputStage(query);
+    RunningStage first = outputStage(query);
     showHub(2_000_000, 1L << 30);
     showHub(500_000, 500_000);
     assertEquals(first.id(), stage(query).id());
 
     showHub(2_000_000, 2_000_000);
-    Stage second = stage(query);
+    RunningStage second = stage(query);
     assertEquals(1, second.plan().hubs());
     cluster.replaceLeader();
     showHub(2_000_000, 2_000_000);
@@ -226,7 +230,7 @@ class QueryingTest extends QueryScenario {
   @Test
   void aStageThatASnapshotShowsKeepsItsHub() {
     long query = submit(ADA, request(COUNTING));
-    Stage first = outputStage(query);
+    RunningStage first = outputStage(query);
     snapshot(query, List.of());
     showHub(2_000_000, 2_000_000);
     assertEquals(first.id(), stage(query).id());
@@ -234,8 +238,8 @@ class QueryingTest extends QueryScenario {
 
   private void showHub(long rows, long allWork) {
     show(
-        Progress.Phase.RUNNING,
-        new Strain(allWork, rows, 0),
+        StageProgress.Phase.RUNNING,
+        new LoadStats(allWork, rows, 0),
         allWork,
         List.of(new Hub("size", List.of(0), 42, rows, 0)));
   }
@@ -249,6 +253,6 @@ class QueryingTest extends QueryScenario {
   }
 
   private String refusal(QueryRequest request) {
-    return cluster.refusal(new Request.Submit(ADA, request)).message();
+    return cluster.refusal(new LeaderRequest.Submit(ADA, request)).message();
   }
 }

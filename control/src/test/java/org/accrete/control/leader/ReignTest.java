@@ -5,17 +5,17 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.base.wire.Codec;
 import org.accrete.control.api.Caller;
-import org.accrete.control.api.ClusterStatus;
+import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
-import org.accrete.control.state.Change;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.ClusterTime;
 import org.accrete.control.state.Edits;
-import org.accrete.control.state.Identity;
+import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
-import org.accrete.control.state.Moment;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;
 
 class ReignTest {
@@ -24,7 +24,7 @@ class ReignTest {
   @Test
   void aLeaderWithoutAQuorumAnswersNothing() {
     cluster.quorum = false;
-    var reply = cluster.send(new Request.ListDatasets());
+    var reply = cluster.send(new LeaderRequest.ListDatasets());
     cluster.pass(5_000);
     assertEquals(Optional.empty(), reply.get());
   }
@@ -32,10 +32,11 @@ class ReignTest {
   @Test
   void aLeaderThatWasDeposedUnawaresAnswersNothing() {
 
-    Change rival =
-        new Change(cluster.committedState.whole().version() + 1, -1, Moment.ORIGIN, Edits.NONE);
-    cluster.committedState.apply(Codec.encode(Change.class, rival));
-    assertEquals(Optional.empty(), cluster.send(new Request.ListDatasets()).get());
+    LogEntry rival =
+        new LogEntry(
+            cluster.committedState.asLogEntry().version() + 1, -1, ClusterTime.ORIGIN, Edits.NONE);
+    cluster.committedState.apply(Codec.encode(LogEntry.class, rival));
+    assertEquals(Optional.empty(), cluster.send(new LeaderRequest.ListDatasets()).get());
   }
 
   @Test
@@ -61,10 +62,11 @@ class ReignTest {
     cluster.lacking.add(1L);
     cluster.kill(3);
     assertEquals(epoch + 2, cluster.state().epoch().number());
-    Identity old = LeaderFixture.NODES.get(2);
-    cluster.start(new Identity(old.id(), old.host(), 1, old.memoryBytes(), 99, true, 99, "data"));
+    NodeIdentity old = LeaderFixture.NODES.get(2);
+    cluster.start(
+        new NodeIdentity(old.id(), old.host(), 1, old.memoryBytes(), 99, true, 99, "data"));
     assertEquals(epoch + 3, cluster.state().epoch().number());
-    assertTrue(cluster.state().roster().isLive(old.id(), 99));
+    assertTrue(cluster.state().view().isLive(old.id(), 99));
     assertEquals(0, node(2).owned().size());
   }
 
@@ -88,22 +90,24 @@ class ReignTest {
     cluster.load("sky", 1);
     assertEquals(
         Refusal.Kind.FORBIDDEN,
-        cluster.refusal(new Request.Drain(LeaderFixture.ADA, Members.id(3), true)).kind());
-    cluster.ask(new Request.Drain(Caller.OPERATOR, Members.id(3), true), Reply.Done.class);
+        cluster.refusal(new LeaderRequest.Drain(LeaderFixture.ADA, Members.id(3), true)).kind());
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(3), true), LeaderReply.Done.class);
     assertEquals(0, node(3).held());
     cluster.kill(3);
     assertEquals(3, cluster().nodes().size());
-    cluster.ask(new Request.Drain(Caller.OPERATOR, Members.id(2), true), Reply.Done.class);
+    cluster.ask(
+        new LeaderRequest.Drain(Caller.OPERATOR, Members.id(2), true), LeaderReply.Done.class);
     assertEquals(
         Refusal.Kind.FAILED,
-        cluster.refusal(new Request.Drain(Caller.OPERATOR, Members.id(1), true)).kind());
+        cluster.refusal(new LeaderRequest.Drain(Caller.OPERATOR, Members.id(1), true)).kind());
   }
 
-  private ClusterStatus cluster() {
-    return cluster.ask(new Request.DescribeCluster(), Reply.Cluster.class).status();
+  private ClusterReport cluster() {
+    return cluster.ask(new LeaderRequest.DescribeCluster(), LeaderReply.Cluster.class).status();
   }
 
-  private ClusterStatus.NodeStatus node(int node) {
+  private ClusterReport.NodeStatus node(int node) {
     return cluster().nodes().get(node);
   }
 }

@@ -6,12 +6,12 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.control.api.Caller;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
-import org.accrete.engine.port.Progress;
-import org.accrete.engine.port.Strain;
+import org.accrete.runtime.port.LoadStats;
+import org.accrete.runtime.port.StageProgress;
 import org.junit.jupiter.api.Test;
 
 class ReseatingTest extends QueryScenario {
@@ -20,7 +20,7 @@ class ReseatingTest extends QueryScenario {
   void aHandoverWaitsForALongStageToBeSealed() {
     long query = submit(ADA, request(REACH));
     cluster.pass(20_000);
-    show(Progress.Phase.SEALING, Strain.NONE, 0, List.of());
+    show(StageProgress.Phase.SEALING, LoadStats.NONE, 0, List.of());
     cluster.kill(3);
     cluster.start(LeaderFixture.NODES.get(3));
     cluster.pass(90_000);
@@ -34,7 +34,7 @@ class ReseatingTest extends QueryScenario {
     addSpareNodes();
     submit(ADA, request(REACH));
     cluster.pass(20_000);
-    show(Progress.Phase.RECOVERING, Strain.NONE, 0, List.of());
+    show(StageProgress.Phase.RECOVERING, LoadStats.NONE, 0, List.of());
     cluster.kill(3);
     cluster.start(LeaderFixture.NODES.get(3));
     cluster.pass(40_000);
@@ -49,9 +49,9 @@ class ReseatingTest extends QueryScenario {
     submit(ADA, request(REACH));
     cluster.progress =
         Optional.of(
-            new Progress(
+            new StageProgress(
                 0,
-                Progress.Phase.RUNNING,
+                StageProgress.Phase.RUNNING,
                 -1,
                 0,
                 0,
@@ -60,23 +60,24 @@ class ReseatingTest extends QueryScenario {
                 List.of(),
                 List.of(),
                 List.of(),
-                Strain.NONE,
+                LoadStats.NONE,
                 List.of()));
     cluster.kill(3);
     cluster.pass(3_000);
     cluster.start(LeaderFixture.NODES.get(3));
     cluster.pass(10_000);
-    assertEquals(11, cluster.state().roster().live().size());
+    assertEquals(11, cluster.state().view().live().size());
     cluster.pass(10_000);
     cluster.start(LeaderFixture.NODES.get(3));
-    assertEquals(12, cluster.state().roster().live().size());
+    assertEquals(12, cluster.state().view().live().size());
   }
 
   /** They make the cluster one of twelve, and are drained so that they take no partition. */
   private void addSpareNodes() {
     for (Member spare : Members.of(12, 1, 1).subList(4, 12)) {
       cluster.start(spare.identity());
-      cluster.ask(new Request.Drain(Caller.OPERATOR, spare.id(), true), Reply.Done.class);
+      cluster.ask(
+          new LeaderRequest.Drain(Caller.OPERATOR, spare.id(), true), LeaderReply.Done.class);
     }
   }
 }

@@ -8,12 +8,12 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.accrete.base.query.QueryState;
-import org.accrete.control.api.Answer;
+import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.message.Reply;
-import org.accrete.control.message.Request;
-import org.accrete.control.state.Stage;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.RunningStage;
+import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
 
 class SnapshottingTest extends QueryScenario {
@@ -22,17 +22,19 @@ class SnapshottingTest extends QueryScenario {
   void eachSnapshotBuildsOnTheLastAndALostOneIsNotReplacedByLess() {
     long query = submit(ADA, request(REACH));
     outputStage(query);
-    Answer first = snapshot(query, List.of());
+    QueryResult first = snapshot(query, List.of());
     long shown = shownTable(first);
     cluster.replaceLeader();
-    Answer second = snapshot(query, List.of(shown));
+    QueryResult second = snapshot(query, List.of(shown));
     assertFalse(second.complete());
     assertTrue(second.sequence() > first.sequence());
     cluster.unavailable.add(shownTable(second));
     cluster.pass(50);
-    assertEquals(Refusal.Kind.UNAVAILABLE, cluster.refusal(new Request.TakeSnapshot(query)).kind());
+    assertEquals(
+        Refusal.Kind.UNAVAILABLE, cluster.refusal(new LeaderRequest.TakeSnapshot(query)).kind());
     finish(query);
-    Answer last = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
+    QueryResult last =
+        cluster.ask(new LeaderRequest.TakeSnapshot(query), LeaderReply.Outputs.class).result();
     assertTrue(last.complete() && last.sequence() > second.sequence());
   }
 
@@ -47,37 +49,38 @@ class SnapshottingTest extends QueryScenario {
         """;
     for (boolean shownEarly : List.of(false, true)) {
       long query = submit(ADA, request(components));
-      Stage uniting = outputStage(query);
+      RunningStage uniting = outputStage(query);
       long expected = shownEarly ? shownTable(snapshot(query, List.of())) : uniting.id();
       seal(uniting);
-      Answer later = cluster.ask(new Request.TakeSnapshot(query), Reply.Outputs.class).answer();
+      QueryResult later =
+          cluster.ask(new LeaderRequest.TakeSnapshot(query), LeaderReply.Outputs.class).result();
       assertFalse(later.complete());
       assertEquals(expected, shownTable(later));
       assertEquals(QueryState.COMPLETE, finish(query).state());
     }
   }
 
-  private static long shownTable(Answer answer) {
-    return answer.relations().getFirst().parts().getFirst().table();
+  private static long shownTable(QueryResult result) {
+    return result.relations().getFirst().parts().getFirst().table();
   }
 
   @Test
   void aSnapshotOutlastsTheAbsenceOfItsHoldersAndGoesAfterTwoMinutes() {
     long query = submit(ADA, request(REACH));
     outputStage(query);
-    Answer taken = snapshot(query, List.of());
+    QueryResult taken = snapshot(query, List.of());
     long table = shownTable(taken);
-    Request find = new Request.FindSnapshot(query, taken.sequence());
+    LeaderRequest find = new LeaderRequest.FindSnapshot(query, taken.sequence());
 
     cluster.unavailable.add(table);
     cluster.pass(60_000);
-    assertEquals(taken, cluster.ask(find, Reply.Outputs.class).answer());
+    assertEquals(taken, cluster.ask(find, LeaderReply.Outputs.class).result());
 
     cluster.unavailable.clear();
     cluster.pass(50);
     snapshot(query, List.of(table));
     cluster.pass(55_000);
-    assertEquals(taken, cluster.ask(find, Reply.Outputs.class).answer());
+    assertEquals(taken, cluster.ask(find, LeaderReply.Outputs.class).result());
 
     cluster.pass(20_000);
     assertEquals(Refusal.Kind.NOT_FOUND, cluster.refusal(find).kind());
@@ -90,9 +93,9 @@ class SnapshottingTest extends QueryScenario {
     outputStage(query);
     var repeats =
         IntStream.range(0, 20)
-            .mapToObj(_ -> cluster.send(new Request.TakeSnapshot(query)))
+            .mapToObj(_ -> cluster.send(new LeaderRequest.TakeSnapshot(query)))
             .toList();
-    Reply last = new Reply.Outputs(snapshot(query, List.of()));
+    LeaderReply last = new LeaderReply.Outputs(snapshot(query, List.of()));
 
     repeats.forEach(reply -> assertEquals(Optional.of(last), reply.get()));
   }
@@ -100,13 +103,13 @@ class SnapshottingTest extends QueryScenario {
   @Test
   void onlyNewRowsPushASnapshotOut() {
     long query = submit(ADA, request(REACH));
-    Request take = new Request.TakeSnapshot(query);
-    Request findFirst = new Request.FindSnapshot(query, 1);
-    IntStream.range(0, 40).forEach(_ -> cluster.ask(take, Reply.Outputs.class));
+    LeaderRequest take = new LeaderRequest.TakeSnapshot(query);
+    LeaderRequest findFirst = new LeaderRequest.FindSnapshot(query, 1);
+    IntStream.range(0, 40).forEach(_ -> cluster.ask(take, LeaderReply.Outputs.class));
     outputStage(query);
     List<Long> previous = List.of();
     for (int taken = 0; taken < 16; taken++) {
-      cluster.ask(findFirst, Reply.Outputs.class);
+      cluster.ask(findFirst, LeaderReply.Outputs.class);
       previous =
           List.of(snapshot(query, previous).relations().getFirst().parts().getFirst().table());
     }

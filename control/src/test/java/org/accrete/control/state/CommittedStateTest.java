@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
-import org.accrete.base.wire.Codec;
-import org.accrete.control.reign.ManualClock;
+import org.accrete.control.leadership.ManualClock;
+import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;
 
 class CommittedStateTest {
@@ -17,7 +17,7 @@ class CommittedStateTest {
     committedState.apply(change(1, 7, 10));
     committedState.apply(change(2, 7, 20));
     committedState.apply(change(1, 7, 10));
-    assertEquals(List.of(new Counters(20, 1)), committedState.whole().edits().puts());
+    assertEquals(List.of(new IdCounters(20, 1)), committedState.asLogEntry().edits().puts());
   }
 
   @Test
@@ -26,7 +26,7 @@ class CommittedStateTest {
     committedState.apply(change(1, 8, 99));
     assertTrue(committedState.isAt(1, 7));
     assertFalse(committedState.isAt(1, 8));
-    assertEquals(List.of(new Counters(10, 1)), committedState.whole().edits().puts());
+    assertEquals(List.of(new IdCounters(10, 1)), committedState.asLogEntry().edits().puts());
   }
 
   @Test
@@ -34,14 +34,14 @@ class CommittedStateTest {
     committedState.apply(change(1, 7, 10));
     committedState.apply(change(2, 7, 20));
     CommittedState other = new CommittedState(new ManualClock());
-    Edits stray = new Edits(List.of(new Receipt("stray", 1, 1)), List.of());
-    other.apply(Codec.encode(Change.class, new Change(1, 8, Moment.ORIGIN, stray)));
+    Edits stray = new Edits(List.of(new RequestReceipt("stray", 1, 1)), List.of());
+    other.apply(Codec.encode(LogEntry.class, new LogEntry(1, 8, ClusterTime.ORIGIN, stray)));
     other.restore(committedState.snapshot());
-    assertEquals(committedState.whole(), other.whole());
+    assertEquals(committedState.asLogEntry(), other.asLogEntry());
   }
 
   private static byte[] change(long version, long author, long nextTable) {
-    Edits edits = new Edits(List.of(new Counters(nextTable, 1)), List.of());
-    return Codec.encode(Change.class, new Change(version, author, Moment.ORIGIN, edits));
+    Edits edits = new Edits(List.of(new IdCounters(nextTable, 1)), List.of());
+    return Codec.encode(LogEntry.class, new LogEntry(version, author, ClusterTime.ORIGIN, edits));
   }
 }

@@ -2,7 +2,7 @@ package org.accrete.control.state;
 
 import java.util.List;
 import java.util.stream.IntStream;
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.NodeId;
 
 /** Members for tests. The first leads, and the first three are coordinators. */
 public final class Members {
@@ -15,7 +15,8 @@ public final class Members {
   public static List<Member> of(int nodes, int nodesPerHost, int workers) {
     return IntStream.range(0, nodes)
         .mapToObj(n ->
-            new Identity(id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n < 3, n, "data"))
+            new NodeIdentity(
+                id(n), "host" + n / nodesPerHost, workers, 1 << 30, n, n < 3, n, "data"))
         .map(identity -> new Member(identity, true, false))
         .toList();
   }
@@ -24,7 +25,7 @@ public final class Members {
     return IntStream.of(nodes).mapToObj(Members::id).toList();
   }
 
-  public static Roster roster(List<Member> members) {
-    return new Roster(new Epoch(1, members.getFirst().id(), 1, true), members, List.of());
+  public static ClusterView view(List<Member> members) {
+    return new ClusterView(new Epoch(1, members.getFirst().id(), 1, true), members, List.of());
   }
 }

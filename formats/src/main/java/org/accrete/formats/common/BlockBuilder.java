@@ -3,10 +3,10 @@ package org.accrete.formats.common;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Consumer;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.RowSource;
 
 /** Collects rows one at a time, and hands on a block whenever it has grown large enough. */
 public final class BlockBuilder {
@@ -20,7 +20,7 @@ public final class BlockBuilder {
   private final int mostRows;
   private int capacity;
   private long[][] columns;
-  private Symbols symbols = new Symbols();
+  private SymbolDictionary symbols = new SymbolDictionary();
   private long symbolBytes;
   private int rows;
 
@@ -57,7 +57,7 @@ public final class BlockBuilder {
       blocks.accept(new RowBlock(types, columns, rows, symbols));
       capacity = Math.min(FIRST_CAPACITY, mostRows);
       columns = new long[types.size()][capacity];
-      symbols = new Symbols();
+      symbols = new SymbolDictionary();
       symbolBytes = 0;
       rows = 0;
     }

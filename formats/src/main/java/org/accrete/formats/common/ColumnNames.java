@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.stream.IntStream;
-import org.accrete.base.rows.InputError;
+import org.accrete.core.rows.InputError;
 
 /**
  * The names that a file gives its columns.
@@ -45,7 +45,7 @@ public record ColumnNames(Path file, List<String> names, List<List<String>> syno
         file.toString(),
         (alike.length == 0 ? "no column is named " : "several columns are named like ") + wanted,
         "Name the declaration's columns after the file's, or choose with columns=\"a:b\". It has: "
-            + String.join(", ", names.stream().limit(MOST_LISTED).map(Problems::excerpt).toList())
+            + String.join(", ", names.stream().limit(MOST_LISTED).map(FileErrors::excerpt).toList())
             + (names.size() > MOST_LISTED ? ", and more." : "."));
   }
 

@@ -1,6 +1,6 @@
 /**
  * What all formats share: a directive's options, choosing columns, and filling blocks. Start at
- * {@link Split}.
+ * {@link FileSplit}.
  */
 @NullMarked
 package org.accrete.formats.common;

@@ -11,10 +11,10 @@ import io.jhdf.object.datatype.OrderedDataType;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.Arrays;
-import org.accrete.base.columns.Type;
-import org.accrete.base.rows.InputError;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.Conversion;
+import org.accrete.formats.common.ColumnConversion;
 
 /**
  * One value from each row of a dataset. Numbers are decoded here from the raw bytes of a slice,
@@ -28,10 +28,10 @@ final class Hdf5Column {
 
   private final Dataset dataset;
   private final DataType element;
-  private final Conversion conversion;
+  private final ColumnConversion conversion;
   private final int component;
   private final int memberOffset;
-  private Slice numbers = Slice.NONE;
+  private Hdf5Slice numbers = Hdf5Slice.NONE;
   private String[] strings = {};
   private long firstString;
 
@@ -67,7 +67,7 @@ final class Hdf5Column {
     }
     this.component = Math.max(0, component);
     this.memberOffset = memberOffset;
-    conversion = new Conversion(file, place, storedType(file, place, component), declared);
+    conversion = new ColumnConversion(file, place, storedType(file, place, component), declared);
   }
 
   String place() {
@@ -85,7 +85,7 @@ final class Hdf5Column {
       return;
     }
     if (row >= numbers.endRow()) {
-      numbers = Slice.around(dataset, row, component);
+      numbers = Hdf5Slice.containing(dataset, row, component);
       numbers.bytes().order(((OrderedDataType) element).getByteOrder());
     }
     long value = number(numbers.bytes(), numbers.position(row) + memberOffset);

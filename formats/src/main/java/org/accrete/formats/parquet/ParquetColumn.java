@@ -5,15 +5,15 @@ import dev.hardwood.reader.ColumnReader;
 import dev.hardwood.schema.ColumnSchema;
 import java.nio.file.Path;
 import java.util.function.IntToLongFunction;
-import org.accrete.base.columns.Type;
-import org.accrete.base.rows.InputError;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.Conversion;
+import org.accrete.formats.common.ColumnConversion;
 
 /** One column of a Parquet file, a batch at a time. */
 final class ParquetColumn {
   private final ColumnSchema schema;
-  private final Conversion conversion;
+  private final ColumnConversion conversion;
   private IntToLongFunction numbers = _ -> 0;
   private byte[][] strings = {};
   private long firstRow;
@@ -21,7 +21,8 @@ final class ParquetColumn {
   ParquetColumn(Path file, ColumnSchema schema, Type declared) {
     this.schema = schema;
     conversion =
-        new Conversion(file, schema.fieldPath().toString(), storedType(file, schema), declared);
+        new ColumnConversion(
+            file, schema.fieldPath().toString(), storedType(file, schema), declared);
   }
 
   int position() {

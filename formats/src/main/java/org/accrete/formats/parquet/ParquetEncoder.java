@@ -7,12 +7,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;
 import java.util.List;
-import org.accrete.base.columns.ByteSink;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Type;
-import org.accrete.base.rows.Heading;
-import org.accrete.formats.common.Directive;
-import org.accrete.formats.common.Encoder;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.Heading;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.RowEncoder;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.CompressionCodec;
@@ -28,7 +28,7 @@ import org.apache.parquet.format.StringType;
 import org.apache.parquet.format.Util;
 
 /** Writes each block as a row group. Threads compress side by side, and queue only to write. */
-public final class ParquetEncoder implements Encoder {
+public final class ParquetEncoder implements RowEncoder {
   static final byte[] MAGIC = "PAR1".getBytes(US_ASCII);
 
   private final OutputStream out;
@@ -37,7 +37,7 @@ public final class ParquetEncoder implements Encoder {
   private long offset = MAGIC.length;
   private long rows;
 
-  public ParquetEncoder(OutputStream out, Directive directive) throws IOException {
+  public ParquetEncoder(OutputStream out, FileDirective directive) throws IOException {
     requireColumns(directive);
     this.out = out;
     Heading heading = directive.heading();
@@ -47,7 +47,7 @@ public final class ParquetEncoder implements Encoder {
     out.write(MAGIC);
   }
 
-  static void requireColumns(Directive directive) {
+  static void requireColumns(FileDirective directive) {
     if (directive.heading().arity() == 0) {
       throw directive.error("a relation with no columns has no Parquet form", "Use text for it.");
     }
@@ -55,9 +55,9 @@ public final class ParquetEncoder implements Encoder {
 
   @Override
   public void write(RowBlock block) throws IOException {
-    List<Pages> chunks = new ArrayList<>();
+    List<ParquetPages> chunks = new ArrayList<>();
     for (int column = 0; column < columns.size(); column++) {
-      chunks.add(Pages.of(block, column));
+      chunks.add(ParquetPages.of(block, column));
     }
     if (block.rows() > 0) {
       append(chunks, block.rows());
@@ -75,10 +75,10 @@ public final class ParquetEncoder implements Encoder {
     out.write(new ByteSink().putInt(footer.size()).put(MAGIC).take());
   }
 
-  private synchronized void append(List<Pages> chunks, int count) throws IOException {
+  private synchronized void append(List<ParquetPages> chunks, int count) throws IOException {
     List<ColumnChunk> placed = new ArrayList<>();
     for (int column = 0; column < chunks.size(); column++) {
-      Pages pages = chunks.get(column);
+      ParquetPages pages = chunks.get(column);
       ColumnMetaData description =
           new ColumnMetaData(
               columns.get(column).getType(),
@@ -93,7 +93,8 @@ public final class ParquetEncoder implements Encoder {
       out.write(pages.bytes());
       offset += pages.bytes().length;
     }
-    groups.add(new RowGroup(placed, chunks.stream().mapToLong(Pages::plainBytes).sum(), count));
+    groups.add(
+        new RowGroup(placed, chunks.stream().mapToLong(ParquetPages::plainBytes).sum(), count));
     rows += count;
   }
 

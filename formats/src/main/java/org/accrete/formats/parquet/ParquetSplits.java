@@ -15,14 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnNames;
-import org.accrete.formats.common.Directive;
-import org.accrete.formats.common.Library;
-import org.accrete.formats.common.Problems;
-import org.accrete.formats.common.Split;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.ReaderGuard;
 
 /** Cuts a Parquet file into runs of row groups. Only the chosen columns are read. */
 public final class ParquetSplits {
@@ -32,32 +32,34 @@ public final class ParquetSplits {
   private static final int DECODING_THREADS = 1;
 
   /** Consecutive row groups, which end before an offset. */
-  private record Run(
+  private record RowGroupRange(
       List<RowGroup> groups, long toByte, long firstRow, long rows, long blockRows) {}
 
-  private final Library library;
-  private final Directive directive;
+  private final ReaderGuard guard;
+  private final FileDirective directive;
 
-  private ParquetSplits(Path file, Directive directive) {
+  private ParquetSplits(Path file, FileDirective directive) {
     this.directive = directive;
-    library =
-        new Library(file, "Parquet", "Check that it was written whole. " + Problems.COPY_AGAIN);
+    guard =
+        new ReaderGuard(
+            file, "Parquet", "Check that it was written whole. " + FileErrors.COPY_AGAIN);
   }
 
-  public static List<Split> of(Path file, Directive directive) {
+  public static List<FileSplit> of(Path file, FileDirective directive) {
     ParquetSplits parquet = new ParquetSplits(file, directive);
-    return parquet.library.call("the file", parquet::runs).stream().map(parquet::split).toList();
+    return parquet.guard.call("the file", parquet::ranges).stream().map(parquet::split).toList();
   }
 
-  private Split split(Run run) {
-    return library.split(
-        "rows " + run.firstRow + " to " + (run.firstRow + run.rows), blocks -> read(run, blocks));
+  private FileSplit split(RowGroupRange range) {
+    return guard.split(
+        "rows " + range.firstRow + " to " + (range.firstRow + range.rows),
+        blocks -> read(range, blocks));
   }
 
-  private List<Run> runs() throws IOException {
-    LengthCheck.footer(library.file());
+  private List<RowGroupRange> ranges() throws IOException {
+    ParquetLengthCheck.footer(guard.file());
     try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
-        ParquetFileReader file = ParquetFileReader.open(InputFile.of(library.file()), context)) {
+        ParquetFileReader file = ParquetFileReader.open(InputFile.of(guard.file()), context)) {
       long blockRows =
           RowSource.splitSize(
               file.getFileMetaData().numRows(),
@@ -67,7 +69,7 @@ public final class ParquetSplits {
           file.getFileMetaData().rowGroups().stream()
               .filter(group -> group.numRows() != 0)
               .toList();
-      List<Run> runs = new ArrayList<>();
+      List<RowGroupRange> ranges = new ArrayList<>();
       int first = 0;
       long firstRow = 0;
       long rows = 0;
@@ -75,45 +77,49 @@ public final class ParquetSplits {
         rows += groups.get(next - 1).numRows();
         if (next == groups.size() || rows + groups.get(next).numRows() > blockRows) {
           long toByte = next == groups.size() ? Long.MAX_VALUE : start(groups.get(next));
-          runs.add(new Run(groups.subList(first, next), toByte, firstRow, rows, blockRows));
+          ranges.add(
+              new RowGroupRange(groups.subList(first, next), toByte, firstRow, rows, blockRows));
           first = next;
           firstRow += rows;
           rows = 0;
         }
       }
       expectRows(firstRow, file.getFileMetaData().numRows());
-      return runs;
+      return ranges;
     }
   }
 
-  private void read(Run run, Consumer<RowBlock> blocks) throws IOException {
+  private void read(RowGroupRange range, Consumer<RowBlock> blocks) throws IOException {
     try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
-        ParquetFileReader file = ParquetFileReader.open(InputFile.of(library.file()), context)) {
+        ParquetFileReader file = ParquetFileReader.open(InputFile.of(guard.file()), context)) {
       List<ParquetColumn> columns = columns(file);
-      for (RowGroup group : run.groups) {
+      for (RowGroup group : range.groups) {
         for (ParquetColumn column : columns) {
-          LengthCheck.pages(
-              library.file(), group.columns().get(column.position()), group.numRows());
+          ParquetLengthCheck.pages(
+              guard.file(), group.columns().get(column.position()), group.numRows());
         }
       }
       String[] names = columns.stream().map(ParquetColumn::name).distinct().toArray(String[]::new);
       try (ColumnReaders batch =
           file.buildColumnReaders(ColumnProjection.columns(names))
-              .filter(RowGroupPredicate.byteRange(start(run.groups.getFirst()), run.toByte))
+              .filter(RowGroupPredicate.byteRange(start(range.groups.getFirst()), range.toByte))
               .build()) {
-        expectRows(copy(batch, columns, run, blocks), run.rows);
+        expectRows(copy(batch, columns, range, blocks), range.rows);
       }
     }
   }
 
   private long copy(
-      ColumnReaders batch, List<ParquetColumn> columns, Run run, Consumer<RowBlock> blocks) {
+      ColumnReaders batch,
+      List<ParquetColumn> columns,
+      RowGroupRange range,
+      Consumer<RowBlock> blocks) {
     BlockBuilder rows = new BlockBuilder(directive.heading().types(), blocks);
     long copied = 0;
     long sinceFlush = 0;
     while (batch.nextBatch()) {
       for (ParquetColumn column : columns) {
-        column.load(batch.getColumnReader(column.name()), run.firstRow + copied);
+        column.load(batch.getColumnReader(column.name()), range.firstRow + copied);
       }
       int count = batch.getRecordCount();
       for (int row = 0; row < count; row++) {
@@ -121,7 +127,7 @@ public final class ParquetSplits {
           columns.get(column).copy(row, rows, column);
         }
         rows.endRow();
-        if (++sinceFlush == run.blockRows) {
+        if (++sinceFlush == range.blockRows) {
           rows.flush();
           sinceFlush = 0;
         }
@@ -136,13 +142,13 @@ public final class ParquetSplits {
     List<ColumnSchema> stored = file.getFileSchema().getColumns();
     ColumnNames names =
         new ColumnNames(
-            library.file(), stored.stream().map(column -> column.fieldPath().toString()).toList());
+            guard.file(), stored.stream().map(column -> column.fieldPath().toString()).toList());
     List<String> wanted = directive.wantedColumns();
     ParquetEncoder.requireColumns(directive);
     return IntStream.range(0, wanted.size())
         .mapToObj(i ->
             new ParquetColumn(
-                library.file(),
+                guard.file(),
                 stored.get(names.findOrCount(wanted.get(i))),
                 directive.heading().types().get(i)))
         .toList();
@@ -153,7 +159,7 @@ public final class ParquetSplits {
   }
 
   private static void expectRows(long found, long promised) throws IOException {
-    LengthCheck.require(
+    ParquetLengthCheck.require(
         found == promised, "it has " + found + " rows where its footer says " + promised);
   }
 }

@@ -3,46 +3,46 @@ package org.accrete.formats.text;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import org.accrete.base.columns.Type;
-import org.accrete.base.columns.Values;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.Problems;
+import org.accrete.formats.common.FileErrors;
 
 /**
  * Turns lines into rows. A line of nothing but plain numbers is read in one pass; any other is cut
  * into fields first, which is also where every fault is found and explained.
  */
 final class RowParser {
-  private final Layout layout;
+  private final FieldMapping mapping;
   private final Type[] types;
   private final int[] fieldOf;
   private final boolean plainNumbers;
   private final byte delimiter;
   private final boolean emptyLineIsRow;
-  private final Fields fields;
-  private final Digits digits = new Digits();
+  private final FieldTokenizer fields;
+  private final DecimalParser decimals = new DecimalParser();
   private final BlockBuilder rows;
 
-  RowParser(Dialect dialect, Layout layout, BlockBuilder rows) {
-    this.layout = layout;
+  RowParser(TextDialect dialect, FieldMapping mapping, BlockBuilder rows) {
+    this.mapping = mapping;
     this.rows = rows;
-    List<Type> columnTypes = layout.heading().types();
+    List<Type> columnTypes = mapping.heading().types();
     types = columnTypes.toArray(Type[]::new);
-    fieldOf = layout.fieldOf().stream().mapToInt(Integer::intValue).toArray();
-    fields = new Fields(dialect);
+    fieldOf = mapping.fieldOf().stream().mapToInt(Integer::intValue).toArray();
+    fields = new FieldTokenizer(dialect);
     String separator = dialect.delimiter().isEmpty() ? " " : dialect.delimiter();
     delimiter = (byte) separator.charAt(0);
     plainNumbers =
-        layout.isWholeRow()
+        mapping.isWholeRow()
             && types.length > 0
             && !columnTypes.contains(Type.SYMBOL)
             && separator.matches("[\t ,;:|]")
             && !dialect.comment().matches("[-0-9].*");
-    emptyLineIsRow = types.length == 0 || (layout.width() == 1 && types[0] == Type.SYMBOL);
+    emptyLineIsRow = types.length == 0 || (mapping.width() == 1 && types[0] == Type.SYMBOL);
   }
 
   /** Parses every record that begins before the offset {@code end}. */
-  void parse(Lines lines, long end) throws IOException {
+  void parse(LineBuffer lines, long end) throws IOException {
     while (lines.offset() < end && lines.hasNext()) {
       if (plainNumbers) {
         int stop =
@@ -52,7 +52,7 @@ final class RowParser {
           continue;
         }
       }
-      int next = lines.cutInto(fields);
+      int next = lines.tokenizeInto(fields);
       anyRow(lines.text);
       lines.position = next;
     }
@@ -64,8 +64,8 @@ final class RowParser {
     while (lineStart < stop) {
       int at = lineStart;
       for (int column = 0; column <= last; column++) {
-        at = digits.read(types[column], text, at);
-        if (at == Digits.DECLINED) {
+        at = decimals.read(types[column], text, at);
+        if (at == DecimalParser.DECLINED) {
           return lineStart;
         }
         if (column == last && text[at] == '\r') {
@@ -74,7 +74,7 @@ final class RowParser {
         if (text[at++] != (column == last ? '\n' : delimiter)) {
           return lineStart;
         }
-        rows.set(column, digits.value);
+        rows.set(column, decimals.value);
       }
       rows.endRow();
       lineStart = at;
@@ -91,8 +91,8 @@ final class RowParser {
       int field = fieldOf[column];
       if (types[column] == Type.SYMBOL) {
         rows.setSymbol(column, fields.bytes(field));
-      } else if (digits.read(types[column], text, fields.start(field)) == fields.end(field)) {
-        rows.set(column, digits.value);
+      } else if (decimals.read(types[column], text, fields.start(field)) == fields.end(field)) {
+        rows.set(column, decimals.value);
       } else {
         rows.set(column, unusualNumber(column, field));
       }
@@ -101,13 +101,13 @@ final class RowParser {
   }
 
   private void checkWidth() {
-    int width = layout.width();
+    int width = mapping.width();
     if (fields.count() < width) {
-      throw new BadField(fields.count(), widthProblem(), shortRowRemedy());
+      throw new BadFieldException(fields.count(), widthProblem(), shortRowRemedy());
     }
     boolean nullaryRow = width == 0 && fields.count() == 1 && fields.string(0).equals("()");
-    if (layout.exact() && !fields.blankFrom(width) && !nullaryRow) {
-      throw new BadField(
+    if (mapping.exact() && !fields.blankFrom(width) && !nullaryRow) {
+      throw new BadFieldException(
           width,
           widthProblem(),
           "Correct the row or the declaration, or choose fields with columns=\"0:2\".");
@@ -117,9 +117,9 @@ final class RowParser {
   private String widthProblem() {
     return "expected %d field%s for %s but found %d"
         .formatted(
-            layout.width(),
-            layout.width() == 1 ? "" : "s",
-            layout.heading().relation(),
+            mapping.width(),
+            mapping.width() == 1 ? "" : "s",
+            mapping.heading().relation(),
             fields.count());
   }
 
@@ -141,13 +141,13 @@ final class RowParser {
     try {
       return Values.parseNumeric(types[column], text);
     } catch (NumberFormatException e) {
-      throw new BadField(
+      throw new BadFieldException(
           field,
-          String.valueOf(e.getMessage()).replace(text, Problems.excerpt(text)),
+          String.valueOf(e.getMessage()).replace(text, FileErrors.excerpt(text)),
           "Column %s of %s is declared %s. Correct the value or the type; if this is a header, say headers=true."
               .formatted(
-                  layout.heading().columns().get(column),
-                  layout.heading().relation(),
+                  mapping.heading().columns().get(column),
+                  mapping.heading().relation(),
                   types[column].name().toLowerCase(Locale.ROOT)));
     }
   }

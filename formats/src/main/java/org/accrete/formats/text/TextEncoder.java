@@ -6,13 +6,13 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.util.List;
 import java.util.zip.GZIPOutputStream;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Type;
-import org.accrete.base.columns.Values;
-import org.accrete.formats.common.Encoder;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
+import org.accrete.formats.common.RowEncoder;
 
 /** Writes rows as lines. Threads print their blocks side by side, and queue only to write. */
-public final class TextEncoder implements Encoder {
+public final class TextEncoder implements RowEncoder {
   private static final int CHUNK_BYTES = 256 << 10;
   private static final byte[] NULLARY_ROW = {'(', ')'};
   private static final byte[] NEWLINE = {'\n'};
@@ -21,13 +21,13 @@ public final class TextEncoder implements Encoder {
   private final boolean quoted;
   private final byte[] delimiter;
 
-  public TextEncoder(OutputStream out, List<String> columns, Dialect dialect, boolean gzipped)
+  public TextEncoder(OutputStream out, List<String> columns, TextDialect dialect, boolean gzipped)
       throws IOException {
     this.out = gzipped ? new GZIPOutputStream(out, CHUNK_BYTES) : out;
     quoted = dialect.quoted();
     String separator = dialect.delimiter().isEmpty() ? " " : dialect.delimiter();
     delimiter = separator.getBytes(UTF_8);
-    if (dialect.header() != Dialect.Header.NONE) {
+    if (dialect.header() != TextDialect.Header.NONE) {
       this.out.write((String.join(separator, columns) + "\n").getBytes(UTF_8));
     }
   }

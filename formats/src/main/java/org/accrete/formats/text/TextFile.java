@@ -6,8 +6,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.zip.GZIPInputStream;
-import org.accrete.base.rows.InputError;
-import org.accrete.formats.common.Problems;
+import org.accrete.core.rows.InputError;
+import org.accrete.formats.common.FileErrors;
 
 /** A file of lines, gzipped or not. Offsets count the bytes of the text, not of the file. */
 record TextFile(Path path, long size, boolean gzipped) {
@@ -16,7 +16,7 @@ record TextFile(Path path, long size, boolean gzipped) {
 
   /** Something done with a file's lines. */
   interface Reading<T> {
-    T from(Lines lines) throws IOException;
+    T from(LineBuffer lines) throws IOException;
   }
 
   static TextFile of(Path path) {
@@ -24,21 +24,21 @@ record TextFile(Path path, long size, boolean gzipped) {
       boolean gzipped = Arrays.equals(in.readNBytes(GZIP_MAGIC.length), GZIP_MAGIC);
       return new TextFile(path, Files.size(path), gzipped);
     } catch (IOException e) {
-      throw Problems.unreadable(path, e);
+      throw FileErrors.unreadable(path, e);
     }
   }
 
   /** Reads from an offset on, and gives any fault its place in the file. */
   <T> T read(long offset, Reading<T> reading) {
-    try (Lines lines = new Lines(open(offset), offset)) {
+    try (LineBuffer lines = new LineBuffer(open(offset), offset)) {
       try {
         return reading.from(lines);
-      } catch (BadField bad) {
+      } catch (BadFieldException bad) {
         throw new InputError(
             path.toString(), lineAt(lines.offset()), bad.field + 1, bad.problem, bad.remedy);
       }
     } catch (IOException e) {
-      throw Problems.unreadable(path, e);
+      throw FileErrors.unreadable(path, e);
     }
   }
 

@@ -6,12 +6,12 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Type;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
-import org.accrete.formats.common.Directive;
-import org.accrete.formats.common.Split;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileSplit;
 
 /** Cuts a text file into ranges of bytes. A line belongs to the range in which it begins. */
 public final class TextSplits {
@@ -22,33 +22,34 @@ public final class TextSplits {
   private static final long SMALL_FILE_BYTES = 32 << 20;
 
   private final TextFile file;
-  private final Dialect dialect;
-  private final Layout layout;
+  private final TextDialect dialect;
+  private final FieldMapping mapping;
   private final long firstRow;
   private final long splitBytes;
 
-  private TextSplits(Path path, Directive directive, Dialect dialect, long inputBytes) {
+  private TextSplits(Path path, FileDirective directive, TextDialect dialect, long inputBytes) {
     this.dialect = dialect;
     file = TextFile.of(path);
-    Preamble preamble = file.read(0, lines -> Preamble.read(lines, dialect));
-    layout = Layout.of(path, directive, dialect, preamble.names());
-    firstRow = preamble.end();
+    TextHeader header = file.read(0, lines -> TextHeader.read(lines, dialect));
+    mapping = FieldMapping.of(path, directive, dialect, header.names());
+    firstRow = header.end();
     splitBytes = RowSource.splitSize(inputBytes, FEWEST_BYTES, MOST_BYTES);
   }
 
   /** The splits of one of an input's files, which have {@code inputBytes} in all. */
-  public static List<Split> of(Path path, Directive directive, Dialect dialect, long inputBytes) {
+  public static List<FileSplit> of(
+      Path path, FileDirective directive, TextDialect dialect, long inputBytes) {
     return new TextSplits(path, directive, dialect, inputBytes).splits();
   }
 
-  private List<Split> splits() {
+  private List<FileSplit> splits() {
     boolean recordsMaySpanLines =
         dialect.quoted()
-            && (layout.heading().types().contains(Type.SYMBOL) || file.size() < SMALL_FILE_BYTES);
+            && (mapping.heading().types().contains(Type.SYMBOL) || file.size() < SMALL_FILE_BYTES);
     if (file.gzipped() || recordsMaySpanLines) {
       return List.of(blocks -> read(firstRow, Long.MAX_VALUE, blocks));
     }
-    List<Split> splits = new ArrayList<>();
+    List<FileSplit> splits = new ArrayList<>();
     for (long offset = firstRow; offset < file.size(); offset += splitBytes) {
       long start = offset;
       splits.add(blocks -> read(start, Math.min(file.size(), start + splitBytes), blocks));
@@ -57,8 +58,8 @@ public final class TextSplits {
   }
 
   private void read(long start, long end, Consumer<RowBlock> blocks) {
-    BlockBuilder rows = new BlockBuilder(layout.heading().types(), blocks);
-    RowParser parser = new RowParser(dialect, layout, rows);
+    BlockBuilder rows = new BlockBuilder(mapping.heading().types(), blocks);
+    RowParser parser = new RowParser(dialect, mapping, rows);
     // The byte before the range tells whether a line begins exactly at its start.
     file.read(
         start == firstRow ? start : start - 1,
@@ -77,7 +78,7 @@ public final class TextSplits {
         });
   }
 
-  private static void skipLine(Lines lines) throws IOException {
+  private static void skipLine(LineBuffer lines) throws IOException {
     if (lines.hasNext()) {
       while (lines.text[lines.position] != '\n') {
         lines.position++;

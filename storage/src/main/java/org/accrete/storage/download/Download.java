@@ -1,6 +1,6 @@
 package org.accrete.storage.download;
 
-import static org.accrete.storage.message.Surroundings.SECOND;
+import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -11,11 +11,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.zip.CRC32C;
-import org.accrete.base.table.Part;
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.ManifestView;
-import org.accrete.storage.message.Message;
-import org.accrete.storage.message.Surroundings;
+import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.message.StorageMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Download {
   /** Why a part is wanted, most urgent first. */
-  public enum Urgency {
+  public enum Priority {
     /** Somebody is waiting to read it. */
     DEMANDED,
     /** Somebody is waiting for it to be durable. */
@@ -39,15 +39,15 @@ public final class Download {
   private static final long SOURCE_PATIENCE_NANOS = SECOND;
   private static final long WINDOW_PATIENCE_NANOS = 4 * SECOND;
 
-  private final Surroundings world;
+  private final StorageIo world;
   private final ManifestView view;
   private final Part part;
-  private final Destination destination;
+  private final DownloadSink sink;
   private final Map<Integer, MemorySegment> unwritten = new HashMap<>();
   private final CRC32C checksum = new CRC32C();
   private final Set<NodeId> contributors = new LinkedHashSet<>();
-  private Urgency urgency;
-  private Search search;
+  private Priority priority;
+  private SourceSearch search;
   private @Nullable NodeId source;
   private @Nullable IOException cancellation;
   private int written;
@@ -56,14 +56,13 @@ public final class Download {
   private boolean ended;
   private long heardNanos;
 
-  Download(
-      Surroundings world, ManifestView view, Part part, Urgency urgency, Destination destination) {
+  Download(StorageIo world, ManifestView view, Part part, Priority priority, DownloadSink sink) {
     this.world = world;
     this.view = view;
     this.part = part;
-    this.urgency = urgency;
-    this.destination = destination;
-    this.search = new Search(world, view, part);
+    this.priority = priority;
+    this.sink = sink;
+    this.search = new SourceSearch(world, view, part);
     this.heardNanos = world.nanos();
   }
 
@@ -71,20 +70,20 @@ public final class Download {
     return part;
   }
 
-  Urgency urgency() {
-    return urgency;
+  Priority priority() {
+    return priority;
   }
 
-  void hurry(Urgency wanted) {
-    urgency = wanted.compareTo(urgency) < 0 ? wanted : urgency;
+  void raisePriority(Priority wanted) {
+    priority = wanted.compareTo(priority) < 0 ? wanted : priority;
   }
 
   boolean hasEnded() {
     return ended;
   }
 
-  boolean isHopeless() {
-    return source == null && search.isHopeless();
+  boolean hasNoSource() {
+    return source == null && search.isExhausted();
   }
 
   boolean isStuck() {
@@ -106,7 +105,7 @@ public final class Download {
       heardNanos = world.nanos();
       for (int chunk = received; chunk < requested; chunk++) {
         if (!unwritten.containsKey(chunk)) {
-          world.send(node, new Message.Want(part, chunk));
+          world.send(node, new StorageMessage.Want(part, chunk));
         }
       }
     }
@@ -181,7 +180,7 @@ public final class Download {
     int count = Math.min(world.chunking().count(part) - requested, WINDOW_CHUNKS - window());
     count = Math.max(0, Math.min(count, allowance));
     for (int i = 0; i < count; i++) {
-      world.send(from, new Message.Want(part, requested++));
+      world.send(from, new StorageMessage.Want(part, requested++));
     }
     return count;
   }
@@ -193,13 +192,13 @@ public final class Download {
       run.add(unwritten.remove(received++));
     }
     boolean last = received == world.chunking().count(part);
-    world.fetch(
+    world.callBlocking(
         () -> write(first, run, last),
         sealed -> {
           written = received;
           if (sealed) {
             ended = true;
-            destination.arrived();
+            sink.arrived();
           } else if (last) {
             startOver();
           }
@@ -210,17 +209,17 @@ public final class Download {
   private boolean write(int first, List<MemorySegment> run, boolean last) throws IOException {
     for (int i = 0; i < run.size(); i++) {
       checksum.update(run.get(i).asByteBuffer());
-      destination.write(world.chunking().start(first + i), run.get(i));
+      sink.write(world.chunking().start(first + i), run.get(i));
     }
     if (!last || (int) checksum.getValue() != part.checksum()) {
       return false;
     }
-    destination.seal();
+    sink.seal();
     return true;
   }
 
   private void startOver() {
-    contributors.forEach(node -> world.send(node, new Message.Suspect(part)));
+    contributors.forEach(node -> world.send(node, new StorageMessage.Suspect(part)));
     contributors.clear();
     checksum.reset();
     written = 0;
@@ -231,7 +230,7 @@ public final class Download {
 
   private void searchAgain() {
     source = null;
-    search = new Search(world, view, part);
+    search = new SourceSearch(world, view, part);
   }
 
   /** Lets other downloads use the room that this one cannot. */
@@ -242,6 +241,6 @@ public final class Download {
 
   private void fail(IOException cause) {
     ended = true;
-    destination.failed(cause);
+    sink.failed(cause);
   }
 }

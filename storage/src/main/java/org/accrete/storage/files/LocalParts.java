@@ -1,6 +1,6 @@
 package org.accrete.storage.files;
 
-import static org.accrete.storage.message.Surroundings.SECOND;
+import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
@@ -12,10 +12,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import org.accrete.base.table.Part;
-import org.accrete.base.table.Unread;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Unread;
 import org.accrete.storage.manifest.ManifestView;
-import org.accrete.storage.message.Surroundings;
+import org.accrete.storage.message.StorageIo;
 
 /**
  * The state of each part's file on this node.
@@ -37,7 +37,7 @@ public final class LocalParts {
     CLAIMED,
     /** Left by an earlier process. Peers may read it, since they check what they get. */
     FOUND,
-    SOUND
+    VERIFIED
   }
 
   /** Bytes that matched their name while the file was at this revision. */
@@ -54,7 +54,7 @@ public final class LocalParts {
     }
   }
 
-  private final Surroundings world;
+  private final StorageIo world;
   private final PartFiles files;
   private final Map<Part, Copy> copies = new LinkedHashMap<>();
   private final Map<Part, Mapping> mappings = new ConcurrentHashMap<>();
@@ -62,7 +62,7 @@ public final class LocalParts {
   private final List<Part> changes = new ArrayList<>();
   private int checks;
 
-  public LocalParts(Surroundings world, PartFiles files) {
+  public LocalParts(StorageIo world, PartFiles files) {
     this.world = world;
     this.files = files;
   }
@@ -84,9 +84,9 @@ public final class LocalParts {
         .map(Mapping::bytes);
   }
 
-  public boolean isSound(Part part) {
+  public boolean isVerified(Part part) {
     Copy copy = copies.get(part);
-    return copy != null && copy.state == State.SOUND;
+    return copy != null && copy.state == State.VERIFIED;
   }
 
   /** Whether there is a finished file, checked or not. */
@@ -95,7 +95,7 @@ public final class LocalParts {
     return copy != null && copy.state != State.CLAIMED;
   }
 
-  public boolean isVacant(Part part) {
+  public boolean isAbsent(Part part) {
     return !copies.containsKey(part);
   }
 
@@ -122,7 +122,7 @@ public final class LocalParts {
   }
 
   public void install(Part part) {
-    copies.put(part, new Copy(State.SOUND, world.nanos()));
+    copies.put(part, new Copy(State.VERIFIED, world.nanos()));
     changes.add(part);
   }
 
@@ -130,7 +130,8 @@ public final class LocalParts {
   public void abandon(Part part) {
     forget(part);
     claim(part);
-    world.perform(() -> files.delete(part), () -> copies.remove(part), _ -> copies.remove(part));
+    world.runBlocking(
+        () -> files.delete(part), () -> copies.remove(part), _ -> copies.remove(part));
   }
 
   /** Deletes a finished file, unless it is being checked. */
@@ -159,7 +160,7 @@ public final class LocalParts {
     if (before != null && unread.hasAll(before.unchecked())) {
       return;
     }
-    Unread spared = isSound(part) ? unread : Unread.NONE;
+    Unread spared = isVerified(part) ? unread : Unread.NONE;
     check(
         part,
         () -> {
@@ -173,7 +174,7 @@ public final class LocalParts {
         });
   }
 
-  private boolean check(Part part, Surroundings.Errand<Optional<Mapping>> errand) {
+  private boolean check(Part part, StorageIo.DiskCall<Optional<Mapping>> call) {
     Copy copy = copies.get(part);
     if (copy == null || checks >= MAX_CHECKS || !isIdle(part)) {
       return false;
@@ -182,9 +183,9 @@ public final class LocalParts {
     boolean unsynced = copy.state == State.FOUND;
     copy.checking = true;
     checks++;
-    world.fetch(
+    world.callBlocking(
         () -> {
-          Optional<Mapping> mapping = errand.run();
+          Optional<Mapping> mapping = call.run();
           if (unsynced) {
             files.sync(part);
           }
@@ -193,18 +194,18 @@ public final class LocalParts {
         mapping -> {
           checks--;
           copy.checking = false;
-          copy.state = State.SOUND;
+          copy.state = State.VERIFIED;
           changes.add(part);
           mapping.ifPresent(checked -> keepMapping(part, checked));
         },
         failure -> {
           checks--;
-          distrust(part, failure);
+          discardUnusable(part, failure);
         });
     return true;
   }
 
-  private void distrust(Part part, IOException failure) {
+  private void discardUnusable(Part part, IOException failure) {
     LOG.log(
         System.Logger.Level.WARNING,
         "{0} is unusable, and will be fetched again if it is needed: {1}",

@@ -7,10 +7,10 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
-import org.accrete.base.table.Checksums;
-import org.accrete.base.table.Part;
-import org.accrete.base.table.Unread;
-import org.accrete.base.world.Disk;
+import org.accrete.core.env.Disk;
+import org.accrete.core.table.Checksums;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Unread;
 import org.accrete.storage.message.Chunking;
 
 /**
@@ -27,12 +27,12 @@ public final class PartFiles {
           FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
 
   private final Disk disk;
-  private final Fullness fullness;
-  private final Writeback writeback;
+  private final DiskFullMonitor diskFull;
+  private final BackgroundSync backgroundSync;
 
-  public PartFiles(Disk disk, Fullness fullness, Writeback writeback) {
-    this.writeback = writeback;
-    this.fullness = fullness;
+  public PartFiles(Disk disk, DiskFullMonitor diskFull, BackgroundSync backgroundSync) {
+    this.backgroundSync = backgroundSync;
+    this.diskFull = diskFull;
     this.disk = disk;
   }
 
@@ -53,7 +53,7 @@ public final class PartFiles {
     try {
       disk.write(name(part), position, bytes);
     } catch (IOException e) {
-      fullness.refused(String.valueOf(e.getMessage()), part.bytes());
+      diskFull.refused(String.valueOf(e.getMessage()), part.bytes());
       throw e;
     }
   }
@@ -63,7 +63,7 @@ public final class PartFiles {
     if (needsFsync) {
       sync(part);
     } else {
-      writeback.syncLater(name(part));
+      backgroundSync.syncLater(name(part));
     }
   }
 

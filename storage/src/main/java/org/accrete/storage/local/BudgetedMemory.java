@@ -3,9 +3,9 @@ package org.accrete.storage.local;
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
-import org.accrete.base.memory.Memory;
-import org.accrete.base.memory.MemoryExhausted;
-import org.accrete.base.memory.Pager;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.Pager;
 
 /**
  * A node's off-heap memory. What is in use, together with what is kept for reuse, stays within the
@@ -15,22 +15,22 @@ import org.accrete.base.memory.Pager;
  * leave them a sixteenth of the budget.
  */
 public final class BudgetedMemory implements Memory, Pager {
-  private static final long SMALL_BYTES = 2 * Backing.UNIT_BYTES;
+  private static final long SMALL_BYTES = 2 * RegionBacking.UNIT_BYTES;
   private static final int SMALL_SHARE_DIVISOR = 16;
 
   /** More addresses than bytes, so that scattered blocks rarely leave no gap for a large one. */
   private static final int ADDRESSES_PER_BYTE = 4;
 
   private final long budgetBytes;
-  private final Region region;
-  private final Pressure pressure = new Pressure();
+  private final AddressRegion region;
+  private final PageCachePressure pressure = new PageCachePressure();
   private final AtomicLong libraryBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
 
   public BudgetedMemory(long budgetBytes, FileDisk disk) throws IOException {
     this.budgetBytes = budgetBytes;
     long addresses = ADDRESSES_PER_BYTE * (budgetBytes + Math.min(disk.totalBytes(), 1L << 43));
-    region = new Region(addresses, disk, Kernel.mostMappings() / 2);
+    region = new AddressRegion(addresses, disk, KernelMemoryStats.mostMappings() / 2);
   }
 
   /** In use and in memory. */
@@ -72,12 +72,12 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
-  public boolean isShort() {
+  public boolean isUnderPressure() {
     return pressure.isHigh(spilledBytes());
   }
 
   @Override
-  public long roomBytes() {
+  public long capacityBytes() {
     return budgetBytes - Math.max(libraryBytes.get(), budgetBytes / SMALL_SHARE_DIVISOR);
   }
 
@@ -85,7 +85,7 @@ public final class BudgetedMemory implements Memory, Pager {
   public void pageIn(MemorySegment block) {
     try {
       if (region.holds(block)) {
-        region.pageIn(block, roomBytes());
+        region.pageIn(block, capacityBytes());
       }
     } catch (IOException e) {
       throw new MemoryExhausted("what it spilled cannot be read back: " + e.getMessage());
@@ -101,7 +101,7 @@ public final class BudgetedMemory implements Memory, Pager {
 
   @Override
   public void prefetch(MemorySegment block) {
-    if (region.holds(block) && region.isFiled(block)) {
+    if (region.holds(block) && region.isSpilled(block)) {
       Libc.readAhead(block.address(), block.byteSize());
     }
   }
@@ -116,7 +116,7 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   private long fromRegion(long bytes) {
-    long address = region.allocate(bytes, roomBytes());
+    long address = region.allocate(bytes, capacityBytes());
     try {
       return address == 0 ? region.spill(bytes) : address;
     } catch (IOException e) {

@@ -20,7 +20,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.accrete.base.world.Disk;
+import org.accrete.core.env.Disk;
 
 /**
  * A node's folder. It keeps a reserve: files and spills are refused while the file system is nearly
@@ -119,7 +119,7 @@ public final class FileDisk implements Disk {
   }
 
   @Override
-  public long roomBytes() throws IOException {
+  public long freeBytes() throws IOException {
     return usableBytes() - reserveBytes;
   }
 

@@ -9,8 +9,8 @@ import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One nameless, sparse file that can stand behind any part of a {@link Region}, at the same offset.
- * A crash leaves nothing behind. Safe for any thread.
+ * One nameless, sparse file that can stand behind any part of a {@link AddressRegion}, at the same
+ * offset. A crash leaves nothing behind. Safe for any thread.
  */
 final class SpillFile {
   /** The system may cache each write as one piece, all of which a later store makes dirty. */

@@ -3,9 +3,9 @@ package org.accrete.storage.manifest;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.accrete.base.table.Part;
-import org.accrete.base.world.NodeId;
-import org.accrete.engine.port.Orders.Replicas;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.Replicas;
+import org.accrete.core.table.Part;
 
 /**
  * What the coordinators have committed about files. A node is told the whole of it after each

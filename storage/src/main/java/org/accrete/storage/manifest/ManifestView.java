@@ -9,9 +9,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.base.table.Part;
-import org.accrete.base.world.NodeId;
-import org.accrete.engine.port.Orders.Replicas;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.Replicas;
+import org.accrete.core.table.Part;
 
 /** Answers questions about the latest manifest. */
 public final class ManifestView {
@@ -42,7 +42,7 @@ public final class ManifestView {
     if (!next.placement().equals(previous.placement())) {
       placed = new TreeSet<>();
       for (int partition = 0; partition < next.placement().size(); partition++) {
-        if (owns(partition) || next.placement().get(partition).followers().contains(self)) {
+        if (owns(partition) || next.placement().get(partition).backups().contains(self)) {
           placed.add(partition);
         }
       }
@@ -104,14 +104,14 @@ public final class ManifestView {
       return List.of();
     }
     Replicas replicas = manifest.placement().get(partition);
-    return Stream.concat(Stream.of(replicas.owner()), replicas.followers().stream())
+    return Stream.concat(Stream.of(replicas.owner()), replicas.backups().stream())
         .filter(this::isUp)
         .distinct()
         .toList();
   }
 
   /** The replicas that a new part must reach. Further followers catch up by repair. */
-  public List<NodeId> keepers(int partition) {
+  public List<NodeId> requiredReplicas(int partition) {
     List<NodeId> replicas = replicas(partition);
     int count = Math.min(2, replicas.size());
     while (count < replicas.size() && !spanEnoughHosts(replicas.subList(0, count))) {

@@ -1,6 +1,6 @@
 package org.accrete.storage.message;
 
-import org.accrete.base.table.Part;
+import org.accrete.core.table.Part;
 
 /** How parts are cut up for the network. It must be the same on every node. */
 public record Chunking(int chunkBytes) {

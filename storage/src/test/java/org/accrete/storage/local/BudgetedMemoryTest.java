@@ -13,7 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
-import org.accrete.base.memory.MemoryExhausted;
+import org.accrete.core.memory.MemoryExhausted;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -55,7 +55,7 @@ class BudgetedMemoryTest {
 
   @Test
   void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
-    Pressure pressure = new Pressure();
+    PageCachePressure pressure = new PageCachePressure();
     assertFalse(pressure.judge(1000, 0, 0, BUDGET));
     assertFalse(pressure.judge(1000, 0, BUDGET / 16, BUDGET));
     assertTrue(pressure.judge(1000, 0, BUDGET / 4, BUDGET));

@@ -12,19 +12,19 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.ClusterFolder;
-import org.accrete.cli.local.Layout;
 import org.accrete.cli.local.LocalCluster;
+import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.cli.terminal.Units;
-import org.accrete.cluster.security.Credentials;
-import org.accrete.cluster.security.Tls;
-import org.accrete.verification.faults.clients.Crowd;
-import org.accrete.verification.faults.clients.Target;
+import org.accrete.server.security.Credentials;
+import org.accrete.server.security.Tls;
+import org.accrete.verification.faults.clients.ClientPool;
+import org.accrete.verification.faults.clients.TargetCluster;
 import org.accrete.verification.faults.history.Recorder;
-import org.accrete.verification.faults.local.Scales;
-import org.accrete.verification.faults.local.Vandal;
-import org.accrete.verification.programs.Dice;
+import org.accrete.verification.faults.local.LocalFaultInjector;
+import org.accrete.verification.faults.local.MemoryMonitor;
+import org.accrete.verification.programs.SeededRandom;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -32,7 +32,7 @@ import picocli.CommandLine.Option;
 /** Runs the clients, the faults and the checkers, all on this machine. */
 @Command(name = "local", description = "Start a cluster here, harm it under load, and check it.")
 final class LocalCommand implements Callable<Integer> {
-  @Mixin private Workload workload = new Workload();
+  @Mixin private ClientOptions options = new ClientOptions();
 
   @Option(
       names = "--faults",
@@ -53,32 +53,36 @@ final class LocalCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    Path faultList = Path.of(workload.record + ".faults");
-    Path logs = Path.of(workload.record + ".logs");
+    Path faultList = Path.of(options.record + ".faults");
+    Path logs = Path.of(options.record + ".logs");
     Terminal terminal = new Terminal(System.out, System.err, false, true);
     try (TemporaryCluster temporary = new TemporaryCluster();
-        Recorder recorder = new Recorder(workload.record);
+        Recorder recorder = new Recorder(options.record);
         PrintStream done = new PrintStream(faultList.toFile(), UTF_8)) {
       long bytes = Units.parseBytes(memory);
       temporary.startProcesses(
-          nodes, new Layout.Settings(1, bytes, nodesPerHost, 0, tls, List.of()), terminal);
+          nodes,
+          new LocalClusterConfig.Settings(1, bytes, nodesPerHost, 0, tls, List.of()),
+          terminal);
       LocalCluster cluster = temporary.processes();
-      Vandal vandal = new Vandal(cluster, temporary.scratch(), new Dice(~workload.seed), terminal);
-      Crowd crowd = workload.start(target(cluster.folder()), recorder);
-      try (Scales _ = new Scales(recorder, bytes)) {
+      LocalFaultInjector injector =
+          new LocalFaultInjector(
+              cluster, temporary.scratch(), new SeededRandom(~options.seed), terminal);
+      ClientPool clients = options.start(target(cluster.folder()), recorder);
+      try (MemoryMonitor _ = new MemoryMonitor(recorder, bytes)) {
         for (int count = 0; count < faults; count++) {
-          String fault = vandal.strike().line();
+          String fault = injector.injectNext().line();
           done.println(fault);
           System.err.println(fault);
         }
-        vandal.rest();
-        crowd.dismiss(workload.grace());
+        injector.awaitRepair();
+        clients.finish(options.grace());
       } finally {
-        vandal.keepLogs(logs);
+        injector.keepLogs(logs);
       }
     }
     System.out.println("times that a worker ran short of memory: " + count(logs, "take turns"));
-    return CheckCommand.check(workload.record, faultList);
+    return CheckCommand.check(options.record, faultList);
   }
 
   private static long count(Path logs, String words) throws IOException {
@@ -91,10 +95,10 @@ final class LocalCommand implements Callable<Integer> {
     return lines;
   }
 
-  private Target target(ClusterFolder folder) throws IOException {
+  private TargetCluster target(ClusterFolder folder) throws IOException {
     Credentials credentials = new Credentials(folder.credentials());
-    return new Target(
-        folder.layout().addresses(),
+    return new TargetCluster(
+        folder.config().addresses(),
         credentials.operatorToken(),
         tls ? Optional.of(Tls.forClient(credentials.certificate())) : Optional.empty());
   }

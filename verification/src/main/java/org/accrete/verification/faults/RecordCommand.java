@@ -9,9 +9,9 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import javax.net.ssl.SSLContext;
 import org.accrete.cli.terminal.Units;
-import org.accrete.cluster.security.Tls;
-import org.accrete.verification.faults.clients.Crowd;
-import org.accrete.verification.faults.clients.Target;
+import org.accrete.server.security.Tls;
+import org.accrete.verification.faults.clients.ClientPool;
+import org.accrete.verification.faults.clients.TargetCluster;
 import org.accrete.verification.faults.history.Recorder;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -21,7 +21,7 @@ import picocli.CommandLine.Option;
 /** Runs only the clients, against a cluster whose faults come from elsewhere. */
 @Command(name = "record", description = "Keep any cluster busy, and record what its clients see.")
 final class RecordCommand implements Callable<Integer> {
-  @Mixin private Workload workload = new Workload();
+  @Mixin private ClientOptions options = new ClientOptions();
 
   @Option(names = "--cluster", required = true, split = ",", description = "Every HOST:PORT.")
   private List<String> addresses = List.of();
@@ -39,12 +39,12 @@ final class RecordCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     Optional<SSLContext> tls =
         certificate == null ? Optional.empty() : Optional.of(Tls.forClient(certificate));
-    Target target = new Target(addresses, Files.readString(tokenFile).strip(), tls);
+    TargetCluster target = new TargetCluster(addresses, Files.readString(tokenFile).strip(), tls);
     Duration duration = Units.parseTime(time);
-    try (Recorder recorder = new Recorder(workload.record)) {
-      Crowd crowd = workload.start(target, recorder);
+    try (Recorder recorder = new Recorder(options.record)) {
+      ClientPool clients = options.start(target, recorder);
       Thread.sleep(duration);
-      crowd.dismiss(workload.grace());
+      clients.finish(options.grace());
     }
     return 0;
   }

@@ -8,18 +8,18 @@ import java.util.TreeMap;
 import java.util.stream.Collectors;
 import java.util.stream.DoubleStream;
 import java.util.stream.Stream;
-import org.accrete.base.query.QueryState;
-import org.accrete.cluster.api.QueryStatus;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Loaded;
+import org.accrete.verification.faults.history.Event.MemoryMeasured;
 import org.accrete.verification.faults.history.Event.Read;
-import org.accrete.verification.faults.history.Event.Weighed;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Life;
-import org.accrete.verification.faults.history.Seen;
-import org.accrete.verification.faults.promises.Costs;
+import org.accrete.verification.faults.history.QueryHistory;
+import org.accrete.verification.faults.history.TimedReply;
 import org.accrete.verification.faults.promises.Promise;
+import org.accrete.verification.faults.promises.RecoveryTimes;
 
 /** What a record comes to: how much was tried, and which promises were broken. */
 final class Verdict {
@@ -32,28 +32,28 @@ final class Verdict {
     out.println("requests: " + history.all(Exchange.class).count());
     out.println("faults: " + tally(history.faults().stream().map(Fault::what)));
     out.println("loads: " + tally(history.all(Loaded.class).map(Verdict::outcome)));
-    out.println("queries: " + tally(history.lives().stream().map(Verdict::outcome)));
+    out.println("queries: " + tally(history.queries().stream().map(Verdict::outcome)));
     out.println("complete: " + tally(complete(history).map(Verdict::kind)));
     out.println(
         "seconds that those took: " + spread(complete(history).mapToDouble(Verdict::seconds)));
     out.println(
         "stages with hubs: "
             + tally(
-                history.lives().stream()
-                    .flatMap(life -> life.ending().stream())
-                    .map(Seen::value)
+                history.queries().stream()
+                    .flatMap(query -> query.ending().stream())
+                    .map(TimedReply::value)
                     .flatMap(Verdict::slices)));
     out.println(
         "complete queries that ran beside another: "
-            + complete(history).filter(life -> hadCompany(life, history)).count());
+            + complete(history).filter(query -> hadCompany(query, history)).count());
     out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
-    out.println("seconds that a query lost to a crash: " + spread(Costs.reported(history)));
-    out.println("seconds from a crash to a new answer: " + spread(Costs.felt(history)));
-    out.println("seconds seen recovering: " + spread(Costs.watched(history)));
+    out.println("seconds that a query lost to a crash: " + spread(RecoveryTimes.reported(history)));
+    out.println("seconds from a crash to a new answer: " + spread(RecoveryTimes.felt(history)));
+    out.println("seconds seen recovering: " + spread(RecoveryTimes.watched(history)));
     out.println(
         "most MiB that a node held, by its --memory: "
             + history
-                .all(Weighed.class)
+                .all(MemoryMeasured.class)
                 .collect(
                     Collectors.toMap(
                         each -> each.allowed() >> 20, each -> each.bytes() >> 20, Math::max)));
@@ -69,27 +69,27 @@ final class Verdict {
     return kept;
   }
 
-  private static Stream<Life> complete(History history) {
-    return history.lives().stream().filter(life -> life.endedAs(QueryState.COMPLETE));
+  private static Stream<QueryHistory> complete(History history) {
+    return history.queries().stream().filter(query -> query.endedAs(QueryState.COMPLETE));
   }
 
   /** Whether another query was accepted before this one, and seen unended after it was accepted. */
-  private static boolean hadCompany(Life life, History history) {
-    Seen<QueryStatus> first = life.statuses().getFirst();
-    return history.lives().stream()
-        .filter(other -> !other.name().equals(life.name()) && !other.statuses().isEmpty())
+  private static boolean hadCompany(QueryHistory query, History history) {
+    TimedReply<QueryStatus> first = query.statuses().getFirst();
+    return history.queries().stream()
+        .filter(other -> !other.name().equals(query.name()) && !other.statuses().isEmpty())
         .filter(other -> other.statuses().getFirst().answered() < first.sent())
         .flatMap(other -> other.statuses().stream())
         .anyMatch(seen -> seen.sent() > first.answered() && !seen.value().state().ended());
   }
 
   /** A query is named ANALYST-NUMBER-KIND.dl. */
-  private static String kind(Life life) {
-    return life.name().replaceAll("^\\w+-\\d+-|\\.dl$", "");
+  private static String kind(QueryHistory query) {
+    return query.name().replaceAll("^\\w+-\\d+-|\\.dl$", "");
   }
 
-  private static double seconds(Life life) {
-    return life.ending().orElseThrow().value().seconds();
+  private static double seconds(QueryHistory query) {
+    return query.ending().orElseThrow().value().seconds();
   }
 
   private static String outcome(Loaded load) {
@@ -100,13 +100,13 @@ final class Verdict {
     return read.complete() ? "complete" : "in progress";
   }
 
-  private static String outcome(Life life) {
-    if (life.ending().isEmpty()) {
-      return life.statuses().isEmpty() ? "refused" : "unended";
+  private static String outcome(QueryHistory query) {
+    if (query.ending().isEmpty()) {
+      return query.statuses().isEmpty() ? "refused" : "unended";
     }
-    QueryStatus status = life.ending().get().value();
+    QueryStatus status = query.ending().get().value();
     if (status.state() == QueryState.FAILED) {
-      return life.asked().expected().failure() == null ? "failed" : "failed as it must";
+      return query.asked().expected().failure() == null ? "failed" : "failed as it must";
     }
     String state = status.state().name().toLowerCase(Locale.ROOT);
     return status.recoveries().isEmpty() ? state : state + " after a recovery";
@@ -138,8 +138,8 @@ final class Verdict {
     return counts.values().stream().mapToInt(count -> count).sum() + " " + counts;
   }
 
-  private static String spread(Stream<Costs.Cost> costs) {
-    return spread(costs.mapToDouble(Costs.Cost::seconds));
+  private static String spread(Stream<RecoveryTimes.Cost> costs) {
+    return spread(costs.mapToDouble(RecoveryTimes.Cost::seconds));
   }
 
   private static String spread(DoubleStream times) {

@@ -6,12 +6,12 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
-import org.accrete.language.program.ProgramError;
-import org.accrete.verification.reference.Budget;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.ProgramError;
 import org.accrete.verification.reference.Outcome;
-import org.accrete.verification.reference.Reference;
+import org.accrete.verification.reference.ReferenceEvaluator;
+import org.accrete.verification.reference.StepBudget;
 import org.accrete.verification.reference.Undecided;
 import org.accrete.verification.reference.Value;
 
@@ -21,12 +21,12 @@ public record Example(
   /** What errors call the program. */
   public static final String FILE = "program.dl";
 
-  public static Example draw(Dice dice, Dialect dialect, Size size) {
-    return firstGood(dice, size, () -> ProgramWriter.draw(dice, dialect, size));
+  public static Example draw(SeededRandom random, Dialect dialect, ExampleSize size) {
+    return firstGood(random, size, () -> ProgramWriter.draw(random, dialect, size));
   }
 
   public static Example of(String text, Map<String, List<List<Value>>> inputs) {
-    return of(text, inputs, Size.SMALL);
+    return of(text, inputs, ExampleSize.SMALL);
   }
 
   /** Shortest paths round a negative cycle. */
@@ -41,22 +41,26 @@ public record Example(
   }
 
   /** A random program that reads this one's outputs, if it has some and they are small. */
-  public Optional<Example> sequel(Dice dice) {
+  public Optional<Example> sequel(SeededRandom random) {
     return expected instanceof Outcome.Fixpoint(var rows)
             && !program.outputs().isEmpty()
-            && rows() <= Size.SMALL.mostRows
+            && rows() <= ExampleSize.SMALL.mostRows
         ? Optional.of(
-            firstGood(dice, Size.SMALL, () -> ProgramWriter.over(dice, program.outputs(), rows)))
+            firstGood(
+                random,
+                ExampleSize.SMALL,
+                () -> ProgramWriter.over(random, program.outputs(), rows)))
         : Optional.empty();
   }
 
   /** Passes over programs that run too long, and most of those that derive next to nothing. */
-  private static Example firstGood(Dice dice, Size size, Supplier<ProgramWriter> writers) {
+  private static Example firstGood(
+      SeededRandom random, ExampleSize size, Supplier<ProgramWriter> writers) {
     while (true) {
       ProgramWriter writer = writers.get();
       try {
         Example example = of(writer.text(), writer.inputs(), size);
-        if (example.rows() <= size.mostRows && (example.isLively() || dice.chance(0.1))) {
+        if (example.rows() <= size.mostRows && (example.isLively() || random.chance(0.1))) {
           return example;
         }
       } catch (Undecided _) {
@@ -67,10 +71,13 @@ public record Example(
     }
   }
 
-  public static Example of(String text, Map<String, List<List<Value>>> inputs, Size size) {
+  public static Example of(String text, Map<String, List<List<Value>>> inputs, ExampleSize size) {
     Program program = Compiler.compile(FILE, text);
     return new Example(
-        text, program, inputs, Reference.evaluate(program, inputs, new Budget(size.steps)));
+        text,
+        program,
+        inputs,
+        ReferenceEvaluator.evaluate(program, inputs, new StepBudget(size.steps)));
   }
 
   /** How many rows the answer has. */

@@ -7,63 +7,66 @@ import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.base.columns.Type;
-import org.accrete.language.program.Relation;
-import org.accrete.verification.programs.Shape.Mark;
+import org.accrete.compiler.program.Relation;
+import org.accrete.core.columns.Type;
+import org.accrete.verification.programs.DeclaredRelation.Mark;
 import org.accrete.verification.reference.Value;
 
 /** Writes one random program, stratum by stratum, and the rows of its inputs. */
 final class ProgramWriter {
-  private final Dice dice;
+  private final SeededRandom random;
   private final List<String> lines = new ArrayList<>();
-  private final List<Shape> finished = new ArrayList<>();
+  private final List<DeclaredRelation> finished = new ArrayList<>();
   private final Map<String, List<List<Value>>> inputs = new LinkedHashMap<>();
-  private final Domain domain;
+  private final ValueDomain domain;
   private final double recklessness;
   private boolean sequel;
 
-  private ProgramWriter(Dice dice, Dialect dialect, int values) {
-    this.dice = dice;
-    this.recklessness = dialect == Dialect.WHOLE ? dice.oneOf(0.0, 0.0, 0.03, 0.3) : 0;
-    this.domain = new Domain(dice, dialect, values);
+  private ProgramWriter(SeededRandom random, Dialect dialect, int values) {
+    this.random = random;
+    this.recklessness = dialect == Dialect.WHOLE ? random.oneOf(0.0, 0.0, 0.03, 0.3) : 0;
+    this.domain = new ValueDomain(random, dialect, values);
   }
 
-  static ProgramWriter draw(Dice dice, Dialect dialect, Size size) {
-    List<Classic> classics =
+  static ProgramWriter draw(SeededRandom random, Dialect dialect, ExampleSize size) {
+    List<ClassicProgram> classics =
         switch (size) {
-          case DEEP -> Classic.ALL;
-          case BRITTLE -> Classic.BRITTLE;
-          case COMPONENTS -> Classic.COMPONENTS;
+          case DEEP -> ClassicProgram.ALL;
+          case BRITTLE -> ClassicProgram.BRITTLE;
+          case COMPONENTS -> ClassicProgram.COMPONENTS;
           case SMALL, LARGE -> List.of();
         };
     if (!classics.isEmpty()) {
-      boolean brittle = size == Size.BRITTLE || (size == Size.COMPONENTS && dice.chance(0.8));
-      Classic classic = dice.pick(classics);
+      boolean brittle =
+          size == ExampleSize.BRITTLE || (size == ExampleSize.COMPONENTS && random.chance(0.8));
+      ClassicProgram classic = random.pick(classics);
       ProgramWriter writer =
           new ProgramWriter(
-              dice, dialect, dice.between(classic.vertices() / 4, classic.vertices()));
+              random, dialect, random.between(classic.vertices() / 4, classic.vertices()));
       writer.addClassic(classic, brittle);
       if (!brittle) {
-        writer.addInputs(dice.below(2));
-        writer.addStrata(dice.oneOf(0, 0, 1, 2));
+        writer.addInputs(random.below(2));
+        writer.addStrata(random.oneOf(0, 0, 1, 2));
       }
       return writer;
     }
-    boolean large = size == Size.LARGE;
+    boolean large = size == ExampleSize.LARGE;
     ProgramWriter writer =
-        new ProgramWriter(dice, dialect, large ? dice.between(1_000, 10_000) : dice.between(3, 16));
-    writer.addInputs(dice.between(1, 3));
-    writer.addStrata(large ? 1 : dice.between(1, 3));
+        new ProgramWriter(
+            random, dialect, large ? random.between(1_000, 10_000) : random.between(3, 16));
+    writer.addInputs(random.between(1, 3));
+    writer.addStrata(large ? 1 : random.between(1, 3));
     return writer;
   }
 
   /** A program whose inputs are the given outputs of another. */
-  static ProgramWriter over(Dice dice, List<Relation> outputs, Map<String, Set<List<Value>>> rows) {
-    ProgramWriter writer = new ProgramWriter(dice, Dialect.WHOLE, dice.between(3, 16));
+  static ProgramWriter over(
+      SeededRandom random, List<Relation> outputs, Map<String, Set<List<Value>>> rows) {
+    ProgramWriter writer = new ProgramWriter(random, Dialect.WHOLE, random.between(3, 16));
     writer.sequel = true;
     for (Relation output : outputs) {
       writer.addInput(
-          new Shape(output.name(), output.readTypes(), Mark.NONE),
+          new DeclaredRelation(output.name(), output.readTypes(), Mark.NONE),
           List.copyOf(rows.getOrDefault(output.name(), Set.of())));
     }
     writer.addStrata(1);
@@ -78,15 +81,17 @@ final class ProgramWriter {
     return inputs;
   }
 
-  private void addClassic(Classic classic, boolean tree) {
+  private void addClassic(ClassicProgram classic, boolean tree) {
     List<Value> vertices = domain.pool(Type.NUMBER);
-    vertices = dice.chance(0.5) ? dice.shuffled(vertices) : vertices;
+    vertices = random.chance(0.5) ? random.shuffled(vertices) : vertices;
     addInput(
-        Classic.EDGE,
-        tree ? Graphs.tree(dice, vertices, dice.oneOf(8, 30, 300)) : Graphs.any(dice, vertices));
-    List<List<Value>> sources = domain.rows(Classic.SOURCE.types(), dice.below(3));
+        ClassicProgram.EDGE,
+        tree
+            ? Graphs.tree(random, vertices, random.oneOf(8, 30, 300))
+            : Graphs.any(random, vertices));
+    List<List<Value>> sources = domain.rows(ClassicProgram.SOURCE.types(), random.below(3));
     sources.add(List.of(vertices.getFirst()));
-    addInput(Classic.SOURCE, sources);
+    addInput(ClassicProgram.SOURCE, sources);
     classic.derived().forEach(shape -> declare(shape, ".output"));
     lines.add(classic.rules());
     finished.addAll(classic.derived());
@@ -95,9 +100,10 @@ final class ProgramWriter {
   private void addInputs(int count) {
     int values = domain.pool(Type.NUMBER).size();
     for (int i = 0; i < count; i++) {
-      Shape shape = shape("in" + inputs.size(), dice.chance(0.08));
+      DeclaredRelation shape = shape("in" + inputs.size(), random.chance(0.08));
       int most = values * Math.min(3, shape.types().size()) + 1;
-      addInput(shape, domain.rows(shape.types(), dice.chance(0.04) ? 0 : dice.between(1, most)));
+      addInput(
+          shape, domain.rows(shape.types(), random.chance(0.04) ? 0 : random.between(1, most)));
     }
   }
 
@@ -107,9 +113,9 @@ final class ProgramWriter {
     }
   }
 
-  private void addInput(Shape shape, List<List<Value>> rows) {
+  private void addInput(DeclaredRelation shape, List<List<Value>> rows) {
     declare(shape, ".input");
-    if (domain.dialect() == Dialect.PORTABLE || dice.chance(0.05)) {
+    if (domain.dialect() == Dialect.PORTABLE || random.chance(0.05)) {
       lines.add(".output " + shape.name());
     }
     inputs.put(shape.name(), rows);
@@ -117,55 +123,58 @@ final class ProgramWriter {
   }
 
   private void addStratum(boolean last) {
-    List<Shape> stratum = new ArrayList<>();
-    for (int count = dice.oneOf(1, 1, 1, 2, 2, 3); count > 0; count--) {
-      Shape shape =
-          shape((sequel ? "s" : "r") + (finished.size() + stratum.size()), dice.chance(0.45));
-      boolean shown = last || domain.dialect() == Dialect.PORTABLE || dice.chance(0.6);
-      declare(shape, shown ? ".output" : dice.oneOf(".printsize", "// not shown:"));
+    List<DeclaredRelation> stratum = new ArrayList<>();
+    for (int count = random.oneOf(1, 1, 1, 2, 2, 3); count > 0; count--) {
+      DeclaredRelation shape =
+          shape((sequel ? "s" : "r") + (finished.size() + stratum.size()), random.chance(0.45));
+      boolean shown = last || domain.dialect() == Dialect.PORTABLE || random.chance(0.6);
+      declare(shape, shown ? ".output" : random.oneOf(".printsize", "// not shown:"));
       stratum.add(shape);
     }
-    boolean recursive = dice.chance(0.65);
+    boolean recursive = random.chance(0.65);
     List<String> rules = new ArrayList<>();
-    for (Shape shape : stratum) {
-      if (!sequel && dice.chance(0.06)) {
+    for (DeclaredRelation shape : stratum) {
+      if (!sequel && random.chance(0.06)) {
         lines.add(".input " + shape.name());
-        inputs.put(shape.name(), domain.rows(shape.types(), dice.between(0, 8)));
+        inputs.put(shape.name(), domain.rows(shape.types(), random.between(0, 8)));
       }
-      for (int count = dice.oneOf(0, 0, 0, 0, 1, 3); count > 0; count--) {
+      for (int count = random.oneOf(0, 0, 0, 0, 1, 3); count > 0; count--) {
         rules.add(fact(shape));
       }
-      for (int count = dice.oneOf(1, 1, 1, 2); count > 0; count--) {
+      for (int count = random.oneOf(1, 1, 1, 2); count > 0; count--) {
         rules.add(rule(shape, stratum, List.of()));
       }
-      for (int count = recursive ? dice.oneOf(1, 1, 2) : 0; count > 0; count--) {
+      for (int count = recursive ? random.oneOf(1, 1, 2) : 0; count > 0; count--) {
         rules.add(rule(shape, stratum, stratum));
       }
     }
-    lines.addAll(dice.shuffled(rules));
+    lines.addAll(random.shuffled(rules));
     finished.addAll(stratum);
   }
 
-  private String rule(Shape head, List<Shape> stratum, List<Shape> growing) {
-    List<Shape> heads = dice.chance(0.07) ? List.of(head, dice.pick(stratum)) : List.of(head);
-    return new RuleWriter(dice, domain, finished, growing, recklessness).write(heads);
+  private String rule(
+      DeclaredRelation head, List<DeclaredRelation> stratum, List<DeclaredRelation> growing) {
+    List<DeclaredRelation> heads =
+        random.chance(0.07) ? List.of(head, random.pick(stratum)) : List.of(head);
+    return new RuleWriter(random, domain, finished, growing, recklessness).write(heads);
   }
 
-  private String fact(Shape shape) {
+  private String fact(DeclaredRelation shape) {
     return shape.types().stream()
         .map(domain::constant)
         .collect(Collectors.joining(", ", shape.name() + "(", ")."));
   }
 
-  private Shape shape(String name, boolean marked) {
-    int arity = dice.chance(0.06) ? dice.oneOf(0, 0, 5, 6) : dice.oneOf(1, 2, 2, 2, 2, 3, 3, 4);
-    Mark mark = dice.oneOf(Mark.MIN, Mark.MIN, Mark.MAX, Mark.MAX, Mark.COUNT, Mark.UNION);
+  private DeclaredRelation shape(String name, boolean marked) {
+    int arity =
+        random.chance(0.06) ? random.oneOf(0, 0, 5, 6) : random.oneOf(1, 2, 2, 2, 2, 3, 3, 4);
+    Mark mark = random.oneOf(Mark.MIN, Mark.MIN, Mark.MAX, Mark.MAX, Mark.COUNT, Mark.UNION);
     List<Type> types = Stream.generate(domain::type).limit(arity).toList();
-    return new Shape(name, types, marked && arity > 0 ? mark : Mark.NONE);
+    return new DeclaredRelation(name, types, marked && arity > 0 ? mark : Mark.NONE);
   }
 
-  private void declare(Shape shape, String directive) {
-    lines.add(shape.declaration() + (dice.chance(0.04) ? dice.oneOf(" btree", " brie") : ""));
+  private void declare(DeclaredRelation shape, String directive) {
+    lines.add(shape.declaration() + (random.chance(0.04) ? random.oneOf(" btree", " brie") : ""));
     lines.add(directive + " " + shape.name());
   }
 }

@@ -6,8 +6,8 @@ import java.math.MathContext;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
-import org.accrete.base.columns.Type;
-import org.accrete.language.program.Literal.Aggregate.Function;
+import org.accrete.compiler.program.Literal.Aggregate.Function;
+import org.accrete.core.columns.Type;
 
 /** Aggregates over a body, computed exactly and rounded once. */
 final class Aggregates {

@@ -6,8 +6,8 @@ import static java.math.BigInteger.ZERO;
 import java.math.BigInteger;
 import java.util.Collections;
 import java.util.List;
-import org.accrete.base.columns.Type;
-import org.accrete.language.program.Operator;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.ScalarOperator;
 
 /** The operators, on unbounded integers: a result overflows if it turns out not to fit. */
 final class Arithmetic {
@@ -18,7 +18,7 @@ final class Arithmetic {
   /**
    * @param type of the result
    */
-  static Value apply(Operator operator, Type type, List<Value> operands) {
+  static Value apply(ScalarOperator operator, Type type, List<Value> operands) {
     Value left = operands.getFirst();
     Value right = operands.getLast();
     return switch (operator) {
@@ -48,19 +48,20 @@ final class Arithmetic {
 
   static Value whole(Type type, BigInteger value) {
     if (!wrapped(type, value).equals(value)) {
-      throw new Incomputable();
+      throw new UndefinedValue();
     }
     return new Value.Whole(value);
   }
 
   static Value real(double value) {
     if (Double.isNaN(value)) {
-      throw new Incomputable();
+      throw new UndefinedValue();
     }
     return new Value.Real(value);
   }
 
-  private static Value integer(Operator operator, Type type, BigInteger left, BigInteger right) {
+  private static Value integer(
+      ScalarOperator operator, Type type, BigInteger left, BigInteger right) {
     int distance = right.intValue() & (Long.SIZE - 1);
     boolean leftHolds = left.signum() != 0;
     boolean rightHolds = right.signum() != 0;
@@ -88,7 +89,7 @@ final class Arithmetic {
     };
   }
 
-  private static double floating(Operator operator, double left, double right) {
+  private static double floating(ScalarOperator operator, double left, double right) {
     return switch (operator) {
       case ADD -> left + right;
       case SUBTRACT -> left - right;
@@ -114,7 +115,7 @@ final class Arithmetic {
 
   private static BigInteger nonZero(BigInteger divisor) {
     if (divisor.equals(ZERO)) {
-      throw new Incomputable();
+      throw new UndefinedValue();
     }
     return divisor;
   }

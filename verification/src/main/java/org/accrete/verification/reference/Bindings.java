@@ -2,14 +2,14 @@ package org.accrete.verification.reference;
 
 import java.util.List;
 import java.util.Objects;
-import org.accrete.base.columns.Symbols;
-import org.accrete.language.program.Term;
+import org.accrete.compiler.program.Term;
+import org.accrete.core.columns.SymbolDictionary;
 import org.jspecify.annotations.Nullable;
 
 /** Values for some variables, as an immutable chain. */
 record Bindings(String name, @Nullable Value value, @Nullable Bindings rest) {
   static final Bindings NONE = new Bindings("", null, null);
-  private static final Symbols NO_SYMBOLS = new Symbols();
+  private static final SymbolDictionary NO_SYMBOLS = new SymbolDictionary();
 
   /** These bindings with the term equal to the value, or null if it is not. */
   @Nullable Bindings unify(Term term, Value wanted) {
@@ -31,7 +31,7 @@ record Bindings(String name, @Nullable Value value, @Nullable Bindings rest) {
     return terms.stream().allMatch(this::knows);
   }
 
-  /** Throws {@link Incomputable} on a fault. */
+  /** Throws {@link UndefinedValue} on a fault. */
   Value valueOf(Term term) {
     return switch (term) {
       case Term.Variable variable -> Objects.requireNonNull(find(variable), variable.name());

@@ -2,9 +2,9 @@ package org.accrete.verification.reference;
 
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.columns.Values;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
 
 /**
  * The {@code to_*} operators. The language defines those to and from symbols as what fact files
@@ -26,7 +26,9 @@ final class Conversions {
             case NUMBER, UNSIGNED -> Arithmetic.whole(type, truncated(real));
             case FLOAT -> value;
             case SYMBOL ->
-                Value.of(Values.print(Type.FLOAT, Double.doubleToLongBits(real), new Symbols()));
+                Value.of(
+                    Values.print(
+                        Type.FLOAT, Double.doubleToLongBits(real), new SymbolDictionary()));
           };
       case Value.Symbol symbol -> type == Type.SYMBOL ? value : parsed(symbol.toString(), type);
     };
@@ -34,16 +36,16 @@ final class Conversions {
 
   private static BigInteger truncated(double real) {
     if (Double.isInfinite(real)) {
-      throw new Incomputable();
+      throw new UndefinedValue();
     }
     return new BigDecimal(real).toBigInteger();
   }
 
   private static Value parsed(String text, Type type) {
     try {
-      return Value.decode(type, Values.parseNumeric(type, text), new Symbols());
+      return Value.decode(type, Values.parseNumeric(type, text), new SymbolDictionary());
     } catch (NumberFormatException _) {
-      throw new Incomputable();
+      throw new UndefinedValue();
     }
   }
 }

@@ -14,7 +14,7 @@ public sealed interface Outcome {
    *
    * @param lines where the rules begin that may be blamed: those of the strata that faulted
    */
-  record Faulted(Set<Integer> lines) implements Outcome {}
+  record EvaluationFails(Set<Integer> lines) implements Outcome {}
 
   /** There is no fixpoint. The evaluator cannot tell, but whoever wrote the program may. */
   record Endless() implements Outcome {}

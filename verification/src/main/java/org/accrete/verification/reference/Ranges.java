@@ -9,7 +9,7 @@ import java.util.Optional;
 final class Ranges {
   private Ranges() {}
 
-  static List<Value> values(Value from, Value to, Optional<Value> given, Budget budget) {
+  static List<Value> values(Value from, Value to, Optional<Value> given, StepBudget budget) {
     int towards = from.compareTo(to) <= 0 ? 1 : -1;
     Value step =
         given.orElse(from instanceof Value.Real ? new Value.Real(towards) : Value.of(towards));

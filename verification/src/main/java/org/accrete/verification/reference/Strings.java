@@ -4,13 +4,13 @@ import java.math.BigInteger;
 import java.util.List;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
-import org.accrete.language.program.Operator;
+import org.accrete.core.plan.ScalarOperator;
 
 /** The operators on symbols. Patterns must be ones that Java reads as the engine does. */
 final class Strings {
   private Strings() {}
 
-  static Value apply(Operator operator, String first, List<Value> operands) {
+  static Value apply(ScalarOperator operator, String first, List<Value> operands) {
     Value last = operands.getLast();
     return switch (operator) {
       case CAT -> new Value.Symbol(first + ((Value.Symbol) last).bytes());
@@ -34,7 +34,7 @@ final class Strings {
     try {
       return Pattern.matches(pattern, text);
     } catch (PatternSyntaxException _) {
-      throw new Incomputable();
+      throw new UndefinedValue();
     }
   }
 

@@ -4,8 +4,8 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.math.BigInteger;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 
 /** One value, held the plain way. Only values of the same type can be compared. */
 public sealed interface Value extends Comparable<Value> {
@@ -42,7 +42,7 @@ public sealed interface Value extends Comparable<Value> {
   }
 
   /** Reads the form in which the engine's columns hold a value. */
-  static Value decode(Type type, long bits, Symbols symbols) {
+  static Value decode(Type type, long bits, SymbolDictionary symbols) {
     return switch (type) {
       case NUMBER -> of(bits);
       case UNSIGNED -> new Whole(new BigInteger(Long.toUnsignedString(bits)));
@@ -52,7 +52,7 @@ public sealed interface Value extends Comparable<Value> {
   }
 
   /** The inverse of {@link #decode}. */
-  default long encode(Symbols symbols) {
+  default long encode(SymbolDictionary symbols) {
     return switch (this) {
       case Whole(BigInteger value) -> value.longValue();
       case Real(double value) -> Double.doubleToRawLongBits(value);

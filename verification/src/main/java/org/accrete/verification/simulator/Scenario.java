@@ -7,7 +7,7 @@ public interface Scenario {
   /** What {@code bin/simulate} must be told to play it again. */
   String arguments();
 
-  Report run();
+  ScenarioResult run();
 
   default String replayCommand() {
     return "bin/simulate " + arguments();

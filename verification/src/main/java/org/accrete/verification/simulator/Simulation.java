@@ -8,11 +8,11 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import org.accrete.verification.programs.Dialect;
-import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
-import org.accrete.verification.programs.Size;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.promises.Observation;
-import org.accrete.verification.simulator.world.Pace;
+import org.accrete.verification.simulator.world.LatencyModel;
 import org.accrete.verification.simulator.world.Timeline;
 
 /**
@@ -33,101 +33,107 @@ final class Simulation {
   private static final long OPERATORS_PATIENCE = DEADLINE - 10 * SECOND;
 
   private final Timeline timeline = new Timeline();
-  private final Witness witness = new Witness(timeline);
-  private final Setup setup;
-  private final Dice dice;
-  private final Cluster cluster;
-  private final Client client;
-  private final Operator operator;
-  private final Saboteur saboteur;
-  private final List<Analyst> analysts = new ArrayList<>();
+  private final PromiseMonitor monitor = new PromiseMonitor(timeline);
+  private final RandomScenario scenario;
+  private final SeededRandom random;
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+  private final SimulatedOperator operator;
+  private final FaultScheduler faults;
+  private final List<SimulatedAnalyst> analysts = new ArrayList<>();
 
-  private Simulation(Setup setup) {
-    this.setup = setup;
-    dice = new Dice(setup.calm() ? ~setup.seed() : setup.seed()).fork();
-    Layout layout = Layout.draw(dice, setup);
-    Pace pace = drawPace();
-    cluster = new Cluster(timeline, layout, pace, Tunings.draw(dice, layout, setup), dice.fork());
-    cluster.budgetBytes = setup.budgetBytes();
-    client = new Client(cluster, dice.fork());
-    operator = new Operator(cluster, client, witness);
+  private Simulation(RandomScenario scenario) {
+    this.scenario = scenario;
+    random = new SeededRandom(scenario.calm() ? ~scenario.seed() : scenario.seed()).fork();
+    ClusterShape shape = ClusterShape.draw(random, scenario);
+    LatencyModel latencies = drawPace();
+    cluster =
+        new SimulatedCluster(
+            timeline, shape, latencies, ScaledTunings.draw(random, shape, scenario), random.fork());
+    cluster.budgetBytes = scenario.budgetBytes();
+    client = new SimulatedClient(cluster, random.fork());
+    operator = new SimulatedOperator(cluster, client, monitor);
 
-    saboteur = new Saboteur(cluster, client, witness, dice.fork(), setup);
-    timeline.tell(layout + "\n" + pace + "\n" + cluster.tuning);
+    faults = new FaultScheduler(cluster, client, monitor, random.fork(), scenario);
+    timeline.log(shape + "\n" + latencies + "\n" + cluster.tuning);
   }
 
-  static Report run(Setup setup) {
-    Simulation simulation = new Simulation(setup);
-    return Report.of(setup, simulation.cluster, simulation.witness, simulation::play);
+  static ScenarioResult run(RandomScenario scenario) {
+    Simulation simulation = new Simulation(scenario);
+    return ScenarioResult.of(scenario, simulation.cluster, simulation.monitor, simulation::play);
   }
 
   private void play() {
-    hireAnalysts();
-    cluster.machines.forEach(Machine::start);
+    createAnalysts();
+    cluster.machines.forEach(SimulatedMachine::start);
     await(operator.settle(OPERATORS_PATIENCE));
-    saboteur.begin();
-    await(Operator.all(analysts.stream().map(analyst -> analyst.work(saboteur::hasMore))));
-    saboteur.end();
-    timeline.runUntil(() -> false, Math.max(0, saboteur.quietFrom() - timeline.now()));
-    boolean whole = !saboteur.causedDisaster();
+    faults.begin();
+    await(SimulatedOperator.all(analysts.stream().map(analyst -> analyst.work(faults::hasMore))));
+    faults.end();
+    timeline.runUntil(() -> false, Math.max(0, faults.quietFrom() - timeline.now()));
+    boolean whole = !faults.causedDisaster();
     if (whole) {
       await(operator.settle(OPERATORS_PATIENCE).thenCompose(_ -> operator.listQueries()));
     }
-    if (!setup.calm()) {
-      if (whole && cluster.layout.hosts() > 1 && dice.chance(0.5)) {
-        saboteur.emptyOneDisk();
+    if (!scenario.calm()) {
+      if (whole && cluster.shape.hosts() > 1 && random.chance(0.5)) {
+        faults.emptyOneDisk();
       }
-      timeline.tell("the audit begins");
-      await(Operator.all(analysts.stream().map(Analyst::audit)));
+      timeline.log("the audit begins");
+      await(SimulatedOperator.all(analysts.stream().map(SimulatedAnalyst::audit)));
     }
     if (whole) {
-      await(operator.clearOut(OPERATORS_PATIENCE));
+      await(operator.deleteEverything(OPERATORS_PATIENCE));
     }
   }
 
-  private void hireAnalysts() {
+  private void createAnalysts() {
     int count =
-        setup.isStorm() || setup.isBulky() ? 1 : setup.calm() ? 3 : dice.oneOf(1, 1, 1, 2, 3);
+        scenario.isStorm() || scenario.isBulky()
+            ? 1
+            : scenario.calm() ? 3 : random.oneOf(1, 1, 1, 2, 3);
     while (analysts.size() < count) {
       String name = "analyst" + analysts.size();
-      Example example = Example.draw(dice.fork(), Dialect.WHOLE, drawSize());
-      timeline.tell(name + " has this program:\n" + example);
-      analysts.add(new Analyst(name, example, timeline, client, witness, dice.fork()));
+      Example example = Example.draw(random.fork(), Dialect.WHOLE, drawSize());
+      timeline.log(name + " has this program:\n" + example);
+      analysts.add(new SimulatedAnalyst(name, example, timeline, client, monitor, random.fork()));
     }
-    witness.count("programs", count);
+    monitor.count("programs", count);
   }
 
-  private Pace drawPace() {
-    if (setup.isBulky() || (setup.calm() && dice.chance(0.7))) {
-      return Pace.BRISK;
+  private LatencyModel drawPace() {
+    if (scenario.isBulky() || (scenario.calm() && random.chance(0.7))) {
+      return LatencyModel.FAST;
     }
-    return setup.isRace() ? Pace.racing(dice) : Pace.draw(dice, setup.isStorm());
+    return scenario.isRace()
+        ? LatencyModel.racing(random)
+        : LatencyModel.draw(random, scenario.isStorm());
   }
 
-  private Size drawSize() {
-    if (setup.isBulky()) {
-      return Size.LARGE;
+  private ExampleSize drawSize() {
+    if (scenario.isBulky()) {
+      return ExampleSize.LARGE;
     }
-    if (setup.isAmbush() && dice.chance(0.7)) {
-      return Size.COMPONENTS;
+    if (scenario.isAmbush() && random.chance(0.7)) {
+      return ExampleSize.COMPONENTS;
     }
-    if (setup.isStorm() || setup.isRace()) {
-      return dice.oneOf(Size.DEEP, Size.BRITTLE, Size.BRITTLE);
+    if (scenario.isStorm() || scenario.isRace()) {
+      return random.oneOf(ExampleSize.DEEP, ExampleSize.BRITTLE, ExampleSize.BRITTLE);
     }
-    return dice.chance(setup.calm() ? 0.15 : 0.6) ? Size.DEEP : Size.SMALL;
+    return random.chance(scenario.calm() ? 0.15 : 0.6) ? ExampleSize.DEEP : ExampleSize.SMALL;
   }
 
   private void await(CompletableFuture<?> work) {
     long began = timeline.now();
     long toilBefore = timeline.toil();
-    BooleanSupplier done = witness.follow("a request", work)::isDone;
+    BooleanSupplier done = monitor.follow("a request", work)::isDone;
     while (!timeline.runUntil(done, SECOND)) {
-      if (timeline.now() < saboteur.quietFrom()) {
+      if (timeline.now() < faults.quietFrom()) {
         toilBefore = timeline.toil();
       }
       long toil = Math.min(MOST_TOIL, timeline.toil() - toilBefore);
-      if (timeline.now() > Math.max(began, saboteur.quietFrom()) + DEADLINE + toil) {
-        witness.see(new Observation.Overdue(client.waiting()));
+      if (timeline.now() > Math.max(began, faults.quietFrom()) + DEADLINE + toil) {
+        monitor.observe(new Observation.Overdue(client.waiting()));
         break;
       }
     }

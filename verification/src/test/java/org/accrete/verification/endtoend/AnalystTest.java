@@ -10,10 +10,10 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import org.accrete.base.columns.Digest;
-import org.accrete.workloads.Recipe;
-import org.accrete.workloads.direct.Answer;
-import org.accrete.workloads.direct.Direct;
+import org.accrete.core.columns.Digest;
+import org.accrete.workloads.GeneratorSpec;
+import org.accrete.workloads.direct.DirectSolver;
+import org.accrete.workloads.direct.OutputDigest;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -141,14 +141,17 @@ class AnalystTest {
     "halo-graph, components, COMPONENTS",
     "graph, shortest-paths, SHORTEST_PATHS"
   })
-  void generatedDataGivesTheDirectAlgorithmsAnswer(String kind, String program, Direct direct)
+  void generatedDataGivesTheDirectAlgorithmsAnswer(String kind, String program, DirectSolver solver)
       throws Exception {
     shell.json("generate " + kind + " --seed 5 --rows 500k --dataset " + kind);
     assertTrue(shell.json("explain " + program + " --dataset " + kind).has("plan"));
     JsonNode outputs =
         shell.json("query " + program + " --dataset " + kind + " -D " + kind).get("outputs");
-    for (Map.Entry<String, Answer> expected :
-        direct.solve(new Recipe(kind, 5, 500_000, Map.of()).sources()).outputs().entrySet()) {
+    for (Map.Entry<String, OutputDigest> expected :
+        solver
+            .solve(new GeneratorSpec(kind, 5, 500_000, Map.of()).sources())
+            .outputs()
+            .entrySet()) {
       String relation = expected.getKey();
       assertEquals(
           Digest.format(expected.getValue().digest()),

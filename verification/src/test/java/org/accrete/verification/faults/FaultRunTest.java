@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import org.accrete.verification.faults.history.Event.MemoryMeasured;
 import org.accrete.verification.faults.history.Event.Read;
-import org.accrete.verification.faults.history.Event.Weighed;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.Recorder;
 import org.junit.jupiter.api.Test;
@@ -25,11 +25,12 @@ class FaultRunTest {
     assertEquals(0, exitCode, "see the verdict above, and " + record.toAbsolutePath());
     History history = new History(Recorder.read(record), List.of());
     assertTrue(
-        history.lives().stream()
-            .flatMap(life -> life.statuses().stream())
+        history.queries().stream()
+            .flatMap(query -> query.statuses().stream())
             .anyMatch(seen -> !seen.value().recoveries().isEmpty()),
         "no fault fell in the middle of a query");
-    assertTrue(history.all(Weighed.class).findAny().isPresent(), "no node's memory was measured");
+    assertTrue(
+        history.all(MemoryMeasured.class).findAny().isPresent(), "no node's memory was measured");
     assertTrue(
         history.all(Read.class).anyMatch(read -> !read.complete()),
         "no snapshot was taken in the middle of a query");

@@ -43,8 +43,8 @@ record Graphalytics(String program, String input, String answer, boolean directe
     return Library.text(program).replaceAll("(weight|length): number", "$1: float");
   }
 
-  Rows given() throws IOException {
-    Rows rows = new Rows();
+  RelationRows given() throws IOException {
+    RelationRows rows = new RelationRows();
     rows.add("source", source);
     boolean weighted = input.endsWith(".e");
     for (String[] fields : RealData.lines("graphalytics/" + input, " ")) {

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
 import org.junit.jupiter.api.DynamicTest;
 import org.junit.jupiter.api.TestFactory;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -19,7 +19,7 @@ abstract class LibraryAnswers {
   private static final Path CASES = Path.of("src/test/resources/library");
 
   /** Evaluates a program. Rows of relations that are not its inputs must be ignored. */
-  abstract Rows answer(String text, Rows given) throws IOException;
+  abstract RelationRows answer(String text, RelationRows given) throws IOException;
 
   @TestFactory
   final Stream<DynamicTest> everyProgramAnswersACaseWorkedByHand() throws IOException {
@@ -37,7 +37,7 @@ abstract class LibraryAnswers {
   final void theMillenniumTreesGiveTheirMakersAnswers(String name, String output)
       throws IOException {
     Millennium trees = new Millennium();
-    Rows expected = trees.expected();
+    RelationRows expected = trees.expected();
     assertFalse(expected.of(output).isEmpty());
     expected.assertSame(output, answer(Library.text(name), trees.given()));
   }
@@ -54,10 +54,11 @@ abstract class LibraryAnswers {
     Program program = Compiler.compile(name, text);
     String worked = Files.readString(CASES.resolve(name + ".expected"));
     String input = worked.lines().findFirst().orElseThrow().replace("given ", "") + ".given";
-    Rows actual = answer(text, Rows.parse(program, Files.readString(CASES.resolve(input))));
+    RelationRows actual =
+        answer(text, RelationRows.parse(program, Files.readString(CASES.resolve(input))));
     program
         .outputs()
-        .forEach(output -> Rows.parse(program, worked).assertSame(output.name(), actual));
+        .forEach(output -> RelationRows.parse(program, worked).assertSame(output.name(), actual));
   }
 
   private void checkGraph(Graphalytics graph) throws IOException {

@@ -8,25 +8,25 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
-import org.accrete.verification.reference.Budget;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
 import org.accrete.verification.reference.Outcome;
-import org.accrete.verification.reference.Reference;
+import org.accrete.verification.reference.ReferenceEvaluator;
+import org.accrete.verification.reference.StepBudget;
 import org.accrete.verification.reference.Value;
 import org.junit.jupiter.api.Test;
 
 /** The programs themselves are right, whatever the engine does. */
 final class LibraryByReferenceTest extends LibraryAnswers {
   @Override
-  Rows answer(String text, Rows given) {
+  RelationRows answer(String text, RelationRows given) {
     Program program = Compiler.compile("library.dl", text);
     Map<String, List<List<Value>>> inputs = new HashMap<>();
     program
         .inputs()
         .forEach(input -> inputs.put(input.name(), List.copyOf(given.of(input.name()))));
-    Outcome outcome = Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE));
-    return new Rows(new HashMap<>(((Outcome.Fixpoint) outcome).relations()));
+    Outcome outcome = ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE));
+    return new RelationRows(new HashMap<>(((Outcome.Fixpoint) outcome).relations()));
   }
 
   /** Each program stands alone, so that it can be copied and edited; they must still agree. */

@@ -12,13 +12,13 @@ import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.Collectors;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.columns.Values;
 import org.accrete.cli.Accrete;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
-import org.accrete.language.program.Relation;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
 import org.accrete.verification.reference.Value;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -49,15 +49,15 @@ final class LibraryOnClusterTest extends LibraryAnswers {
   @Test
   void theWholeClosureIsRangesOfIds() throws IOException {
     Millennium trees = new Millennium();
-    Rows given = trees.given();
+    RelationRows given = trees.given();
     given.of("halo").forEach(halo -> given.of("galaxy").add(halo.subList(0, 1)));
-    Rows expected = trees.closure();
+    RelationRows expected = trees.closure();
     assertEquals(314_771 + 12_920, expected.of("progenitor").size());
     expected.assertSame("progenitor", answer(Library.text("progenitors"), given));
   }
 
   @Override
-  Rows answer(String text, Rows given) throws IOException {
+  RelationRows answer(String text, RelationRows given) throws IOException {
     Path folder = Files.createTempDirectory(scratch, "case");
     Path file = Files.writeString(folder.resolve("program.dl"), text);
     Program program = Compiler.compile(file.toString(), text);
@@ -71,7 +71,7 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     accrete(
         "query", file.toString(), "--dataset=" + dataset, "-D=" + folder, "--cluster=" + cluster);
 
-    Rows rows = new Rows();
+    RelationRows rows = new RelationRows();
     for (Relation output : program.outputs()) {
       for (String line : Files.readAllLines(folder.resolve(output.name() + ".csv"))) {
         assertTrue(rows.of(output.name()).add(row(output, line)), "repeated: " + line);
@@ -85,7 +85,7 @@ final class LibraryOnClusterTest extends LibraryAnswers {
   }
 
   private static List<Value> row(Relation relation, String line) {
-    Symbols symbols = new Symbols();
+    SymbolDictionary symbols = new SymbolDictionary();
     Iterator<String> fields = List.of(line.split("\t", -1)).iterator();
     return relation.readTypes().stream()
         .map(type -> Value.decode(type, parse(type, fields.next(), symbols), symbols))
@@ -98,7 +98,7 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     assertEquals(0, Accrete.run(stream, stream, arguments), () -> said.toString(UTF_8));
   }
 
-  private static long parse(Type type, String text, Symbols symbols) {
+  private static long parse(Type type, String text, SymbolDictionary symbols) {
     return type == Type.SYMBOL ? symbols.intern(text) : Values.parseNumeric(type, text);
   }
 }

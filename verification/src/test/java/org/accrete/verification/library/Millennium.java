@@ -31,8 +31,8 @@ final class Millennium {
   }
 
   /** The galaxies are the haloes with no descendant, so their trees cover the whole file. */
-  Rows given() {
-    Rows rows = new Rows();
+  RelationRows given() {
+    RelationRows rows = new RelationRows();
     for (Halo halo : haloes.values()) {
       rows.add("halo", halo.id, halo.descendant, halo.snapshot, halo.mass, halo.host);
       rows.add("scale", halo.snapshot, halo.scale);
@@ -43,8 +43,8 @@ final class Millennium {
     return rows;
   }
 
-  Rows expected() {
-    Rows rows = new Rows();
+  RelationRows expected() {
+    RelationRows rows = new RelationRows();
     long root = -1;
     for (Halo halo : haloes.values()) {
       root = halo.descendant == -1 ? halo.id : root;
@@ -63,8 +63,8 @@ final class Millennium {
   }
 
   /** A halo's range of ids ends at the first whose descendant lies before the range. */
-  Rows closure() {
-    Rows rows = new Rows();
+  RelationRows closure() {
+    RelationRows rows = new RelationRows();
     for (long id : haloes.keySet()) {
       haloes.tailMap(id).values().stream()
           .takeWhile(halo -> halo.id == id || halo.descendant >= id)
@@ -73,7 +73,7 @@ final class Millennium {
     return rows;
   }
 
-  private void addFormation(Halo galaxy, Rows rows) {
+  private void addFormation(Halo galaxy, RelationRows rows) {
     Halo after = galaxy;
     for (Halo before : mainBranch(galaxy)) {
       if (before.mass <= galaxy.mass / 2) {
@@ -85,7 +85,7 @@ final class Millennium {
     }
   }
 
-  private void addInfall(Halo galaxy, Rows rows) {
+  private void addInfall(Halo galaxy, RelationRows rows) {
     List<Halo> hosts = mainBranch(Objects.requireNonNull(haloes.get(galaxy.host)));
     mainBranch(galaxy).stream()
         .filter(own ->

@@ -19,9 +19,9 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.LongStream;
 import org.accrete.verification.programs.Dialect;
-import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
-import org.accrete.verification.programs.Size;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
 
 /** Checks the reference evaluator against a solver that we did not write. */
@@ -43,7 +43,10 @@ final class ClingoAgreesTest {
 
   private static boolean compare(long seed) {
     Example example =
-        Example.draw(new Dice(seed), Dialect.PORTABLE, seed % 5 == 0 ? Size.DEEP : Size.SMALL);
+        Example.draw(
+            new SeededRandom(seed),
+            Dialect.PORTABLE,
+            seed % 5 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL);
     if (!(example.expected() instanceof Outcome.Fixpoint(var relations))) {
       return false; // It overflows, which clingo would not notice.
     }

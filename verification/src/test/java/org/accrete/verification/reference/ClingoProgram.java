@@ -6,13 +6,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.Type;
-import org.accrete.language.program.Literal;
-import org.accrete.language.program.Relation;
-import org.accrete.language.program.Relation.Mark;
-import org.accrete.language.program.Rule;
-import org.accrete.language.program.Stratum;
-import org.accrete.language.program.Term;
+import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.program.Relation.Mark;
+import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Stratum;
+import org.accrete.compiler.program.Term;
+import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Example;
 
 /**

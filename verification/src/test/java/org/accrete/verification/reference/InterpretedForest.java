@@ -9,11 +9,11 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.accrete.base.columns.Hashing;
-import org.accrete.language.plan.Source;
-import org.accrete.language.plan.Store;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Store;
 
-/** What a {@link Source.Forest} means in one partition. */
+/** What a {@link Source.LocalComponents} means in one partition. */
 final class InterpretedForest {
   /** An order of vertices that has nothing to do with their own. */
   static final Comparator<Value> SCRAMBLED =
@@ -22,13 +22,15 @@ final class InterpretedForest {
 
   private InterpretedForest() {}
 
-  static List<List<Value>> rows(Source.Forest forest, List<List<Value>> links) {
+  static List<List<Value>> rows(Source.LocalComponents localComponents, List<List<Value>> links) {
     List<List<Value>> rows = new ArrayList<>();
-    for (int first = 0; first < links.size(); first += forest.plotLinks()) {
-      int end = Math.min(links.size(), first + forest.plotLinks());
+    for (int first = 0; first < links.size(); first += localComponents.chunkLinks()) {
+      int end = Math.min(links.size(), first + localComponents.chunkLinks());
       for (List<Value> tree : trees(links.subList(first, end))) {
         Value name =
-            forest.order() == Store.Merge.MIN ? Collections.min(tree) : Collections.max(tree);
+            localComponents.order() == Store.Merge.MIN
+                ? Collections.min(tree)
+                : Collections.max(tree);
         tree.forEach(vertex -> rows.add(List.of(vertex, name)));
       }
     }

@@ -15,32 +15,32 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Type;
-import org.accrete.language.plan.Fault;
-import org.accrete.language.plan.Hub;
-import org.accrete.language.plan.Route;
-import org.accrete.language.plan.StagePlan;
-import org.accrete.language.plan.Store;
-import org.accrete.language.plan.Table;
-import org.accrete.language.planner.Next;
-import org.accrete.language.planner.Planner;
-import org.accrete.language.planner.Situation;
-import org.accrete.language.planner.Thresholds;
-import org.accrete.language.program.Program;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.program.Program;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
 
 /** Plays the part of a cluster: asks the planner for stages, and has them interpreted. */
 final class InterpretedQuery {
   private static final int MOST_STAGES = 5_000;
 
   private final int partitions;
-  private final Thresholds thresholds;
+  private final PlannerThresholds thresholds;
   private final Random random;
   private final Map<Long, InterpretedTable> tables = new HashMap<>();
   private final Map<String, List<Table>> stored = new HashMap<>();
   private final Map<String, List<RowBlock>> supplied = new HashMap<>();
   private final Map<String, Table> sealed = new TreeMap<>();
-  private final Set<Fault> faults = new HashSet<>();
+  private final Set<EvaluationError> errors = new HashSet<>();
   private final List<Hub> hubs = new ArrayList<>();
 
   /** So many stages are given up for keys that are picked at random and called hubs. */
@@ -51,7 +51,7 @@ final class InterpretedQuery {
 
   long joined;
 
-  InterpretedQuery(int partitions, Thresholds thresholds, Random random) {
+  InterpretedQuery(int partitions, PlannerThresholds thresholds, Random random) {
     this.partitions = partitions;
     this.thresholds = thresholds;
     this.random = random;
@@ -72,19 +72,19 @@ final class InterpretedQuery {
   }
 
   void supply(String relation, List<Type> types, List<List<Value>> rows) {
-    supplied.put(relation, List.of(Blocks.of(types, rows)));
+    supplied.put(relation, List.of(RowBlocks.of(types, rows)));
   }
 
-  Situation situation() {
-    return new Situation(partitions, 1, stored, supplied, sealed, faults, hubs, thresholds);
+  PlanningContext context() {
+    return new PlanningContext(partitions, 1, stored, supplied, sealed, errors, hubs, thresholds);
   }
 
   /** Runs the query to its end, losing so many derived tables along the way. */
-  Next run(Program program, int losses) {
+  NextAction run(Program program, int losses) {
     int lost = 0;
     for (stages.clear(); stages.size() < MOST_STAGES; ) {
-      Next next = Planner.next(program, situation());
-      if (!(next instanceof Next.Run(StagePlan stage, List<String> spent))) {
+      NextAction next = Planner.next(program, context());
+      if (!(next instanceof NextAction.Run(StagePlan stage, List<String> spent))) {
         return next;
       }
       stages.add(stage);
@@ -101,12 +101,12 @@ final class InterpretedQuery {
   /** Ends the query, leaving the data set and what was kept for later queries. */
   void forget() {
     sealed.keySet().removeIf(name -> !name.startsWith("kept:"));
-    faults.clear();
+    errors.clear();
     hubs.clear();
     joined = 0;
   }
 
-  Map<String, Set<List<Value>>> rows(Next.Done done) {
+  Map<String, Set<List<Value>>> rows(NextAction.Done done) {
     Map<String, Set<List<Value>>> answers = new TreeMap<>();
     done.answers()
         .forEach((relation, table) -> {
@@ -127,7 +127,7 @@ final class InterpretedQuery {
       hubs.addAll(keys.subList(0, Math.min(keys.size(), 1 + random.nextInt(12))));
       return;
     }
-    faults.addAll(interpreter.faults);
+    errors.addAll(interpreter.errors);
     joined += interpreter.joined;
     for (int index = 0; index < stage.stores().size(); index++) {
       int at = index;

@@ -9,24 +9,24 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.base.memory.NativeMemory;
-import org.accrete.base.table.TableImage;
-import org.accrete.base.table.TableWriter;
-import org.accrete.language.plan.Reduction;
-import org.accrete.language.plan.Route;
-import org.accrete.language.plan.Seal;
-import org.accrete.language.plan.Store;
-import org.accrete.language.plan.Table;
-import org.accrete.language.program.Literal.Aggregate.Function;
+import org.accrete.compiler.program.Literal.Aggregate.Function;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.TableImage;
+import org.accrete.core.table.TableWriter;
 
 /** A table as a {@link StageInterpreter} holds it: for each partition, the rows under each key. */
 record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> partitions) {
   static InterpretedTable of(
       long id, List<Type> types, Route route, List<Integer> key, List<List<List<Value>>> parts) {
     List<List<Value>> rows = parts.stream().flatMap(List::stream).toList();
-    try (TableImage image = TableWriter.segment(Blocks.of(types, rows), new NativeMemory())) {
+    try (TableImage image = TableWriter.segment(RowBlocks.of(types, rows), new NativeMemory())) {
       return new InterpretedTable(
           new Table(id, types, route, key, image.statistics()),
           parts.stream().map(part -> grouped(part, key)).toList());
@@ -52,7 +52,7 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
   /** A part is not reduced at all here: it is the values themselves, numbered. */
   private static List<List<Value>> reduce(
       Reduction reduction, List<Value> key, List<List<Value>> group, int partition) {
-    Symbols symbols = new Symbols();
+    SymbolDictionary symbols = new SymbolDictionary();
     boolean counts = reduction.function() == Reduction.Function.COUNT;
     List<Long> bits =
         group.stream().map(row -> counts ? 0 : row.getLast().encode(symbols)).toList();
@@ -69,7 +69,7 @@ record InterpretedTable(Table table, List<Map<List<Value>, List<List<Value>>>> p
       Function function = Function.valueOf(reduction.function().name());
       return List.of(
           extended(key, Aggregates.of(function, type, values).orElseThrow(), Value.of(0)));
-    } catch (Incomputable _) {
+    } catch (UndefinedValue _) {
       Value zero = Value.decode(reduction.reducedTypes(List.of()).getFirst(), 0, symbols);
       return List.of(extended(key, zero, Value.of(1)));
     }

@@ -8,16 +8,17 @@ import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
-import org.accrete.language.program.ProgramError;
-import org.accrete.verification.programs.Dice;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.ProgramError;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.SeededRandom;
 
 /**
- * Mutants of one {@link Motif} over one data set, whose ids' type and columns' order are random.
+ * Mutants of one {@link ProgramPattern} over one data set, whose ids' type and columns' order are
+ * random.
  */
 final class Mutants {
   private static final int VERTICES = 48;
@@ -26,19 +27,19 @@ final class Mutants {
   private static final int IDS_PER_SNAPSHOT = 8;
   private static final long MOST_STEPS = 300_000;
 
-  private final Motif motif;
-  private final Dice dice;
+  private final ProgramPattern pattern;
+  private final SeededRandom random;
   private final Type idType;
   private final Map<String, List<Integer>> orders = new TreeMap<>();
   private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
 
-  Mutants(Motif motif, Dice dice) {
-    this.motif = motif;
-    this.dice = dice;
-    idType = dice.chance(0.5) ? Type.NUMBER : dice.pick(motif.idTypes());
+  Mutants(ProgramPattern pattern, SeededRandom random) {
+    this.pattern = pattern;
+    this.random = random;
+    idType = random.chance(0.5) ? Type.NUMBER : random.pick(pattern.idTypes());
     orders.put("road", order(3));
-    List<List<Value>> edges = new ArrayList<>(rows(dice.oneOf(30, 50, 170), _ -> pair()));
-    if (dice.chance(0.2)) {
+    List<List<Value>> edges = new ArrayList<>(rows(random.oneOf(30, 50, 170), _ -> pair()));
+    if (random.chance(0.2)) {
       edges.addAll(edges.stream().map(List::reversed).toList());
     }
     put("edge", edges);
@@ -48,17 +49,17 @@ final class Mutants {
 
   /** Of the inputs, only {@code start} differs from one to the next. */
   Example next() {
-    put("start", rows(4, _ -> List.of(halo(dice.between(3, SNAPSHOTS - 1), dice.below(3)))));
-    Mutator mutator = new Mutator(dice);
+    put("start", rows(4, _ -> List.of(halo(random.between(3, SNAPSHOTS - 1), random.below(3)))));
+    Mutator mutator = new Mutator(random);
     while (true) {
-      String rules = motif.rules;
-      for (int changes = dice.between(1, 3); changes > 0; changes--) {
+      String rules = pattern.rules;
+      for (int changes = random.between(1, 3); changes > 0; changes--) {
         rules = mutator.mutate(rules);
       }
-      String text = reordered(Motif.program(rules, idType));
+      String text = reordered(ProgramPattern.program(rules, idType));
       try {
         Program program = Compiler.compile(Example.FILE, text);
-        Outcome expected = Reference.evaluate(program, inputs, new Budget(MOST_STEPS));
+        Outcome expected = ReferenceEvaluator.evaluate(program, inputs, new StepBudget(MOST_STEPS));
         return new Example(text, program, new TreeMap<>(inputs), expected);
       } catch (ProgramError | Undecided _) {
         // Nonsense, endless or slow: make another.
@@ -67,12 +68,12 @@ final class Mutants {
   }
 
   private List<Value> pair() {
-    return List.of(id(dice.below(VERTICES)), id(dice.below(VERTICES)));
+    return List.of(id(random.below(VERTICES)), id(random.below(VERTICES)));
   }
 
   /** Four particles mostly keep together. */
   private List<Value> member(int particle, int snapshot) {
-    int home = dice.chance(0.2) ? dice.below(4) : particle / 4;
+    int home = random.chance(0.2) ? random.below(4) : particle / 4;
     return List.of(id(particle), Value.of(snapshot), halo(snapshot, home));
   }
 
@@ -83,8 +84,9 @@ final class Mutants {
   private Value id(long number) {
     return switch (idType) {
       case NUMBER -> Value.of(number);
-      case UNSIGNED -> Value.decode(idType, number, new Symbols());
-      case FLOAT -> Value.decode(idType, Double.doubleToLongBits((double) number), new Symbols());
+      case UNSIGNED -> Value.decode(idType, number, new SymbolDictionary());
+      case FLOAT ->
+          Value.decode(idType, Double.doubleToLongBits((double) number), new SymbolDictionary());
       case SYMBOL -> Value.of("v" + number);
     };
   }
@@ -102,7 +104,7 @@ final class Mutants {
   }
 
   private List<Integer> order(int width) {
-    return dice.shuffled(IntStream.range(0, width).boxed().toList());
+    return random.shuffled(IntStream.range(0, width).boxed().toList());
   }
 
   private <T> List<T> inOrder(String relation, List<T> row) {

@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
-import org.accrete.verification.programs.Dice;
+import org.accrete.verification.programs.SeededRandom;
 
 /** Makes small changes to a program's text, of which many will not compile. */
 final class Mutator {
@@ -14,20 +14,20 @@ final class Mutator {
   private static final Pattern ATOM = Pattern.compile("\\b(?!min|max)\\w{2,}\\([^()]*\\)");
   private static final String ARROW = " :- ";
 
-  private final Dice dice;
+  private final SeededRandom random;
 
-  Mutator(Dice dice) {
-    this.dice = dice;
+  Mutator(SeededRandom random) {
+    this.random = random;
   }
 
   /** The program must have one declaration or rule to a line, and variables of one letter. */
   String mutate(String program) {
     List<String> lines = new ArrayList<>(program.lines().toList());
-    int at = dice.between(0, lines.size() - 1);
+    int at = random.between(0, lines.size() - 1);
     String line = lines.get(at);
     if (line.startsWith(".decl")) {
       lines.set(at, declaration(line));
-    } else if (dice.chance(0.3)) {
+    } else if (random.chance(0.3)) {
       lines.add(rule(line, program));
     } else {
       lines.set(at, rule(line, program));
@@ -36,7 +36,7 @@ final class Mutator {
   }
 
   private String declaration(String line) {
-    if (dice.chance(0.5)) {
+    if (random.chance(0.5)) {
       return line.contains("min ") ? line.replace("min ", "max ") : line.replace("max ", "min ");
     }
     return line + " .output " + line.substring(".decl ".length(), line.indexOf('('));
@@ -46,32 +46,34 @@ final class Mutator {
     List<String> variables = VARIABLE.matcher(rule).results().map(MatchResult::group).toList();
     String heads = rule.substring(0, rule.indexOf(ARROW));
     String body = rule.substring(heads.length() + ARROW.length(), rule.length() - 1);
-    String one = dice.pick(variables);
-    String other = dice.pick(variables);
-    switch (dice.between(0, 8)) {
+    String one = random.pick(variables);
+    String other = random.pick(variables);
+    switch (random.between(0, 8)) {
       case 0 -> heads = changeOne(VARIABLE, heads, _ -> one);
       case 1 -> heads += ", " + exchange(any(ATOM, heads), one, other);
       case 2 -> heads += ", " + changeOne(ATOM, any(ATOM, heads), this::shuffled);
       case 3 -> body = exchange(body, one, other);
       case 4 -> body = changeOne(ATOM, body, this::shuffled);
       case 5 ->
-          body = changeOne(VARIABLE, body, old -> dice.pick(List.of(one, "_", "1", old + " - 1")));
+          body =
+              changeOne(VARIABLE, body, old -> random.pick(List.of(one, "_", "1", old + " - 1")));
       case 6 ->
           body +=
               ", "
                   + one
-                  + dice.pick(List.of(" < ", " <= ", " != ", " = "))
-                  + dice.pick(List.of(other, other + " + 1", "3"));
+                  + random.pick(List.of(" < ", " <= ", " != ", " = "))
+                  + random.pick(List.of(other, other + " + 1", "3"));
       case 7 ->
-          body += ", " + dice.pick(List.of("", "!")) + anAtomOf(program, List.of(one, other, "_"));
-      default -> body += ", 6 / (" + one + " - " + dice.between(0, 40) + ") != 7";
+          body +=
+              ", " + random.pick(List.of("", "!")) + anAtomOf(program, List.of(one, other, "_"));
+      default -> body += ", 6 / (" + one + " - " + random.between(0, 40) + ") != 7";
     }
     return heads + ARROW + body + ".";
   }
 
   private String anAtomOf(String program, List<String> terms) {
     String atom = any(ATOM, program.replaceAll("\\.decl.*", ""));
-    return withArguments(atom, old -> old.stream().map(_ -> dice.pick(terms)).toList());
+    return withArguments(atom, old -> old.stream().map(_ -> random.pick(terms)).toList());
   }
 
   private String shuffled(String atom) {
@@ -80,7 +82,7 @@ final class Mutator {
         old -> {
           List<String> arguments = new ArrayList<>(old);
           Collections.swap(
-              arguments, dice.between(0, old.size() - 1), dice.between(0, old.size() - 1));
+              arguments, random.between(0, old.size() - 1), random.between(0, old.size() - 1));
           return arguments;
         });
   }
@@ -101,7 +103,7 @@ final class Mutator {
 
   private String any(Pattern pattern, String text) {
     List<String> all = pattern.matcher(text).results().map(MatchResult::group).toList();
-    return all.isEmpty() ? text : dice.pick(all);
+    return all.isEmpty() ? text : random.pick(all);
   }
 
   private String changeOne(Pattern pattern, String text, UnaryOperator<String> change) {
@@ -109,7 +111,7 @@ final class Mutator {
     if (all.isEmpty()) {
       return text;
     }
-    MatchResult found = dice.pick(all);
+    MatchResult found = random.pick(all);
     return text.substring(0, found.start())
         + change.apply(found.group())
         + text.substring(found.end());

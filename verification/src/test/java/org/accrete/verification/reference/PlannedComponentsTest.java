@@ -15,12 +15,12 @@ import java.util.function.IntFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.accrete.base.columns.Type;
-import org.accrete.language.Compiler;
-import org.accrete.language.planner.Next;
-import org.accrete.language.planner.Planner;
-import org.accrete.language.planner.Thresholds;
-import org.accrete.language.program.Program;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.program.Program;
+import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -135,7 +135,7 @@ class PlannedComponentsTest {
           IntStream.range(0, length)
               .mapToObj(at -> List.of(Value.of(ids.get(at)), Value.of(ids.get(at + 1))))
               .toList();
-      long joins = joinsToLabel(rules, edges, length + 1, Thresholds.DEFAULT);
+      long joins = joinsToLabel(rules, edges, length + 1, PlannerThresholds.DEFAULT);
       assertTrue(joins <= 3L * 2 * length, joins + " joins");
     }
   }
@@ -145,7 +145,8 @@ class PlannedComponentsTest {
     int vertices = 2_000;
     List<List<Value>> edges = pairs(new Random(1), 40_000, vertices, Value::of);
     assertTrue(
-        joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices, Thresholds.DEFAULT) < edges.size() / 2);
+        joinsToLabel(OWN_IDS + BOTH_WAYS, edges, vertices, PlannerThresholds.DEFAULT)
+            < edges.size() / 2);
   }
 
   @Test
@@ -156,14 +157,14 @@ class PlannedComponentsTest {
     for (int vertex = core; vertex < core + tail; vertex++) {
       edges.add(List.of(Value.of(vertex - 1), Value.of(vertex)));
     }
-    Thresholds small = new Thresholds(1 << 17, 2_000, 1 << 17, 100, 1 << 20, 1 << 20);
+    PlannerThresholds small = new PlannerThresholds(1 << 17, 2_000, 1 << 17, 100, 1 << 20, 1 << 20);
     long joins = joinsToLabel(OWN_IDS + BOTH_WAYS, edges, core + tail, small);
     assertTrue(joins <= 3L * 2 * edges.size(), joins + " joins");
   }
 
   /** The graph is connected, and has a vertex 0. */
   private static long joinsToLabel(
-      String rules, List<List<Value>> edges, int vertices, Thresholds thresholds) {
+      String rules, List<List<Value>> edges, int vertices, PlannerThresholds thresholds) {
     Program program = Compiler.compile(Example.FILE, text(rules, "number", "min"));
     InterpretedQuery query = new InterpretedQuery(16, thresholds, new Random(1));
     List<Type> types = program.relation("edge").types();
@@ -174,7 +175,7 @@ class PlannedComponentsTest {
         "link", types, edges.stream().flatMap(edge -> Stream.of(edge, edge.reversed())).toList());
     assertEquals(
         Map.of("cc", ids.stream().map(id -> List.of(id, Value.of(0))).collect(Collectors.toSet())),
-        query.rows(assertInstanceOf(Next.Done.class, query.run(program, 0))));
+        query.rows(assertInstanceOf(NextAction.Done.class, query.run(program, 0))));
     return query.joined;
   }
 
@@ -193,7 +194,7 @@ class PlannedComponentsTest {
     Program program = Compiler.compile(Example.FILE, text);
     Map<String, List<List<Value>>> inputs =
         new TreeMap<>(Map.of("edge", edges, "seed", pairs(random, vertices / 4, vertices + 9, id)));
-    Outcome expected = Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE));
+    Outcome expected = ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE));
     PlansAgreeTest.check(new Example(text, program, inputs, expected), seed);
   }
 
@@ -208,7 +209,7 @@ class PlannedComponentsTest {
   private static String plan(String rules) {
     return Planner.explain(
         Compiler.compile(Example.FILE, text(rules, "number", "min")),
-        new InterpretedQuery(4, Thresholds.DEFAULT, new Random(1)).situation());
+        new InterpretedQuery(4, PlannerThresholds.DEFAULT, new Random(1)).context());
   }
 
   private static String text(String rules, String type, String mark) {

@@ -12,11 +12,11 @@ import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
-import org.accrete.language.Compiler;
-import org.accrete.language.plan.Store;
-import org.accrete.language.planner.Next;
-import org.accrete.language.planner.Thresholds;
-import org.accrete.language.program.Program;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.program.Program;
+import org.accrete.core.plan.Store;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -147,9 +147,9 @@ class PlannedIndexesTest {
         query = emptyCluster();
         Program program = given(text, "member", members, 905);
         boolean fails =
-            !(Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE))
+            !(ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE))
                 instanceof Outcome.Fixpoint);
-        assertEquals(fails, query.run(program, 0) instanceof Next.Fail, edge + " " + pair);
+        assertEquals(fails, query.run(program, 0) instanceof NextAction.Fail, edge + " " + pair);
       }
     }
   }
@@ -211,7 +211,7 @@ class PlannedIndexesTest {
     Program program = given(LINEAGE, "member", members, 905);
     for (int run = 0; run < 3; run++) {
       query.forget();
-      assertInstanceOf(Next.Fail.class, query.run(program, 0));
+      assertInstanceOf(NextAction.Fail.class, query.run(program, 0));
     }
   }
 
@@ -230,7 +230,7 @@ class PlannedIndexesTest {
     members.add(row(1, Long.MAX_VALUE, 7));
     Program program = given(TRACING + BACKWARDS, "member", members, 905);
     query.forget();
-    assertInstanceOf(Next.Fail.class, query.run(program, 0));
+    assertInstanceOf(NextAction.Fail.class, query.run(program, 0));
   }
 
   @Test
@@ -274,7 +274,7 @@ class PlannedIndexesTest {
   }
 
   private static InterpretedQuery emptyCluster() {
-    return new InterpretedQuery(3, new Thresholds(0, 1 << 20, 0, 0, 10, 10), new Random(1));
+    return new InterpretedQuery(3, new PlannerThresholds(0, 1 << 20, 0, 0, 10, 10), new Random(1));
   }
 
   private long joinedFor(String readers) {
@@ -321,23 +321,23 @@ class PlannedIndexesTest {
   }
 
   private void run(Program program, int times) {
-    Outcome expected = Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE));
+    Outcome expected = ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE));
     for (int run = 0; run < times; run++) {
       query.forget();
-      Next.Done done = assertInstanceOf(Next.Done.class, query.run(program, 0));
+      NextAction.Done done = assertInstanceOf(NextAction.Done.class, query.run(program, 0));
       assertEquals(expected, new Outcome.Fixpoint(query.rows(done)));
     }
   }
 
   private long keptTables(Predicate<String> named) {
-    return query.situation().sealed().keySet().stream()
+    return query.context().sealed().keySet().stream()
         .filter(name -> name.startsWith("kept:"))
         .filter(named)
         .count();
   }
 
   private long rowsInKeptJoins() {
-    return query.situation().sealed().entrySet().stream()
+    return query.context().sealed().entrySet().stream()
         .filter(table -> table.getKey().matches(".*\\.(join|counts)"))
         .mapToLong(table -> table.getValue().statistics().rows())
         .sum();

@@ -8,16 +8,16 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.Type;
-import org.accrete.language.planner.Thresholds;
-import org.accrete.verification.programs.Dice;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
 
 /**
  * A rewrite goes wrong on programs that nearly have its shape, which random ones seldom do. So
- * these are {@link Motif}s with a few mutations. Several run on the same data in turn, and each
- * must also be right with whatever the others have kept.
+ * these are {@link ProgramPattern}s with a few mutations. Several run on the same data in turn, and
+ * each must also be right with whatever the others have kept.
  */
 class PlannedMutantsTest {
   private static final int MUTANTS_PER_DATA_SET = 4;
@@ -37,25 +37,27 @@ class PlannedMutantsTest {
   }
 
   private static void check(int seed, Set<String> titles) {
-    Dice dice = new Dice(seed);
-    Mutants mutants = new Mutants(Motif.values()[seed % Motif.values().length], dice);
-    Thresholds thresholds =
-        new Thresholds(
-            dice.oneOf(0, 0, 40),
-            dice.oneOf(3, 999),
-            dice.oneOf(0, 999),
+    SeededRandom random = new SeededRandom(seed);
+    Mutants mutants =
+        new Mutants(ProgramPattern.values()[seed % ProgramPattern.values().length], random);
+    PlannerThresholds thresholds =
+        new PlannerThresholds(
+            random.oneOf(0, 0, 40),
+            random.oneOf(3, 999),
+            random.oneOf(0, 999),
             0,
-            dice.oneOf(0, 2),
-            dice.oneOf(0, 2));
-    InterpretedQuery query = new InterpretedQuery(dice.between(1, 3), thresholds, new Random(seed));
+            random.oneOf(0, 2),
+            random.oneOf(0, 2));
+    InterpretedQuery query =
+        new InterpretedQuery(random.between(1, 3), thresholds, new Random(seed));
     for (int turn = 0; turn < MUTANTS_PER_DATA_SET; turn++) {
       Example example = mutants.next();
       give(query, example, turn == 0);
       query.forget();
-      query.replannings = dice.oneOf(0, 0, 2);
+      query.replannings = random.oneOf(0, 0, 2);
       try {
         PlansAgreeTest.compare(
-            example.expected(), query.run(example.program(), dice.below(2)), query);
+            example.expected(), query.run(example.program(), random.below(2)), query);
       } catch (AssertionError | RuntimeException e) {
         throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
       }

@@ -7,10 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import org.accrete.language.plan.Source;
-import org.accrete.language.plan.StagePlan;
-import org.accrete.language.planner.Next;
-import org.accrete.language.planner.Thresholds;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
@@ -27,8 +27,8 @@ final class PlannedRoundsTest {
             r(x + 1) :- r(x), count : { a(y), y < x } < 3.
             """,
             Map.of());
-    InterpretedQuery query = new InterpretedQuery(2, Thresholds.DEFAULT, new Random(1));
-    Next.Done done = assertInstanceOf(Next.Done.class, query.run(example.program(), 0));
+    InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
+    NextAction.Done done = assertInstanceOf(NextAction.Done.class, query.run(example.program(), 0));
 
     assertEquals(example.expected(), new Outcome.Fixpoint(query.rows(done)));
     List<StagePlan> rounds =

@@ -13,12 +13,12 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.Type;
-import org.accrete.language.Compiler;
-import org.accrete.language.plan.StagePlan;
-import org.accrete.language.planner.Next;
-import org.accrete.language.planner.Thresholds;
-import org.accrete.language.program.Program;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.program.Program;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 
@@ -54,7 +54,7 @@ class PlannedSelfJoinsTest {
       InterpretedQuery query =
           new InterpretedQuery(
               1 + random.nextInt(3),
-              new Thresholds(0, pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
+              new PlannerThresholds(0, pick(3, 999), pick(0, 999), 0, pick(0, 2), pick(0, 2)),
               random);
       inputs.put("member", members());
       query.load("member", Collections.nCopies(3, Type.NUMBER), inputs.get("member"));
@@ -64,10 +64,10 @@ class PlannedSelfJoinsTest {
         inputs.put("start", random.ints(4, 40, 64).mapToObj(id -> List.of(Value.of(id))).toList());
         query.supply("start", List.of(Type.NUMBER), inputs.get("start"));
         query.forget();
-        Next.Done done =
-            assertInstanceOf(Next.Done.class, query.run(program, random.nextInt(2)), text);
+        NextAction.Done done =
+            assertInstanceOf(NextAction.Done.class, query.run(program, random.nextInt(2)), text);
         assertEquals(
-            Reference.evaluate(program, inputs, new Budget(Long.MAX_VALUE)),
+            ReferenceEvaluator.evaluate(program, inputs, new StepBudget(Long.MAX_VALUE)),
             new Outcome.Fixpoint(query.rows(done)),
             text);
         query.stages.stream().map(StagePlan::title).forEach(titles::add);

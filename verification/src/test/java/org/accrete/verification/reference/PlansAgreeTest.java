@@ -9,14 +9,14 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.Type;
-import org.accrete.language.planner.Next;
-import org.accrete.language.planner.Planner;
-import org.accrete.language.planner.Thresholds;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Dialect;
-import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
-import org.accrete.verification.programs.Size;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
 import org.junit.jupiter.api.Test;
 
 /** The planner's stages, interpreted without the engine, mean what the program does. */
@@ -28,7 +28,10 @@ class PlansAgreeTest {
         .parallel()
         .forEach(seed ->
             check(
-                Example.draw(new Dice(seed), Dialect.WHOLE, seed % 4 == 0 ? Size.DEEP : Size.SMALL),
+                Example.draw(
+                    new SeededRandom(seed),
+                    Dialect.WHOLE,
+                    seed % 4 == 0 ? ExampleSize.DEEP : ExampleSize.SMALL),
                 seed));
   }
 
@@ -42,7 +45,7 @@ class PlansAgreeTest {
             out(m) :- e(x, _), s = sum v : { e(v, a), e(x, a) }, m = min y : { e(s, y), y > 2 }.
             """,
             Map.of());
-    assertInstanceOf(Outcome.Faulted.class, example.expected());
+    assertInstanceOf(Outcome.EvaluationFails.class, example.expected());
     IntStream.range(0, 20).forEach(seed -> check(example, seed));
   }
 
@@ -58,7 +61,7 @@ class PlansAgreeTest {
             found(i + 200) :- size(0, n), n >= 10, found(i), i < 200.
             """,
             Map.of());
-    InterpretedQuery query = new InterpretedQuery(3, Thresholds.DEFAULT, new Random(1));
+    InterpretedQuery query = new InterpretedQuery(3, PlannerThresholds.DEFAULT, new Random(1));
     compare(example.expected(), query.run(example.program(), 0), query);
     assertTrue(query.joined <= 800, () -> query.joined + " joins");
   }
@@ -66,8 +69,8 @@ class PlansAgreeTest {
   /** Runs it three times, so that later runs find what earlier ones kept, and meet hubs. */
   static void check(Example example, long seed) {
     Random random = new Random(seed * 0x9E3779B97F4A7C15L);
-    Thresholds thresholds =
-        new Thresholds(
+    PlannerThresholds thresholds =
+        new PlannerThresholds(
             limit(random),
             limit(random),
             limit(random),
@@ -77,7 +80,7 @@ class PlansAgreeTest {
     InterpretedQuery query = new InterpretedQuery(1 + random.nextInt(5), thresholds, random);
     example.inputs().forEach((name, rows) -> give(query, example, name, rows, random));
     try {
-      Planner.explain(example.program(), query.situation());
+      Planner.explain(example.program(), query.context());
       for (int run = 0; run < 3; run++) {
         query.replannings = run * 2;
         compare(example.expected(), query.run(example.program(), random.nextInt(3)), query);
@@ -106,14 +109,15 @@ class PlansAgreeTest {
     }
   }
 
-  static void compare(Outcome expected, Next actual, InterpretedQuery query) {
+  static void compare(Outcome expected, NextAction actual, InterpretedQuery query) {
     switch (expected) {
       case Outcome.Fixpoint(var relations) ->
           assertEquals(
-              relations, query.rows(assertInstanceOf(Next.Done.class, actual, actual::toString)));
+              relations,
+              query.rows(assertInstanceOf(NextAction.Done.class, actual, actual::toString)));
       case Outcome.Endless _ -> throw new IllegalArgumentException("an endless example");
-      case Outcome.Faulted(Set<Integer> lines) -> {
-        String reason = assertInstanceOf(Next.Fail.class, actual).reason();
+      case Outcome.EvaluationFails(Set<Integer> lines) -> {
+        String reason = assertInstanceOf(NextAction.Fail.class, actual).reason();
         assertTrue(
             lines.stream().anyMatch(line -> reason.startsWith(Example.FILE + ":" + line + ":")),
             reason + " blames none of " + lines);

@@ -15,20 +15,20 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.accrete.base.columns.Hashing;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.columns.Type;
-import org.accrete.language.plan.Binding;
-import org.accrete.language.plan.Expression;
-import org.accrete.language.plan.Fault;
-import org.accrete.language.plan.Hub;
-import org.accrete.language.plan.Pipeline;
-import org.accrete.language.plan.Route;
-import org.accrete.language.plan.Source;
-import org.accrete.language.plan.StagePlan;
-import org.accrete.language.plan.Step;
-import org.accrete.language.plan.Store;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
 
 /**
  * What a stage means, without the engine: one row at a time, in a random order, with probes that
@@ -41,12 +41,12 @@ final class StageInterpreter {
   private final int partitions;
   private final Map<Long, InterpretedTable> tables;
   private final Random random;
-  private final Symbols symbols = new Symbols();
+  private final SymbolDictionary symbols = new SymbolDictionary();
   private final List<Runnable> waiting = new ArrayList<>();
   private final Map<Place, Map<List<Value>, List<Value>>> facts = new HashMap<>();
   private final Map<Place, Map<List<Value>, Set<Value>>> witnesses = new HashMap<>();
   private final Map<Place, Map<List<Value>, Map<Value, Long>>> slices = new HashMap<>();
-  final Set<Fault> faults = new HashSet<>();
+  final Set<EvaluationError> errors = new HashSet<>();
   long joined;
 
   private record Place(int store, int partition) {}
@@ -84,16 +84,16 @@ final class StageInterpreter {
     return switch (source) {
       case Source.Scan scan -> table(scan.table()).scan(partition, scan.keysOnly());
       case Source.Literal literal when partition == ofLiterals ->
-          Blocks.rows(RowBlock.decode(literal.block(), symbols));
+          RowBlocks.rows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _, Source.Fired _ -> List.of();
-      case Source.Forest forest -> {
+      case Source.LocalComponents localComponents -> {
         List<List<Value>> links = new ArrayList<>();
-        for (Source each : forest.links()) {
+        for (Source each : localComponents.links()) {
           List<Integer> ends = each.bindings().stream().map(Binding::column).toList();
           read(each, partition, 0).forEach(row -> links.add(pick(row, ends)));
         }
         joined += links.size();
-        yield InterpretedForest.rows(forest, links);
+        yield InterpretedForest.rows(localComponents, links);
       }
     };
   }
@@ -116,8 +116,8 @@ final class StageInterpreter {
     List<List<Value>> next = List.of();
     try {
       next = apply(pipeline.steps().get(at), partition, row);
-    } catch (Incomputable _) {
-      faults.add(new Fault(pipeline.rule(), Fault.Kind.OVERFLOW));
+    } catch (UndefinedValue _) {
+      errors.add(new EvaluationError(pipeline.rule(), EvaluationError.Kind.OVERFLOW));
     }
     next.forEach(each -> proceed(pipeline, at + 1, partition, each));
   }
@@ -144,7 +144,7 @@ final class StageInterpreter {
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) ->
           join(row, bindings, seek(table(table).find(partition, pick(row, key)), equal, row));
-      case Step.Miss(long table, var key, Binding equal) ->
+      case Step.AntiSeek(long table, var key, Binding equal) ->
           seek(table(table).find(partition, pick(row, key)), equal, row).isEmpty()
               ? List.of(row)
               : List.of();
@@ -154,11 +154,11 @@ final class StageInterpreter {
       }
       case Step.Compute(int register, var value) ->
           List.of(with(row, register, evaluate(value, row)));
-      case Step.Here(int register) -> List.of(with(row, register, Value.of(partition)));
+      case Step.PartitionNumber(int register) -> List.of(with(row, register, Value.of(partition)));
       case Step.Filter(var test) -> evaluate(test, row).equals(ZERO) ? List.of() : List.of(row);
       case Step.Range(int register, int from, int to, int stride) -> {
         Optional<Value> by = Optional.of(stride).filter(at -> at >= 0).map(row::get);
-        yield Ranges.values(row.get(from), row.get(to), by, new Budget(Long.MAX_VALUE)).stream()
+        yield Ranges.values(row.get(from), row.get(to), by, new StepBudget(Long.MAX_VALUE)).stream()
             .map(value -> with(row, register, value))
             .toList();
       }
@@ -294,10 +294,10 @@ final class StageInterpreter {
           Value.of(hash(evaluate(operands, row), operands.stream().map(Expression::type).toList()));
       case Expression.OrElse(var operand, var fallback) ->
           attempt(operand, row).orElseGet(() -> evaluate(fallback, row));
-      case Expression.Faults(var operand) -> Arithmetic.truth(attempt(operand, row).isEmpty());
+      case Expression.ErrorCode(var operand) -> Arithmetic.truth(attempt(operand, row).isEmpty());
       case Expression.Raise(var code, var operand) -> {
         if (!evaluate(code, row).equals(ZERO)) {
-          throw new Incomputable();
+          throw new UndefinedValue();
         }
         yield evaluate(operand, row);
       }
@@ -311,7 +311,7 @@ final class StageInterpreter {
   private Optional<Value> attempt(Expression expression, List<Value> row) {
     try {
       return Optional.of(evaluate(expression, row));
-    } catch (Incomputable _) {
+    } catch (UndefinedValue _) {
       return Optional.empty();
     }
   }

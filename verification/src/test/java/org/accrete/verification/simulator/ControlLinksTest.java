@@ -1,6 +1,6 @@
 package org.accrete.verification.simulator;
 
-import static org.accrete.verification.simulator.Crowd.up;
+import static org.accrete.verification.simulator.LargeCluster.up;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -11,10 +11,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.accrete.base.world.Network.Traffic;
-import org.accrete.base.world.NodeId;
-import org.accrete.control.api.Service;
+import org.accrete.control.api.ClusterService;
 import org.accrete.control.port.Tuning;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
 import org.accrete.verification.simulator.world.Timeline;
 import org.junit.jupiter.api.Test;
@@ -40,17 +40,17 @@ class ControlLinksTest {
     /** A link is taken to stay open for this long after its last frame. */
     private static final long LINGER = 3 * SECOND;
 
-    private final Crowd crowd;
+    private final LargeCluster large;
     private final Timeline timeline;
-    private final Cluster cluster;
+    private final SimulatedCluster cluster;
     private final Map<NodeId, Map<NodeId, Long>> usedAt = new HashMap<>();
     private final Map<String, Integer> peaks = new LinkedHashMap<>();
     private int peak;
 
     Trial(int nodes) {
-      crowd = new Crowd(nodes, NODES_PER_HOST, Tuning.DEFAULT.forCluster(nodes, SLACK));
-      timeline = crowd.timeline;
-      cluster = crowd.cluster;
+      large = new LargeCluster(nodes, NODES_PER_HOST, Tuning.DEFAULT.forCluster(nodes, SLACK));
+      timeline = large.timeline;
+      cluster = large.cluster;
       cluster.network.watch(frame -> {
         if (frame.traffic() == Traffic.CONTROL) {
           use(frame.from(), frame.to());
@@ -61,15 +61,15 @@ class ControlLinksTest {
 
     Map<String, Integer> peaks() {
       try (cluster) {
-        crowd.start();
+        large.start();
         note("all start");
         congest();
         note("congestion");
-        List<Machine> lost = loseACoordinatorsHost();
+        List<SimulatedMachine> lost = loseACoordinatorsHost();
         note("a host is lost");
-        lost.forEach(Machine::start);
-        cluster.machines.forEach(Machine::stop);
-        crowd.start();
+        lost.forEach(SimulatedMachine::start);
+        cluster.machines.forEach(SimulatedMachine::stop);
+        large.start();
         note("all restart");
       }
       return peaks;
@@ -77,32 +77,32 @@ class ControlLinksTest {
 
     /** Holds up all that the leader's children send down, while every node has a question. */
     private void congest() {
-      long epoch = crowd.ask(Service::cluster).epoch();
-      NodeId leader = crowd.leader().id;
+      long epoch = large.ask(ClusterService::cluster).epoch();
+      NodeId leader = large.leader().id;
       pass(SECOND);
       Set<NodeId> relays = Set.copyOf(usedAt.getOrDefault(leader, Map.of()).keySet());
-      SimulatedNetwork.Cut cut =
-          cluster.network.cut(
+      SimulatedNetwork.LinkOutage outage =
+          cluster.network.outage(
               (from, to) -> relays.contains(from) && !relays.contains(to) && !to.equals(leader),
               EnumSet.allOf(Traffic.class),
-              SimulatedNetwork.Fate.HELD);
+              SimulatedNetwork.BlockedFrames.HELD);
       pass(2 * SECOND);
       cluster.machines.forEach(machine ->
-          machine.visit(node -> {
+          machine.runOnNode(node -> {
             var _ = node.service().datasets();
           }));
       pass(2 * SECOND);
-      cut.heal();
+      outage.heal();
       pass(2 * SECOND);
-      assertEquals(epoch, crowd.ask(Service::cluster).epoch());
+      assertEquals(epoch, large.ask(ClusterService::cluster).epoch());
     }
 
-    private List<Machine> loseACoordinatorsHost() {
-      long epoch = crowd.ask(Service::cluster).epoch();
-      List<Machine> host = cluster.onHost(crowd.firstRelay().host);
-      host.forEach(Machine::losePower);
+    private List<SimulatedMachine> loseACoordinatorsHost() {
+      long epoch = large.ask(ClusterService::cluster).epoch();
+      List<SimulatedMachine> host = cluster.onHost(large.firstRelay().host);
+      host.forEach(SimulatedMachine::losePower);
       int left = cluster.machines.size() - host.size();
-      assertEquals(epoch + 1, crowd.until(status -> up(status).size() == left).epoch());
+      assertEquals(epoch + 1, large.until(status -> up(status).size() == left).epoch());
       return host;
     }
 

@@ -6,13 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntPredicate;
-import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.Service;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.ClusterService;
 import org.accrete.verification.programs.Dialect;
-import org.accrete.verification.programs.Dice;
 import org.accrete.verification.programs.Example;
-import org.accrete.verification.programs.Size;
-import org.accrete.verification.simulator.world.Pace;
+import org.accrete.verification.programs.ExampleSize;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.simulator.world.LatencyModel;
 import org.accrete.verification.simulator.world.Timeline;
 import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
@@ -23,57 +23,63 @@ import org.junit.jupiter.api.RepetitionInfo;
  */
 final class FullDiskTest {
   private final Timeline timeline = new Timeline();
-  private final Witness witness = new Witness(timeline);
+  private final PromiseMonitor monitor = new PromiseMonitor(timeline);
 
   @RepeatedTest(60)
   void itCostsOnlyTimeAndTheNodeGetsItsShareBack(RepetitionInfo repetition) {
     int seed = repetition.getCurrentRepetition();
-    Dice dice = new Dice(seed).fork();
-    Layout layout = new Layout(dice.between(3, 5), 1, 3, dice.between(1, 2), 12);
-    try (Cluster cluster =
-        new Cluster(
-            timeline, layout, Pace.BRISK, Tunings.draw(dice, layout, Setup.calm(1)), dice.fork())) {
-      Client client = new Client(cluster, dice.fork());
-      Operator operator = new Operator(cluster, client, witness);
-      Machine victim = dice.pick(cluster.machines);
-      cluster.machines.forEach(Machine::start);
+    SeededRandom random = new SeededRandom(seed).fork();
+    ClusterShape shape = new ClusterShape(random.between(3, 5), 1, 3, random.between(1, 2), 12);
+    try (SimulatedCluster cluster =
+        new SimulatedCluster(
+            timeline,
+            shape,
+            LatencyModel.FAST,
+            ScaledTunings.draw(random, shape, RandomScenario.calm(1)),
+            random.fork())) {
+      SimulatedClient client = new SimulatedClient(cluster, random.fork());
+      SimulatedOperator operator = new SimulatedOperator(cluster, client, monitor);
+      SimulatedMachine victim = random.pick(cluster.machines);
+      cluster.machines.forEach(SimulatedMachine::start);
       await(operator.settle(60 * SECOND));
-      timeline.after(dice.magnitude(1, 300 * MILLISECOND), () -> fill(victim, seed % 2 == 0));
+      timeline.after(random.logUniform(1, 300 * MILLISECOND), () -> fill(victim, seed % 2 == 0));
 
-      Analyst analyst;
+      SimulatedAnalyst analyst;
       do {
-        Example example = Example.draw(dice.fork(), Dialect.WHOLE, Size.DEEP);
-        analyst = new Analyst("a" + dice.below(1 << 30), example, timeline, client, witness, dice);
+        Example example = Example.draw(random.fork(), Dialect.WHOLE, ExampleSize.DEEP);
+        analyst =
+            new SimulatedAnalyst(
+                "a" + random.below(1 << 30), example, timeline, client, monitor, random);
         await(analyst.work(() -> true));
       } while (await(holdings(client, victim, _ -> true)) > 0 && timeline.now() < 120 * SECOND);
       await(holdings(client, victim, held -> held == 0));
       await(operator.settle(60 * SECOND));
 
       victim.disk.setFull(false);
-      victim.life().orElseThrow().memory().refuseToSpill(false);
+      victim.incarnation().orElseThrow().memory().refuseToSpill(false);
       await(holdings(client, victim, held -> held > 0));
       await(operator.settle(60 * SECOND));
       await(analyst.audit());
-      await(operator.clearOut(60 * SECOND));
+      await(operator.deleteEverything(60 * SECOND));
     }
   }
 
-  private static void fill(Machine victim, boolean spilling) {
+  private static void fill(SimulatedMachine victim, boolean spilling) {
     victim.disk.setFull(true);
-    victim.life().orElseThrow().memory().refuseToSpill(spilling);
+    victim.incarnation().orElseThrow().memory().refuseToSpill(spilling);
   }
 
   private static CompletableFuture<Integer> holdings(
-      Client client, Machine machine, IntPredicate wanted) {
+      SimulatedClient client, SimulatedMachine machine, IntPredicate wanted) {
     return client
-        .poll("a share", Service::cluster, status -> wanted.test(heldBy(machine, status)))
+        .poll("a share", ClusterService::cluster, status -> wanted.test(heldBy(machine, status)))
         .thenApply(status -> heldBy(machine, status));
   }
 
-  private static int heldBy(Machine machine, ClusterStatus status) {
+  private static int heldBy(SimulatedMachine machine, ClusterReport status) {
     return status.nodes().stream()
         .filter(node -> node.id().equals(machine.id))
-        .mapToInt(ClusterStatus.NodeStatus::held)
+        .mapToInt(ClusterReport.NodeStatus::held)
         .sum();
   }
 

@@ -18,14 +18,14 @@ import org.junit.jupiter.api.Test;
 final class SimulationTest {
   @Test
   void thousandsOfRandomProgramsGiveTheReferenceAnswer() {
-    Map<String, Long> tally = run(1_000, Setup::calm);
+    Map<String, Long> tally = run(1_000, RandomScenario::calm);
     assertAtLeast(2_500, tally, "queries complete");
     assertAtLeast(100, tally, "queries failed");
   }
 
   @Test
   void everyPromiseHoldsUnderFaults() {
-    Map<String, Long> tally = run(2_000, Setup::withFaults);
+    Map<String, Long> tally = run(2_000, RandomScenario::withFaults);
     assertAtLeast(2_000, tally, "queries complete");
     assertAtLeast(1_000, tally, "recoveries");
     assertAtLeast(500, tally, "partial snapshots with rows");
@@ -34,14 +34,14 @@ final class SimulationTest {
     assertAtLeast(10_000, tally, "blocks paged in");
     assertAtLeast(10_000, tally, "blocks paged out");
     assertAtLeast(500, tally, "queries submitted beside another");
-    for (Mishap mishap : Mishap.values()) {
-      assertAtLeast(20, tally, "faults: " + mishap);
+    for (FaultType faultType : FaultType.values()) {
+      assertAtLeast(20, tally, "faults: " + faultType);
     }
   }
 
   @Test
   void everyPromiseHoldsWhenFaultsFallOnSeals() {
-    Map<String, Long> tally = run(200, Setup::ambush);
+    Map<String, Long> tally = run(200, RandomScenario::ambush);
     assertAtLeast(400, tally, "queries complete");
     assertAtLeast(500, tally, "ambushes");
     assertAtLeast(200, tally, "recoveries in stages that unite links");
@@ -57,11 +57,11 @@ final class SimulationTest {
   void aSeedAlwaysGivesTheSameRun() {
     LongStream.rangeClosed(1, 40)
         .parallel()
-        .mapToObj(Setup::withFaults)
+        .mapToObj(RandomScenario::withFaults)
         .forEach(setup -> {
-          Report first = Simulation.run(setup);
-          Report second = Simulation.run(setup);
-          assertEquals(first.story(), second.story(), setup::replayCommand);
+          ScenarioResult first = Simulation.run(setup);
+          ScenarioResult second = Simulation.run(setup);
+          assertEquals(first.trace(), second.trace(), setup::replayCommand);
           assertEquals(first.fingerprint(), second.fingerprint(), setup::replayCommand);
           assertNotEquals(0, first.fingerprint());
         });
@@ -76,12 +76,12 @@ final class SimulationTest {
                 java,
                 "-cp",
                 System.getProperty("java.class.path"),
-                Simulate.class.getName(),
+                SimulateCommand.class.getName(),
                 "--seeds",
                 "40")
             .redirectErrorStream(true)
             .start();
-    long events = run(40, Setup::withFaults).getOrDefault("events", 0L);
+    long events = run(40, RandomScenario::withFaults).getOrDefault("events", 0L);
     String output = new String(replay.getInputStream().readAllBytes(), UTF_8);
     assertTrue(
         output.replaceAll("[^\\w\\n]", "").lines().anyMatch((events + "events")::equals),
@@ -90,10 +90,10 @@ final class SimulationTest {
 
   private static Map<String, Long> run(int seeds, LongFunction<Scenario> scenario) {
     List<Scenario> scenarios = LongStream.rangeClosed(1, seeds).mapToObj(scenario).toList();
-    Campaign campaign =
-        Campaign.run(scenarios, Runtime.getRuntime().availableProcessors(), _ -> {});
-    assertEquals("", String.join("\n", campaign.failures()));
-    return campaign.tally();
+    ScenarioBatch batch =
+        ScenarioBatch.run(scenarios, Runtime.getRuntime().availableProcessors(), _ -> {});
+    assertEquals("", String.join("\n", batch.failures()));
+    return batch.counters();
   }
 
   private static void assertAtLeast(long least, Map<String, Long> tally, String what) {

@@ -1,17 +1,17 @@
 package org.accrete.verification.simulator;
 
-import static org.accrete.verification.simulator.Crowd.up;
+import static org.accrete.verification.simulator.LargeCluster.up;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
-import org.accrete.base.world.Network.Traffic;
-import org.accrete.base.world.NodeId;
-import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.Service;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.ClusterService;
 import org.accrete.control.port.Tuning;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
 import org.accrete.verification.simulator.world.Timeline;
 import org.junit.jupiter.api.AfterEach;
@@ -22,11 +22,11 @@ class SlowHostTest {
   private static final int NODES = 150;
   private static final int NODES_PER_HOST = 25;
 
-  private final Crowd crowd = new Crowd(NODES, NODES_PER_HOST, Tuning.DEFAULT);
-  private final Timeline timeline = crowd.timeline;
-  private final Cluster cluster = crowd.cluster;
-  private final ClusterStatus formed = crowd.form();
-  private final List<Machine> host = cluster.onHost(cluster.machines.getLast().host);
+  private final LargeCluster large = new LargeCluster(NODES, NODES_PER_HOST, Tuning.DEFAULT);
+  private final Timeline timeline = large.timeline;
+  private final SimulatedCluster cluster = large.cluster;
+  private final ClusterReport formed = large.form();
+  private final List<SimulatedMachine> host = cluster.onHost(cluster.machines.getLast().host);
 
   @AfterEach
   void stop() {
@@ -35,16 +35,16 @@ class SlowHostTest {
 
   @Test
   void aHostOfWhichOneNodeStillAnswersLosesNone() {
-    SimulatedNetwork.Cut cut = stall(host.subList(1, NODES_PER_HOST));
+    SimulatedNetwork.LinkOutage outage = stall(host.subList(1, NODES_PER_HOST));
     pass(5 * SECOND);
-    cut.heal();
+    outage.heal();
     pass(5 * SECOND);
-    assertEquals(formed.epoch(), crowd.ask(Service::cluster).epoch());
+    assertEquals(formed.epoch(), large.ask(ClusterService::cluster).epoch());
   }
 
   @Test
   void nodesThatStaySilentAreEvictedAllTheSame() {
-    List<Machine> stalled = host.subList(20, NODES_PER_HOST);
+    List<SimulatedMachine> stalled = host.subList(20, NODES_PER_HOST);
     stall(stalled);
     assertEvictedWithin(9 * SECOND, stalled);
   }
@@ -53,34 +53,34 @@ class SlowHostTest {
   void aSlowHostThatIsThenLostIsGivenNoExtraTime() {
     stall(host.subList(1, NODES_PER_HOST));
     pass(2 * SECOND);
-    host.forEach(Machine::losePower);
+    host.forEach(SimulatedMachine::losePower);
     assertEvictedWithin(2 * SECOND, host);
   }
 
   @Test
   void oneFrozenProcessDoesNotMakeItsHostSlow() {
-    host.getLast().life().orElseThrow().process().pause();
+    host.getLast().incarnation().orElseThrow().process().pause();
     assertEvictedWithin(2 * SECOND, List.of(host.getLast()));
   }
 
   /** Holds up all that these nodes send to other hosts. */
-  private SimulatedNetwork.Cut stall(List<Machine> machines) {
+  private SimulatedNetwork.LinkOutage stall(List<SimulatedMachine> machines) {
     List<NodeId> stalled = ids(machines);
     List<NodeId> local = ids(host);
-    return cluster.network.cut(
+    return cluster.network.outage(
         (from, to) -> stalled.contains(from) && !local.contains(to),
         EnumSet.allOf(Traffic.class),
-        SimulatedNetwork.Fate.HELD);
+        SimulatedNetwork.BlockedFrames.HELD);
   }
 
-  private void assertEvictedWithin(long nanos, List<Machine> victims) {
+  private void assertEvictedWithin(long nanos, List<SimulatedMachine> victims) {
     pass(nanos);
     List<NodeId> gone = new ArrayList<>(ids(cluster.machines));
-    gone.removeAll(up(crowd.ask(Service::cluster)));
+    gone.removeAll(up(large.ask(ClusterService::cluster)));
     assertEquals(ids(victims), gone);
   }
 
-  private static List<NodeId> ids(List<Machine> machines) {
+  private static List<NodeId> ids(List<SimulatedMachine> machines) {
     return machines.stream().map(machine -> machine.id).toList();
   }
 

@@ -1,7 +1,7 @@
 package org.accrete.workloads.direct;
 
 import java.util.concurrent.atomic.AtomicIntegerArray;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.RowSource;
 
 /**
  * Compressed sparse rows: vertex v's edges are {@code starts[v]} up to {@code starts[v + 1]}. Built
@@ -19,7 +19,7 @@ final class Adjacency {
   /** Leads from one of the first two columns to the other. All their ids must be numbered. */
   Adjacency(RowSource edges, DenseIds ids, int keyColumn) {
     AtomicIntegerArray cursors = new AtomicIntegerArray(ids.size());
-    Relations.scan(
+    InputRelations.scan(
         edges,
         block -> {
           for (int key : ids.number(block, keyColumn)) {
@@ -33,7 +33,7 @@ final class Adjacency {
     }
     targets = new int[starts[ids.size()]];
     weights = new char[edges.heading().arity() > WEIGHT_COLUMN ? targets.length : 0];
-    Relations.scan(
+    InputRelations.scan(
         edges,
         block -> {
           int[] keys = ids.number(block, keyColumn);

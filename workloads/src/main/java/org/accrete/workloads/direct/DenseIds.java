@@ -4,9 +4,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.accrete.base.columns.Hashing;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.RowSource;
 
 /**
  * Numbers sparse ids 0, 1, 2 and so on. A block's new ids are numbered together and in order, so
@@ -51,7 +51,7 @@ final class DenseIds {
 
   /** Numbers every id in the given columns. */
   DenseIds add(RowSource source, int... columns) {
-    Relations.scan(source, block -> Arrays.stream(columns).forEach(c -> number(block, c)));
+    InputRelations.scan(source, block -> Arrays.stream(columns).forEach(c -> number(block, c)));
     return this;
   }
 

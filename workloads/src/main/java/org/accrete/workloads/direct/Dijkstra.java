@@ -2,17 +2,17 @@ package org.accrete.workloads.direct;
 
 import java.util.Arrays;
 import java.util.Map;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.RowSource;
 
 /** Shortest paths with a ring of buckets, one for each length, in place of a heap. */
-final class Dijkstra implements Algorithm {
+final class Dijkstra implements DirectAlgorithm {
   private static final int UNREACHED = Integer.MAX_VALUE;
 
   private final DenseIds ids = new DenseIds();
   private final int[] sources;
   private final Adjacency graph;
   private final int[] distances;
-  private final Ints[] buckets;
+  private final IntList[] buckets;
 
   Dijkstra(RowSource edges, RowSource source) {
     sources = ids.add(edges, 0, 1).distinct(source);
@@ -22,8 +22,8 @@ final class Dijkstra implements Algorithm {
     for (char weight : graph.weights) {
       heaviest = Math.max(heaviest, weight);
     }
-    buckets = new Ints[Integer.highestOneBit(heaviest) * 2];
-    Arrays.setAll(buckets, _ -> new Ints());
+    buckets = new IntList[Integer.highestOneBit(heaviest) * 2];
+    Arrays.setAll(buckets, _ -> new IntList());
   }
 
   @Override
@@ -39,7 +39,7 @@ final class Dijkstra implements Algorithm {
       if (distance > UNREACHED - buckets.length - 1) {
         throw new IllegalArgumentException("direct algorithms take path lengths below 2^31");
       }
-      Ints bucket = buckets[distance & (buckets.length - 1)];
+      IntList bucket = buckets[distance & (buckets.length - 1)];
       for (int i = 0; i < bucket.size(); i++) {
         int vertex = bucket.get(i);
         if (distances[vertex] == distance) {
@@ -71,8 +71,8 @@ final class Dijkstra implements Algorithm {
   }
 
   @Override
-  public Map<String, Answer> outputs() {
-    Answer.Tally distance = new Answer.Tally();
+  public Map<String, OutputDigest> outputs() {
+    OutputDigest.Accumulator distance = new OutputDigest.Accumulator();
     for (int vertex = 0; vertex < distances.length; vertex++) {
       if (distances[vertex] != UNREACHED) {
         distance.add(ids.sparse()[vertex], distances[vertex]);

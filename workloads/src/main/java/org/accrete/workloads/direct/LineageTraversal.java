@@ -1,42 +1,42 @@
 package org.accrete.workloads.direct;
 
-import static org.accrete.workloads.direct.Membership.NO_HALO;
+import static org.accrete.workloads.direct.HaloMembership.NO_HALO;
 
 import java.util.Arrays;
 import java.util.Map;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.RowSource;
 
 /** The answer of {@code rules/lineage.dl}, by walking back from one galaxy at a time. */
-final class LineageTraversal implements Algorithm {
+final class LineageTraversal implements DirectAlgorithm {
   private static final int THRESHOLD = 10;
   private static final int UNMATCHED = -1;
 
   private final DenseIds particles = new DenseIds();
   private final DenseIds haloes = new DenseIds();
   private final int[] galaxies;
-  private final Membership membership;
+  private final HaloMembership membership;
 
   /** For a matched halo, where its list begins in {@link #progenitors}; NO_HALO ends each list. */
   private final int[] firstProgenitor;
 
-  private final Ints progenitors = new Ints();
+  private final IntList progenitors = new IntList();
   private final int[] shared;
-  private final Ints candidates = new Ints();
+  private final IntList candidates = new IntList();
 
   /** The last galaxy that each halo was found to be an ancestor of. */
   private final int[] ancestorOf;
 
   /** Pairs of galaxy and halo. */
-  private final Ints ancestors = new Ints();
+  private final IntList ancestors = new IntList();
 
   /** Triples of galaxy, particle and halo. */
-  private final Ints origins = new Ints();
+  private final IntList origins = new IntList();
 
   private long joined;
 
   LineageTraversal(RowSource member, RowSource galaxy) {
     galaxies = haloes.distinct(galaxy);
-    membership = new Membership(member, particles, haloes);
+    membership = new HaloMembership(member, particles, haloes);
     firstProgenitor = new int[haloes.size()];
     shared = new int[haloes.size()];
     ancestorOf = new int[haloes.size()];
@@ -133,13 +133,13 @@ final class LineageTraversal implements Algorithm {
   }
 
   @Override
-  public Map<String, Answer> outputs() {
+  public Map<String, OutputDigest> outputs() {
     long[] haloIds = haloes.sparse();
-    Answer.Tally ancestor = new Answer.Tally();
+    OutputDigest.Accumulator ancestor = new OutputDigest.Accumulator();
     for (int at = 0; at < ancestors.size(); at += 2) {
       ancestor.add(haloIds[ancestors.get(at)], haloIds[ancestors.get(at + 1)]);
     }
-    Answer.Tally origin = new Answer.Tally();
+    OutputDigest.Accumulator origin = new OutputDigest.Accumulator();
     for (int at = 0; at < origins.size(); at += 3) {
       int halo = origins.get(at + 2);
       origin.add(

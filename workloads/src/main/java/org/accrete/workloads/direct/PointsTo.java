@@ -8,18 +8,18 @@ import java.util.Map;
  * Andersen's analysis with a work list: loads and stores turn into copies as their pointers gain
  * targets. Sets are short lists, searched from end to end, which suits sets of tens of members.
  */
-final class PointsTo implements Algorithm {
+final class PointsTo implements DirectAlgorithm {
   private final DenseIds ids = new DenseIds();
   private final Adjacency addresses;
   private final Adjacency copiesFrom;
   private final Adjacency loadsThrough;
   private final Adjacency storesThrough;
-  private final Ints[] targets;
-  private final Ints[] flowsTo;
-  private final Pairs pointsTo = new Pairs();
+  private final IntList[] targets;
+  private final IntList[] flowsTo;
+  private final IntPairList pointsTo = new IntPairList();
   private long joined;
 
-  PointsTo(Relations input) {
+  PointsTo(InputRelations input) {
     for (String relation : List.of("copy", "address", "load", "store")) {
       ids.add(input.get(relation), 0, 1);
     }
@@ -27,14 +27,14 @@ final class PointsTo implements Algorithm {
     copiesFrom = new Adjacency(input.get("copy"), ids, 1);
     loadsThrough = new Adjacency(input.get("load"), ids, 1);
     storesThrough = new Adjacency(input.get("store"), ids, 0);
-    targets = new Ints[ids.size()];
-    flowsTo = new Ints[ids.size()];
+    targets = new IntList[ids.size()];
+    flowsTo = new IntList[ids.size()];
   }
 
   @Override
   public long run() {
-    Arrays.setAll(targets, _ -> new Ints());
-    Arrays.setAll(flowsTo, _ -> new Ints());
+    Arrays.setAll(targets, _ -> new IntList());
+    Arrays.setAll(flowsTo, _ -> new IntList());
     pointsTo.clear();
     joined = 0;
     for (int variable = 0, next = 0; variable < targets.length; variable++) {
@@ -78,7 +78,7 @@ final class PointsTo implements Algorithm {
     }
   }
 
-  private static boolean addIfNew(Ints set, int member) {
+  private static boolean addIfNew(IntList set, int member) {
     for (int i = 0; i < set.size(); i++) {
       if (set.get(i) == member) {
         return false;
@@ -89,7 +89,7 @@ final class PointsTo implements Algorithm {
   }
 
   @Override
-  public Map<String, Answer> outputs() {
+  public Map<String, OutputDigest> outputs() {
     return Map.of("points_to", pointsTo.answer(ids));
   }
 }

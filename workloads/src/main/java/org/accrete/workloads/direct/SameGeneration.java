@@ -1,16 +1,16 @@
 package org.accrete.workloads.direct;
 
 import java.util.Map;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.RowSource;
 
 /**
  * Siblings, their children, and so on down. Relies on the input being a forest: then no pair can be
  * reached twice, and none needs looking up.
  */
-final class SameGeneration implements Algorithm {
+final class SameGeneration implements DirectAlgorithm {
   private final DenseIds ids = new DenseIds();
   private final Adjacency children;
-  private final Pairs peers = new Pairs();
+  private final IntPairList peers = new IntPairList();
 
   SameGeneration(RowSource parent) {
     children = new Adjacency(parent, ids.add(parent, 0, 1), 1);
@@ -39,7 +39,7 @@ final class SameGeneration implements Algorithm {
   }
 
   @Override
-  public Map<String, Answer> outputs() {
+  public Map<String, OutputDigest> outputs() {
     return Map.of("peer", peers.answer(ids));
   }
 }

@@ -2,14 +2,14 @@ package org.accrete.workloads.direct;
 
 import java.util.Arrays;
 import java.util.Map;
-import org.accrete.base.rows.RowSource;
+import org.accrete.core.rows.RowSource;
 
 /** Every pair joined by a path, by a breadth-first search from each vertex. */
-final class TransitiveClosure implements Algorithm {
+final class TransitiveClosure implements DirectAlgorithm {
   private final DenseIds ids = new DenseIds();
   private final Adjacency graph;
   private final int[] reachedFrom;
-  private final Pairs reaches = new Pairs();
+  private final IntPairList reaches = new IntPairList();
 
   TransitiveClosure(RowSource edges) {
     graph = new Adjacency(edges, ids.add(edges, 0, 1), 0);
@@ -42,7 +42,7 @@ final class TransitiveClosure implements Algorithm {
   }
 
   @Override
-  public Map<String, Answer> outputs() {
+  public Map<String, OutputDigest> outputs() {
     return Map.of("reaches", reaches.answer(ids));
   }
 }

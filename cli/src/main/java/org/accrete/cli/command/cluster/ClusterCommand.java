@@ -3,16 +3,16 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Map;
-import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.ClusterLocation;
+import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.command.Whereabouts;
 import org.accrete.cli.local.ClusterFolder;
 import org.accrete.cli.local.LocalCluster;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
-import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.client.api.ClusterStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -34,15 +34,16 @@ public final class ClusterCommand {
     @Option(names = "--dir", paramLabel = "DIR", description = "The same as --cluster DIR.")
     private @Nullable String dir;
 
-    final Whereabouts whereabouts() throws IOException {
-      return Whereabouts.of(dir != null ? dir : root().cluster());
+    final ClusterLocation location() throws IOException {
+      return ClusterLocation.of(dir != null ? dir : root().cluster());
     }
 
     final LocalCluster local(String otherwise) throws IOException {
       ClusterFolder folder =
-          whereabouts()
+          location()
               .folder()
-              .orElseThrow(() -> Failure.badInput("this is not a local cluster. " + otherwise));
+              .orElseThrow(
+                  () -> CommandFailure.badInput("this is not a local cluster. " + otherwise));
       return new LocalCluster(folder.path());
     }
   }
@@ -54,8 +55,8 @@ public final class ClusterCommand {
   static final class Status extends OfCluster {
     @Override
     public Integer call() throws IOException {
-      ClusterStatus status = whereabouts().connect().cluster();
-      return done(status, Reports.cluster(status));
+      ClusterStatus status = location().connect().cluster();
+      return done(status, TextReports.cluster(status));
     }
   }
 
@@ -67,7 +68,7 @@ public final class ClusterCommand {
     @Override
     public Integer call() throws IOException {
       int stopped = local("Stop each node where it was started.").stop();
-      return done(Map.of("stopped", stopped), "Stopped " + Units.several(stopped, "node") + ".");
+      return done(Map.of("stopped", stopped), "Stopped " + Units.plural(stopped, "node") + ".");
     }
   }
 
@@ -79,7 +80,7 @@ public final class ClusterCommand {
     @Option(
         names = "--nodes",
         paramLabel = "N",
-        converter = Converters.Positive.class,
+        converter = OptionConverters.Positive.class,
         description = "How many. Default: 1.")
     private int nodes = 1;
 
@@ -87,9 +88,9 @@ public final class ClusterCommand {
     public Integer call() throws IOException {
       LocalCluster cluster =
           local("Start `accrete node` on the new machine, and it joins by itself.");
-      cluster.amend(cluster.folder().layout().settings(), nodes);
+      cluster.reconfigure(cluster.folder().config().settings(), nodes);
       ClusterStatus status = cluster.start(terminal());
-      return done(status, Reports.cluster(status));
+      return done(status, TextReports.cluster(status));
     }
   }
 
@@ -98,14 +99,14 @@ public final class ClusterCommand {
       description = "Move a node's partitions to the others, and wait until it can be stopped.",
       footer = "%nExample:%n  accrete cluster drain rack7-3:7400")
   static final class Drain extends OfCluster {
-    private static final Duration BETWEEN_LOOKS = Duration.ofMillis(250);
+    private static final Duration POLL_INTERVAL = Duration.ofMillis(250);
 
     @Parameters(paramLabel = "NODE", description = "Its id in `cluster status`.")
     private String node;
 
     @Override
     public Integer call() throws IOException, InterruptedException {
-      Client client = whereabouts().connect();
+      Client client = location().connect();
       client.drain(node);
       while (true) {
         ClusterStatus status = client.cluster();
@@ -117,8 +118,8 @@ public final class ClusterCommand {
         if (left == 0 && status.underReplicated() == 0) {
           return done(status, node + " is drained, and can be stopped.");
         }
-        terminal().progress("Draining: " + node + " still has " + Units.several(left, "partition"));
-        Thread.sleep(BETWEEN_LOOKS);
+        terminal().progress("Draining: " + node + " still has " + Units.plural(left, "partition"));
+        Thread.sleep(POLL_INTERVAL);
       }
     }
   }

@@ -4,16 +4,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import org.accrete.cli.command.Converters;
-import org.accrete.cli.command.NodeSize;
+import org.accrete.cli.command.NodeSizeOptions;
+import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.local.ClusterFolder;
-import org.accrete.cli.local.Layout;
 import org.accrete.cli.local.LocalCluster;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.local.LocalClusterConfig;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.cli.terminal.Units;
-import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.client.api.ClusterStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -39,14 +39,14 @@ final class ClusterStartCommand extends Subcommand {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      converter = Converters.Positive.class,
+      converter = OptionConverters.Positive.class,
       description = "How many processes.")
   private @Nullable Integer nodes;
 
   @Option(
       names = "--nodes-per-host",
       paramLabel = "K",
-      converter = Converters.Positive.class,
+      converter = OptionConverters.Positive.class,
       description = "Treat each K nodes as one machine, which may be lost as a whole. Default: 1.")
   private int nodesPerHost = 1;
 
@@ -59,59 +59,61 @@ final class ClusterStartCommand extends Subcommand {
   @Option(names = "--tls", description = "Encrypt all traffic, as a cluster of real machines does.")
   private boolean tls;
 
-  @Mixin private NodeSize size;
+  @Mixin private NodeSizeOptions size;
 
   @Override
   public Integer call() throws IOException {
     String named = dir != null ? dir : root().cluster();
     if (named == null) {
-      throw Failure.badInput("give the cluster a folder with --dir DIR.");
+      throw CommandFailure.badInput("give the cluster a folder with --dir DIR.");
     }
     ClusterFolder folder = new ClusterFolder(Path.of(named));
     LocalCluster cluster = folder.exists() ? reopen(folder) : create(folder);
     ClusterStatus status = cluster.start(terminal());
     if (terminal().json()) {
-      Reports.weakness(status).ifPresent(terminal()::warn);
+      TextReports.redundancyWarning(status).ifPresent(terminal()::warn);
     }
-    terminal().result(status, Reports.cluster(status));
+    terminal().result(status, TextReports.cluster(status));
     terminal().note("To use it: export ACCRETE_CLUSTER=" + cluster.folder().path());
     return DONE;
   }
 
   private LocalCluster create(ClusterFolder folder) throws IOException {
     if (nodes == null) {
-      throw Failure.badInput(
+      throw CommandFailure.badInput(
           "there is no cluster in " + folder.path() + " yet. Give --nodes N to make one.");
     }
-    Layout.Settings settings = settings(Layout.Settings.sharing(nodes), nodesPerHost, tls);
+    LocalClusterConfig.Settings settings =
+        settings(LocalClusterConfig.Settings.defaultsFor(nodes), nodesPerHost, tls);
     LocalCluster cluster = new LocalCluster(folder.path());
     cluster.create(nodes, settings);
     return cluster;
   }
 
   private LocalCluster reopen(ClusterFolder folder) throws IOException {
-    Layout layout = folder.layout();
-    Layout.Settings before = layout.settings();
-    if (nodes != null && nodes != layout.nodes().size()) {
-      throw Failure.badInput(
+    LocalClusterConfig config = folder.config();
+    LocalClusterConfig.Settings before = config.settings();
+    if (nodes != null && nodes != config.nodes().size()) {
+      throw CommandFailure.badInput(
           "%s already holds a cluster of %s. Leave out --nodes to restart it, or use `cluster add`."
-              .formatted(folder.path(), Units.several(layout.nodes().size(), "node")));
+              .formatted(folder.path(), Units.plural(config.nodes().size(), "node")));
     }
     if ((tls && !before.tls()) || (nodesPerHost > 1 && nodesPerHost != before.nodesPerHost())) {
-      throw Failure.badInput("--tls and --nodes-per-host cannot change. Use a new --dir.");
+      throw CommandFailure.badInput("--tls and --nodes-per-host cannot change. Use a new --dir.");
     }
     LocalCluster cluster = new LocalCluster(folder.path());
-    cluster.amend(settings(before, before.nodesPerHost(), before.tls()), 0);
+    cluster.reconfigure(settings(before, before.nodesPerHost(), before.tls()), 0);
     return cluster;
   }
 
-  private Layout.Settings settings(Layout.Settings usual, int perHost, boolean encrypted) {
+  private LocalClusterConfig.Settings settings(
+      LocalClusterConfig.Settings usual, int perHost, boolean encrypted) {
     List<String> folders =
         allowed.isEmpty()
             ? usual.allowedFolders()
             : allowed.stream().map(each -> each.toAbsolutePath().toString()).toList();
-    return size.over(
-        new Layout.Settings(
+    return size.applyTo(
+        new LocalClusterConfig.Settings(
             usual.threads(), usual.memoryBytes(), perHost, usual.partitions(), encrypted, folders));
   }
 }

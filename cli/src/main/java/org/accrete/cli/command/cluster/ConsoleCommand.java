@@ -3,7 +3,7 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cluster.api.Invitation;
+import org.accrete.client.api.Invitation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 

@@ -7,7 +7,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Map;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cluster.security.Credentials;
+import org.accrete.server.security.Credentials;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -5,17 +5,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.accrete.cli.command.NodeSize;
+import org.accrete.cli.command.ClusterLocation;
+import org.accrete.cli.command.NodeSizeOptions;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.command.Whereabouts;
-import org.accrete.cli.local.Home;
-import org.accrete.cli.local.Layout;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cluster.MemoryPlan;
-import org.accrete.cluster.NodeProcess;
-import org.accrete.cluster.NodeSettings;
-import org.accrete.cluster.StartFailure;
-import org.accrete.cluster.security.Credentials;
+import org.accrete.cli.local.LocalClusterConfig;
+import org.accrete.cli.local.UserHome;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.server.MemoryPlan;
+import org.accrete.server.NodeProcess;
+import org.accrete.server.ServerSettings;
+import org.accrete.server.StartFailure;
+import org.accrete.server.security.Credentials;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -95,7 +95,7 @@ public final class NodeCommand extends Subcommand {
       description = "Use no TLS even off loopback. Anyone on the network can then take over.")
   private boolean plaintext;
 
-  @Mixin private NodeSize size;
+  @Mixin private NodeSizeOptions size;
 
   /** For the launcher, which asks for these before it starts the node's own JVM. */
   @Option(names = "--print-jvm-flags", hidden = true)
@@ -107,7 +107,7 @@ public final class NodeCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException, StartFailure, InterruptedException {
-    Layout.Settings sized = size.over(Layout.Settings.sharing(1));
+    LocalClusterConfig.Settings sized = size.applyTo(LocalClusterConfig.Settings.defaultsFor(1));
     if (printFlags) {
       terminal()
           .print(String.join(" ", MemoryPlan.of(sized.memoryBytes()).jvmFlags(sized.threads())));
@@ -125,25 +125,25 @@ public final class NodeCommand extends Subcommand {
   private static void exitWith(Optional<ProcessHandle> parent) {
     Thread.startVirtualThread(() -> {
       parent.ifPresent(process -> process.onExit().join());
-      Runtime.getRuntime().halt(Failure.FAILED);
+      Runtime.getRuntime().halt(CommandFailure.FAILED);
     });
   }
 
-  private NodeSettings settings(Layout.Settings sized) throws IOException {
+  private ServerSettings settings(LocalClusterConfig.Settings sized) throws IOException {
     coordinators.forEach(each -> requireAddress("--coordinators", each));
     String advertised = advertised();
-    NodeSettings.Encryption encryption =
+    ServerSettings.Encryption encryption =
         tls
-            ? NodeSettings.Encryption.ALWAYS
+            ? ServerSettings.Encryption.ALWAYS
             : plaintext
-                ? NodeSettings.Encryption.INSECURE_PLAINTEXT
-                : NodeSettings.Encryption.OFF_LOOPBACK;
-    return new NodeSettings(
+                ? ServerSettings.Encryption.INSECURE_PLAINTEXT
+                : ServerSettings.Encryption.OFF_LOOPBACK;
+    return new ServerSettings(
         data.toAbsolutePath(),
         listen,
         advertised,
         coordinators,
-        hostId != null ? hostId : NodeName.host(advertised),
+        hostId != null ? hostId : AdvertisedAddress.host(advertised),
         sized.threads(),
         sized.memoryBytes(),
         Math.max(expectedNodes, coordinators.size()),
@@ -157,7 +157,7 @@ public final class NodeCommand extends Subcommand {
     requireAddress("--listen", listen);
     String port = listen.substring(listen.lastIndexOf(':'));
     if (advertise == null) {
-      return NodeName.of(listen, coordinators);
+      return AdvertisedAddress.of(listen, coordinators);
     }
     String address = advertise.matches(".*:[0-9]+") ? advertise : advertise + port;
     requireAddress("--advertise", address);
@@ -166,8 +166,8 @@ public final class NodeCommand extends Subcommand {
 
   /** Nodes that share a home folder, on one machine or over NFS, need no setting up. */
   private Path usualCredentials() throws IOException {
-    Path folder = Home.credentialsFor(coordinators);
-    boolean encrypted = tls || !(plaintext || Home.isLoopback(listen));
+    Path folder = UserHome.credentialsFor(coordinators);
+    boolean encrypted = tls || !(plaintext || UserHome.isLoopback(listen));
     Credentials usual = new Credentials(folder);
     if (!usual.exist() || (encrypted && !usual.haveTls())) {
       CredentialsCommand.create(folder, encrypted);
@@ -179,8 +179,8 @@ public final class NodeCommand extends Subcommand {
   }
 
   private static void requireAddress(String option, String address) {
-    if (!Whereabouts.ADDRESS.matcher(address).matches()) {
-      throw Failure.badInput(option + ": '" + address + "' is not HOST:PORT");
+    if (!ClusterLocation.ADDRESS.matcher(address).matches()) {
+      throw CommandFailure.badInput(option + ": '" + address + "' is not HOST:PORT");
     }
   }
 }

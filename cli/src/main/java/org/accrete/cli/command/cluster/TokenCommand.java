@@ -1,9 +1,9 @@
 package org.accrete.cli.command.cluster;
 
 import java.io.IOException;
-import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cluster.api.Token;
+import org.accrete.client.api.AccessToken;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -27,13 +27,13 @@ public final class TokenCommand extends Subcommand {
   @Option(
       names = "--days",
       paramLabel = "N",
-      converter = Converters.Positive.class,
+      converter = OptionConverters.Positive.class,
       description = "Default: it never expires.")
   private @Nullable Integer days;
 
   @Override
   public Integer call() throws IOException {
-    Token token = connect().token(analyst, days);
+    AccessToken token = connect().token(analyst, days);
     return done(token, token.token());
   }
 }

@@ -3,8 +3,8 @@ package org.accrete.cli.command.data;
 import java.io.IOException;
 import java.util.List;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.terminal.Reports;
-import org.accrete.cluster.api.Dataset;
+import org.accrete.cli.terminal.TextReports;
+import org.accrete.client.api.DatasetInfo;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -14,7 +14,7 @@ import picocli.CommandLine.Command;
 public final class DatasetsCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
-    List<Dataset> datasets = connect().datasets();
-    return done(new Dataset.Listing(datasets), Reports.datasets(datasets));
+    List<DatasetInfo> datasets = connect().datasets();
+    return done(new DatasetInfo.Listing(datasets), TextReports.datasets(datasets));
   }
 }

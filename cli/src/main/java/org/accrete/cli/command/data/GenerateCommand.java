@@ -6,15 +6,15 @@ import java.nio.file.Path;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.accrete.base.rows.RowSource;
-import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.files.OutputFiles;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cli.terminal.TextGrid;
+import org.accrete.cli.files.OutputOptions;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.TextTable;
 import org.accrete.cli.terminal.Units;
-import org.accrete.workloads.Kind;
-import org.accrete.workloads.Recipe;
+import org.accrete.core.rows.RowSource;
+import org.accrete.workloads.GeneratorKind;
+import org.accrete.workloads.GeneratorSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
@@ -45,7 +45,7 @@ public final class GenerateCommand extends Subcommand {
   @Option(
       names = "--rows",
       paramLabel = "N",
-      converter = Converters.Count.class,
+      converter = OptionConverters.Count.class,
       description = "Roughly how many, such as 100M. Default: 1M.")
   private long rows = 1_000_000;
 
@@ -68,37 +68,39 @@ public final class GenerateCommand extends Subcommand {
   public Integer call() throws IOException {
     Map<String, String> options = new LinkedHashMap<>();
     for (OptionSpec given : spec().commandLine().getParseResult().matchedOptions()) {
-      if (given.userObject() instanceof org.accrete.workloads.Option option) {
+      if (given.userObject() instanceof org.accrete.workloads.GeneratorOption option) {
         options.put(option.name(), given.getValue());
       }
     }
-    Recipe recipe = new Recipe(kind, seed, rows, options);
-    List<RowSource> sources = recipe.sources();
+    GeneratorSpec spec = new GeneratorSpec(kind, seed, rows, options);
+    List<RowSource> sources = spec.sources();
     if (dataset != null && folder == null) {
       return LoadCommand.report(
-          dataset, append, loader -> loader.generate(recipe), connect(), terminal());
+          dataset, append, loader -> loader.generate(spec), connect(), terminal());
     }
     if (folder == null || dataset != null) {
-      throw Failure.badInput("say where the rows should go: either --dataset DATASET or -D FACTS.");
+      throw CommandFailure.badInput(
+          "say where the rows should go: either --dataset DATASET or -D FACTS.");
     }
     Files.createDirectories(folder);
     Map<String, Long> written = new LinkedHashMap<>();
-    TextGrid text = new TextGrid();
+    TextTable text = new TextTable();
     for (RowSource source : sources) {
       Path file = folder.resolve(source.heading().relation() + ".facts");
-      long count = OutputFiles.write(source, file, terminal().meter("Writing " + file));
+      long count =
+          OutputOptions.write(source, file, terminal().progressListener("Writing " + file));
       written.put(file.toString(), count);
-      text.row(file, Units.several(count, "row"));
+      text.row(file, Units.plural(count, "row"));
     }
     return done(Map.of("files", written), text.toString());
   }
 
   /** Gives the command each generator's options, and lists the generators in its help. */
   public static void addKinds(CommandSpec command) {
-    TextGrid kinds = new TextGrid();
-    for (Kind kind : Kind.values()) {
+    TextTable kinds = new TextTable();
+    for (GeneratorKind kind : GeneratorKind.values()) {
       kinds.row("", kind.label(), kind.summary());
-      for (org.accrete.workloads.Option option : kind.options()) {
+      for (org.accrete.workloads.GeneratorOption option : kind.options()) {
         if (command.findOption(option.name()) == null) {
           command.addOption(
               OptionSpec.builder("--" + option.name())

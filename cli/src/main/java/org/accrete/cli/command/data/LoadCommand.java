@@ -4,21 +4,21 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.function.Function;
-import org.accrete.base.rows.RowSource;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.files.InputFiles;
+import org.accrete.cli.files.InputOptions;
 import org.accrete.cli.files.ProgramFile;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Terminal;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
 import org.accrete.client.Loader;
-import org.accrete.cluster.api.ClusterStatus;
-import org.accrete.cluster.api.Dataset;
-import org.accrete.cluster.api.Load;
-import org.accrete.language.program.Program;
-import org.accrete.language.program.Relation;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.LoadApi;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.core.rows.RowSource;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -56,12 +56,12 @@ public final class LoadCommand extends Subcommand {
       description = "Have the nodes read FACTS in parallel. They must all see it, and --allow it.")
   private boolean onNodes;
 
-  @Mixin private InputFiles input;
+  @Mixin private InputOptions input;
 
   @Override
   public Integer call() throws IOException {
     ProgramFile file = ProgramFile.read(schema);
-    Function<Loader, Dataset> load = onNodes ? onNodes(file) : fromHere(file);
+    Function<Loader, DatasetInfo> load = onNodes ? onNodes(file) : fromHere(file);
     return report(dataset, append, load, connect(), terminal());
   }
 
@@ -69,38 +69,40 @@ public final class LoadCommand extends Subcommand {
   static int report(
       String dataset,
       boolean append,
-      Function<Loader, Dataset> load,
+      Function<Loader, DatasetInfo> load,
       Client client,
       Terminal terminal) {
     ClusterStatus cluster = client.cluster();
     long startNanos = System.nanoTime();
-    Dataset loaded = load.apply(client.load(dataset, append, terminal.meter("Loading " + dataset)));
+    DatasetInfo loaded =
+        load.apply(client.load(dataset, append, terminal.progressListener("Loading " + dataset)));
     terminal.note("Loaded in " + Units.seconds((System.nanoTime() - startNanos) / 1e9) + ".");
-    Reports.weakness(cluster).ifPresent(terminal::warn);
-    terminal.result(loaded, Reports.datasets(List.of(loaded)));
+    TextReports.redundancyWarning(cluster).ifPresent(terminal::warn);
+    terminal.result(loaded, TextReports.datasets(List.of(loaded)));
     return DONE;
   }
 
-  private Function<Loader, Dataset> onNodes(ProgramFile file) {
+  private Function<Loader, DatasetInfo> onNodes(ProgramFile file) {
     Path folder = input.folder();
-    if (folder == null || input.amendsProgram()) {
-      throw Failure.badInput(
+    if (folder == null || input.overridesDirectives()) {
+      throw CommandFailure.badInput(
           "--on-nodes takes only -F. Put file names and formats in the program's .input"
               + " directives.");
     }
     return loader ->
-        loader.readOnNodes(new Load.ServerFiles(file.source(), folder.toAbsolutePath().toString()));
+        loader.readOnNodes(
+            new LoadApi.ServerFiles(file.source(), folder.toAbsolutePath().toString()));
   }
 
-  private Function<Loader, Dataset> fromHere(ProgramFile file) {
+  private Function<Loader, DatasetInfo> fromHere(ProgramFile file) {
     Program program = file.program();
     if (program.inputs().isEmpty()) {
-      throw Failure.badInput(schema + " has no .input, so there is nothing to load.");
+      throw CommandFailure.badInput(schema + " has no .input, so there is nothing to load.");
     }
     List<RowSource> sources = input.open(file);
-    List<Relation> missing = InputFiles.missing(program, sources);
+    List<Relation> missing = InputOptions.missing(program, sources);
     if (sources.isEmpty()) {
-      throw Failure.badInput(
+      throw CommandFailure.badInput(
           "there is nothing to load: no "
               + String.join(", no ", missing.stream().map(input::expected).toList())
               + ".\n  Give the files' folder with -F, or name them with --from.");

@@ -2,8 +2,8 @@ package org.accrete.cli.command.query;
 
 import java.io.IOException;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.terminal.Reports;
-import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cli.terminal.TextReports;
+import org.accrete.client.api.QueryStatus;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
@@ -18,6 +18,6 @@ public final class CancelCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     QueryStatus status = connect().cancel(query);
-    return done(status, Reports.query(status));
+    return done(status, TextReports.query(status));
   }
 }

@@ -4,7 +4,7 @@ import java.io.IOException;
 import java.util.List;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.ProgramFile;
-import org.accrete.language.program.Relation;
+import org.accrete.compiler.program.Relation;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 

@@ -4,28 +4,28 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
-import org.accrete.base.columns.Digest;
-import org.accrete.base.rows.RowSource;
-import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.ProgramFile;
-import org.accrete.cli.local.Layout;
-import org.accrete.cli.local.Machine;
+import org.accrete.cli.local.LocalClusterConfig;
+import org.accrete.cli.local.MachineResources;
 import org.accrete.cli.local.TemporaryCluster;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cli.terminal.QueryWatcher;
-import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.QueryProgressPrinter;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
-import org.accrete.cluster.api.ClusterStatus;
-import org.accrete.cluster.api.Dataset;
-import org.accrete.cluster.api.Output;
-import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.library.RuleLibrary;
-import org.accrete.workloads.Kind;
-import org.accrete.workloads.Recipe;
-import org.accrete.workloads.direct.Answer;
-import org.accrete.workloads.direct.Direct;
-import org.accrete.workloads.direct.Solution;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.core.columns.Digest;
+import org.accrete.core.rows.RowSource;
+import org.accrete.server.library.RuleLibrary;
+import org.accrete.workloads.GeneratorKind;
+import org.accrete.workloads.GeneratorSpec;
+import org.accrete.workloads.direct.DirectSolution;
+import org.accrete.workloads.direct.DirectSolver;
+import org.accrete.workloads.direct.OutputDigest;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -40,7 +40,7 @@ public final class DemoCommand extends Subcommand {
   private static final int MOST_THREADS_EACH = 4;
   private static final long ROWS_PER_CORE = 1_500_000;
   private static final String DATASET = "universe";
-  private static final Duration BETWEEN_LOOKS = Duration.ofMillis(20);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** What {@code --json} prints. */
   record Outcome(boolean exact, String killed, QueryStatus query) {}
@@ -51,46 +51,51 @@ public final class DemoCommand extends Subcommand {
   @Option(
       names = "--rows",
       paramLabel = "N",
-      converter = Converters.Count.class,
+      converter = OptionConverters.Count.class,
       description = "Its size. Default: 1.5M for each core used.")
   private @Nullable Long rows;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    int threads = Math.min(MOST_THREADS_EACH, Machine.threadsEach(NODES));
-    int cores = Math.min(NODES * threads, Machine.threadsEach(1));
-    long bytes = Math.min(NODE_BYTES, Machine.bytesEach(NODES));
-    Recipe recipe =
-        new Recipe(
-            Kind.UNIVERSE.label(), seed, rows != null ? rows : ROWS_PER_CORE * cores, Map.of());
-    List<RowSource> sources = recipe.sources();
+    int threads = Math.min(MOST_THREADS_EACH, MachineResources.threadsEach(NODES));
+    int cores = Math.min(NODES * threads, MachineResources.threadsEach(1));
+    long bytes = Math.min(NODE_BYTES, MachineResources.bytesEach(NODES));
+    GeneratorSpec spec =
+        new GeneratorSpec(
+            GeneratorKind.UNIVERSE.label(),
+            seed,
+            rows != null ? rows : ROWS_PER_CORE * cores,
+            Map.of());
+    List<RowSource> sources = spec.sources();
     try (TemporaryCluster cluster = new TemporaryCluster()) {
       say("1. Starting " + NODES + " nodes, each a process with its own folder and port.");
       Client client =
           cluster.startProcesses(
-              NODES, new Layout.Settings(threads, bytes, 1, 0, false, List.of()), terminal());
+              NODES,
+              new LocalClusterConfig.Settings(threads, bytes, 1, 0, false, List.of()),
+              terminal());
 
       say("\n2. Making a universe of merging haloes, with two copies of every row.");
-      Dataset universe = client.load(DATASET, false, terminal().meter("Loading")).generate(recipe);
-      say(Reports.datasets(List.of(universe)).indent(3));
+      DatasetInfo universe =
+          client.load(DATASET, false, terminal().progressListener("Loading")).generate(spec);
+      say(TextReports.datasets(List.of(universe)).indent(3));
 
       say("\n3. Which particles ended up in which galaxy? (`accrete rules lineage` shows how.)");
       ProgramFile lineage = new ProgramFile(RuleLibrary.find("lineage").orElseThrow());
       String query =
           client.submit(new QueryOptions().submission(lineage, List.of(), DATASET, null)).id();
-      String killed = killWorkerDuring(client, query, recipe.rows() / 10);
-      Conclusion conclusion = Conclusion.await(client, terminal(), query);
-      if (!conclusion.complete()) {
-        return conclusion.report(false);
+      String killed = killWorkerDuring(client, query, spec.rows() / 10);
+      FinishedQuery finished = FinishedQuery.await(client, terminal(), query);
+      if (!finished.complete()) {
+        return finished.report(false);
       }
-      say(Reports.query(conclusion.status()).indent(3));
+      say(TextReports.query(finished.status()).indent(3));
 
       say("\n5. Working out the same answer with a hand-written traversal, in one process.");
-      boolean exact = matches(conclusion.status(), Direct.LINEAGE.solve(sources));
+      boolean exact = matches(finished.status(), DirectSolver.LINEAGE.solve(sources));
       terminal()
-          .result(
-              new Outcome(exact, killed, conclusion.status()), verdict(exact, conclusion.status()));
-      return exact ? DONE : Failure.FAILED;
+          .result(new Outcome(exact, killed, finished.status()), verdict(exact, finished.status()));
+      return exact ? DONE : CommandFailure.FAILED;
     }
   }
 
@@ -102,15 +107,15 @@ public final class DemoCommand extends Subcommand {
             .filter(node -> !node.coordinator())
             .findFirst()
             .orElseThrow();
-    QueryWatcher watcher = new QueryWatcher(terminal());
+    QueryProgressPrinter watcher = new QueryProgressPrinter(terminal());
     QueryStatus status = client.status(query);
     while (!status.state().ended() && status.tuplesJoined() <= afterTuples) {
       watcher.accept(status);
-      Thread.sleep(BETWEEN_LOOKS);
+      Thread.sleep(POLL_INTERVAL);
       status = client.status(query);
     }
     ProcessHandle.of(victim.pid()).ifPresent(ProcessHandle::destroyForcibly);
-    say("   " + Reports.headline(status));
+    say("   " + TextReports.headline(status));
     say(
         "\n4. kill -9 "
             + victim.pid()
@@ -120,11 +125,11 @@ public final class DemoCommand extends Subcommand {
     return victim.id();
   }
 
-  private boolean matches(QueryStatus status, Solution expected) {
+  private boolean matches(QueryStatus status, DirectSolution expected) {
     boolean exact = true;
-    for (Map.Entry<String, Answer> entry : expected.outputs().entrySet()) {
-      Answer answer = entry.getValue();
-      Output output = status.outputs().get(entry.getKey());
+    for (Map.Entry<String, OutputDigest> entry : expected.outputs().entrySet()) {
+      OutputDigest answer = entry.getValue();
+      OutputInfo output = status.outputs().get(entry.getKey());
       say("     " + entry.getKey() + ": " + answer);
       exact &=
           output != null

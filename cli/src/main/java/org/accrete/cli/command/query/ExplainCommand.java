@@ -2,11 +2,11 @@ package org.accrete.cli.command.query;
 
 import java.io.IOException;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.files.InputFiles;
+import org.accrete.cli.files.InputOptions;
 import org.accrete.cli.files.ProgramFile;
-import org.accrete.cluster.api.Submission;
-import org.accrete.language.planner.Planner;
-import org.accrete.language.planner.Situation;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlanningContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -35,7 +35,7 @@ public final class ExplainCommand extends Subcommand {
   @Option(names = "--dataset", paramLabel = "DATASET", description = "Plan for this data set.")
   private @Nullable String dataset;
 
-  @Mixin private InputFiles input;
+  @Mixin private InputOptions input;
   @Mixin private QueryOptions options;
 
   @Override
@@ -44,8 +44,8 @@ public final class ExplainCommand extends Subcommand {
     String plan =
         dataset == null
             ? Planner.explain(
-                file.program(), Situation.withoutData(IMAGINED_PARTITIONS, IMAGINED_NODES))
+                file.program(), PlanningContext.withoutData(IMAGINED_PARTITIONS, IMAGINED_NODES))
             : connect().explain(options.submission(file, input.open(file), dataset, null));
-    return done(new Submission.Explanation(plan), plan);
+    return done(new QuerySubmission.Explanation(plan), plan);
   }
 }

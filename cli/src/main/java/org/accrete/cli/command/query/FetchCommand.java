@@ -1,12 +1,12 @@
 package org.accrete.cli.command.query;
 
 import java.io.IOException;
-import org.accrete.base.query.QueryState;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.files.OutputFiles;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.files.OutputOptions;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
+import org.accrete.core.query.QueryState;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -20,25 +20,25 @@ public final class FetchCommand extends Subcommand {
   @Parameters(paramLabel = "ID", description = QUERY_ID)
   private String query;
 
-  @Mixin private OutputFiles output;
+  @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
     Client client = connect();
-    Conclusion conclusion = new Conclusion(client, terminal(), client.status(query));
-    if (!conclusion.complete()) {
-      QueryState state = conclusion.status().state();
-      throw new Failure(
-          Failure.FAILED,
+    FinishedQuery finished = new FinishedQuery(client, terminal(), client.status(query));
+    if (!finished.complete()) {
+      QueryState state = finished.status().state();
+      throw new CommandFailure(
+          CommandFailure.FAILED,
           "only a complete query can be fetched. "
-              + Reports.headline(conclusion.status())
+              + TextReports.headline(finished.status())
               + (state.ended()
                   ? ""
                   : "\nUse `accrete wait`, or `accrete snapshot` for the rows so far."));
     }
     output.defaultToWorkingFolder();
     output.prepare(terminal());
-    conclusion.write(output, OutputFiles.Content.ANSWER);
-    return conclusion.report(output.printed());
+    finished.write(output, OutputOptions.Content.ANSWER);
+    return finished.report(output.printed());
   }
 }

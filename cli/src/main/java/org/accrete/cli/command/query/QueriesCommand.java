@@ -3,8 +3,8 @@ package org.accrete.cli.command.query;
 import java.io.IOException;
 import java.util.List;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.terminal.Reports;
-import org.accrete.cluster.api.QueryStatus;
+import org.accrete.cli.terminal.TextReports;
+import org.accrete.client.api.QueryStatus;
 import picocli.CommandLine.Command;
 
 @Command(
@@ -15,6 +15,6 @@ public final class QueriesCommand extends Subcommand {
   @Override
   public Integer call() throws IOException {
     List<QueryStatus> queries = connect().queries();
-    return done(new QueryStatus.Listing(queries), Reports.queries(queries));
+    return done(new QueryStatus.Listing(queries), TextReports.queries(queries));
   }
 }

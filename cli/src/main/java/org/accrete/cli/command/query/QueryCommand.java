@@ -2,13 +2,13 @@ package org.accrete.cli.command.query;
 
 import java.io.IOException;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.files.InputFiles;
-import org.accrete.cli.files.OutputFiles;
+import org.accrete.cli.files.InputOptions;
+import org.accrete.cli.files.OutputOptions;
 import org.accrete.cli.files.ProgramFile;
-import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
-import org.accrete.cluster.api.QueryStatus;
-import org.accrete.cluster.api.Submission;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.client.api.QuerySubmission;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -41,15 +41,15 @@ public final class QueryCommand extends Subcommand {
   @Option(names = "--detach", description = "Print the status and return at once.")
   private boolean detach;
 
-  @Mixin private InputFiles input;
-  @Mixin private OutputFiles output;
+  @Mixin private InputOptions input;
+  @Mixin private OutputOptions output;
   @Mixin private QueryOptions options;
 
   @Override
   public Integer call() throws IOException {
     ProgramFile file = ProgramFile.read(name);
 
-    Submission submission = options.submission(file, input.open(file), dataset, saveAs);
+    QuerySubmission submission = options.submission(file, input.open(file), dataset, saveAs);
     output.prepare(terminal());
     Client client = connect();
     QueryStatus submitted = client.submit(submission);
@@ -57,18 +57,18 @@ public final class QueryCommand extends Subcommand {
     if (detach) {
       terminal()
           .note("Follow it with `accrete wait " + submitted.id() + "`, then `" + fetch + "`.");
-      return done(submitted, Reports.query(submitted));
+      return done(submitted, TextReports.query(submitted));
     }
     terminal().note("Submitted query " + submitted.id() + ".");
-    Conclusion conclusion = Conclusion.await(client, terminal(), submitted.id());
-    if (conclusion.complete()) {
+    FinishedQuery finished = FinishedQuery.await(client, terminal(), submitted.id());
+    if (finished.complete()) {
       if (output.wanted()) {
-        conclusion.write(output, OutputFiles.Content.OWN_ANSWER);
-      } else if (saveAs == null && !conclusion.status().outputs().isEmpty()) {
+        finished.write(output, OutputOptions.Content.OWN_ANSWER);
+      } else if (saveAs == null && !finished.status().outputs().isEmpty()) {
         terminal().note("For the rows: " + fetch);
       }
-      conclusion.explainEmptiness(file, submission);
+      finished.explainEmptiness(file, submission);
     }
-    return conclusion.report(output.printed());
+    return finished.report(output.printed());
   }
 }

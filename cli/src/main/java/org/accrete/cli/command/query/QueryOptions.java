@@ -9,21 +9,21 @@ import java.util.List;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
-import org.accrete.base.columns.RowBlock;
-import org.accrete.base.columns.Symbols;
-import org.accrete.base.rows.RowSource;
-import org.accrete.cli.command.Converters;
+import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.files.ProgramFile;
-import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Units;
-import org.accrete.cluster.api.Submission;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.language.Compiler;
-import org.accrete.language.program.Program;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.rows.RowSource;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
-/** The options that go into a {@link Submission}, wherever it runs. */
+/** The options that go into a {@link QuerySubmission}, wherever it runs. */
 final class QueryOptions {
   @Option(
       names = "--fact",
@@ -42,14 +42,14 @@ final class QueryOptions {
   @Option(
       names = "--quota",
       paramLabel = "SIZE",
-      converter = Converters.Bytes.class,
+      converter = OptionConverters.Bytes.class,
       description =
           "Fail if derived facts take more than this on all nodes together. Default: 8 times their"
               + " memory, and 4 times the input.")
   private @Nullable Long quotaBytes;
 
   /** The relations that a submission brings itself. Throws if a fact does not fit the program. */
-  static Set<String> supplied(Program program, Submission submission) {
+  static Set<String> supplied(Program program, QuerySubmission submission) {
     Set<String> relations = new LinkedHashSet<>();
     requireNonNull(submission.facts())
         .forEach(fact -> relations.add(Compiler.fact(program, fact).relation()));
@@ -58,20 +58,20 @@ final class QueryOptions {
   }
 
   /** Reads the sources, which must be small, into the submission. */
-  Submission submission(
+  QuerySubmission submission(
       ProgramFile program,
       List<RowSource> sources,
       @Nullable String dataset,
       @Nullable String saveAs) {
-    List<Submission.Block> blocks = new ArrayList<>();
+    List<QuerySubmission.Block> blocks = new ArrayList<>();
     AtomicLong bytes = new AtomicLong();
     for (RowSource source : sources) {
       String relation = source.heading().relation();
       int before = blocks.size();
       source.readAll(block -> {
-        blocks.add(new Submission.Block(relation, block.encode()));
+        blocks.add(new QuerySubmission.Block(relation, block.encode()));
         if (bytes.addAndGet(blocks.getLast().rows().length) > QueryRequest.MAX_BYTES) {
-          throw Failure.badInput(
+          throw CommandFailure.badInput(
               "%s is too large to send with a query, which may carry %s.\n  Put it in a data set with `accrete load`."
                   .formatted(relation, Units.bytes(QueryRequest.MAX_BYTES)));
         }
@@ -79,11 +79,11 @@ final class QueryOptions {
       if (blocks.size() == before) {
         // An empty file still says that the relation is supplied, and has no rows.
         long[][] columns = new long[source.heading().arity()][0];
-        RowBlock none = new RowBlock(source.heading().types(), columns, 0, new Symbols());
-        blocks.add(new Submission.Block(relation, none.encode()));
+        RowBlock none = new RowBlock(source.heading().types(), columns, 0, new SymbolDictionary());
+        blocks.add(new QuerySubmission.Block(relation, none.encode()));
       }
     }
-    return new Submission(
+    return new QuerySubmission(
         UUID.randomUUID().toString(),
         program.source(),
         dataset,

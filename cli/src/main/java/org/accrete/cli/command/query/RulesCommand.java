@@ -1,10 +1,10 @@
 package org.accrete.cli.command.query;
 
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.terminal.Failure;
-import org.accrete.cluster.api.LibraryEntry;
-import org.accrete.cluster.api.ProgramText;
-import org.accrete.cluster.library.RuleLibrary;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.client.api.LibraryEntry;
+import org.accrete.client.api.ProgramText;
+import org.accrete.server.library.RuleLibrary;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
@@ -49,6 +49,6 @@ public final class RulesCommand extends Subcommand {
   private static ProgramText find(String name) {
     return RuleLibrary.find(name)
         .orElseThrow(
-            () -> Failure.badInput("the library has no " + name + ". See `accrete rules`."));
+            () -> CommandFailure.badInput("the library has no " + name + ". See `accrete rules`."));
   }
 }

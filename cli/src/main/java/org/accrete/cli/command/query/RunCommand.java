@@ -3,21 +3,21 @@ package org.accrete.cli.command.query;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
-import org.accrete.base.rows.RowSource;
-import org.accrete.cli.command.Converters;
-import org.accrete.cli.command.NodeSize;
+import org.accrete.cli.command.NodeSizeOptions;
+import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.files.InputFiles;
-import org.accrete.cli.files.OutputFiles;
+import org.accrete.cli.files.InputOptions;
+import org.accrete.cli.files.OutputOptions;
 import org.accrete.cli.files.ProgramFile;
-import org.accrete.cli.local.Layout;
+import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.cli.local.TemporaryCluster;
-import org.accrete.cli.terminal.Failure;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.Client;
-import org.accrete.cluster.StartFailure;
-import org.accrete.cluster.api.Submission;
-import org.accrete.language.program.Program;
-import org.accrete.language.program.Relation;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.core.rows.RowSource;
+import org.accrete.server.StartFailure;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -44,7 +44,7 @@ public final class RunCommand extends Subcommand {
   @Option(
       names = "--nodes",
       paramLabel = "N",
-      converter = Converters.Positive.class,
+      converter = OptionConverters.Positive.class,
       description = "Use a temporary cluster of N processes, instead of this one.")
   private @Nullable Integer nodes;
 
@@ -61,10 +61,10 @@ public final class RunCommand extends Subcommand {
   @SuppressWarnings("UnusedVariable")
   private boolean noWarnings;
 
-  @Mixin private InputFiles input;
-  @Mixin private OutputFiles output;
+  @Mixin private InputOptions input;
+  @Mixin private OutputOptions output;
   @Mixin private QueryOptions options;
-  @Mixin private NodeSize size;
+  @Mixin private NodeSizeOptions size;
 
   @Override
   public Integer call() throws IOException, StartFailure {
@@ -73,32 +73,34 @@ public final class RunCommand extends Subcommand {
     input.defaultToWorkingFolder();
     output.defaultToWorkingFolder();
     List<RowSource> sources = input.open(file);
-    Submission submission =
+    QuerySubmission submission =
         options.submission(file, List.of(), sources.isEmpty() ? null : DATASET, null);
     Set<String> supplied = QueryOptions.supplied(program, submission);
-    for (Relation missing : InputFiles.missing(program, sources)) {
+    for (Relation missing : InputOptions.missing(program, sources)) {
       if (!supplied.contains(missing.name())) {
-        throw Failure.badInput(
+        throw CommandFailure.badInput(
             "%s: there is no such file, and the program reads %s from it.\n  Give its folder with -F, or its rows with --fact."
                 .formatted(input.expected(missing), missing.name()));
       }
     }
     output.prepare(terminal());
-    Layout.Settings settings = size.over(Layout.Settings.sharing(nodes == null ? 1 : nodes));
+    LocalClusterConfig.Settings settings =
+        size.applyTo(LocalClusterConfig.Settings.defaultsFor(nodes == null ? 1 : nodes));
     try (TemporaryCluster cluster = new TemporaryCluster()) {
       Client client =
           nodes == null
               ? cluster.startHere(settings)
               : cluster.startProcesses(nodes, settings, terminal());
       if (!sources.isEmpty()) {
-        client.load(DATASET, false, terminal().meter("Reading")).upload(sources);
+        client.load(DATASET, false, terminal().progressListener("Reading")).upload(sources);
       }
-      Conclusion conclusion = Conclusion.await(client, terminal(), client.submit(submission).id());
-      if (conclusion.complete()) {
-        conclusion.write(output, OutputFiles.Content.OWN_ANSWER);
-        conclusion.explainEmptiness(file, submission);
+      FinishedQuery finished =
+          FinishedQuery.await(client, terminal(), client.submit(submission).id());
+      if (finished.complete()) {
+        finished.write(output, OutputOptions.Content.OWN_ANSWER);
+        finished.explainEmptiness(file, submission);
       }
-      return conclusion.report(true);
+      return finished.report(true);
     }
   }
 }

@@ -3,11 +3,11 @@ package org.accrete.cli.command.query;
 import java.io.IOException;
 import java.util.function.Function;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.cli.files.OutputFiles;
-import org.accrete.cli.terminal.Reports;
+import org.accrete.cli.files.OutputOptions;
+import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
-import org.accrete.client.Pages;
-import org.accrete.cluster.api.Snapshot;
+import org.accrete.client.ResultReader;
+import org.accrete.client.api.SnapshotInfo;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Parameters;
@@ -28,7 +28,7 @@ public final class SnapshotCommand extends Subcommand {
   @Parameters(paramLabel = "ID", description = QUERY_ID)
   private String query;
 
-  @Mixin private OutputFiles output;
+  @Mixin private OutputOptions output;
 
   @Override
   public Integer call() throws IOException {
@@ -36,11 +36,11 @@ public final class SnapshotCommand extends Subcommand {
     output.defaultToWorkingFolder();
     output.prepare(terminal());
 
-    Snapshot snapshot = client.snapshot(query);
-    Function<String, Pages> rows = relation -> client.rows(query, snapshot, relation);
-    output.write(snapshot.outputs(), OutputFiles.Content.SNAPSHOT, rows, terminal());
+    SnapshotInfo snapshot = client.snapshot(query);
+    Function<String, ResultReader> rows = relation -> client.rows(query, snapshot, relation);
+    output.write(snapshot.outputs(), OutputOptions.Content.SNAPSHOT, rows, terminal());
     if (snapshot.complete() && !output.printed()) {
-      output.write(snapshot.outputs(), OutputFiles.Content.ANSWER, rows, terminal());
+      output.write(snapshot.outputs(), OutputOptions.Content.ANSWER, rows, terminal());
     }
     String label =
         "Snapshot %d of query %s, which is %s:\n%s"
@@ -48,7 +48,7 @@ public final class SnapshotCommand extends Subcommand {
                 snapshot.sequence(),
                 query,
                 snapshot.complete() ? "complete" : "IN PROGRESS, so this is not the answer",
-                Reports.outputs(snapshot.outputs()));
+                TextReports.outputs(snapshot.outputs()));
     if (output.printed()) {
       terminal().warn(label);
       return DONE;

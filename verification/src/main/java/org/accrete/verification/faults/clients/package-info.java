@@ -1,5 +1,5 @@
 /**
  * The analysts who keep a cluster busy. They know the right answers, but judge nothing. Start at
- * {@link Crowd}.
+ * {@link ClientPool}.
  */
 package org.accrete.verification.faults.clients;

@@ -2,7 +2,7 @@ package org.accrete.verification.faults.history;
 
 import java.util.List;
 import java.util.Map;
-import org.accrete.cluster.api.Problem;
+import org.accrete.client.api.Problem;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a record. Times are Unix milliseconds on the clients' one clock. */
@@ -47,7 +47,7 @@ public sealed interface Event {
       String name,
       @Nullable Long snapshot,
       boolean complete,
-      Map<String, Rows> outputs)
+      Map<String, RowSample> outputs)
       implements Event {}
 
   /** The client library gave up on something that concerns a query or a data set. */
@@ -72,7 +72,7 @@ public sealed interface Event {
    * @param bytes its resident memory that no file backs
    * @param allowed its {@code --memory}
    */
-  record Weighed(long at, String node, long bytes, long allowed) implements Event {}
+  record MemoryMeasured(long at, String node, long bytes, long allowed) implements Event {}
 
   /** The run is over. Clients that had not finished their work by then are named. */
   record Finished(long at, List<String> unfinished) implements Event {}

@@ -1,7 +1,7 @@
 package org.accrete.verification.faults.history;
 
 import java.util.Map;
-import org.accrete.workloads.direct.Answer;
+import org.accrete.workloads.direct.OutputDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param outputs the fixpoint, by relation
  * @param failure if there is no fixpoint, a pattern found in the only reason it may fail for
  */
-public record Expectation(Map<String, Answer> outputs, @Nullable String failure) {
-  public static Expectation of(Map<String, Answer> outputs) {
+public record Expectation(Map<String, OutputDigest> outputs, @Nullable String failure) {
+  public static Expectation of(Map<String, OutputDigest> outputs) {
     return new Expectation(outputs, null);
   }
 

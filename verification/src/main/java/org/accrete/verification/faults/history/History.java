@@ -10,10 +10,10 @@ import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.ClusterStatus;
-import org.accrete.cluster.api.Dataset;
-import org.accrete.cluster.api.Json;
-import org.accrete.cluster.api.QueryStatus;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.Json;
+import org.accrete.client.api.QueryStatus;
 import org.accrete.verification.faults.history.Event.Asked;
 import org.accrete.verification.faults.history.Event.Dropping;
 import org.accrete.verification.faults.history.Event.Exchange;
@@ -23,18 +23,18 @@ import org.accrete.verification.faults.history.Event.Read;
 public final class History {
   private final List<Event> events;
   private final List<Fault> faults;
-  private final List<Life> lives;
+  private final List<QueryHistory> queries;
 
   public History(List<Event> events, List<Fault> faults) {
     this.events = events;
     this.faults = faults;
-    Map<String, List<Seen<QueryStatus>>> statuses =
+    Map<String, List<TimedReply<QueryStatus>>> statuses =
         statuses().collect(Collectors.groupingBy(seen -> seen.value().program()));
     Map<String, List<Read>> reads = all(Read.class).collect(Collectors.groupingBy(Read::name));
-    this.lives =
+    this.queries =
         all(Asked.class)
             .map(asked ->
-                new Life(
+                new QueryHistory(
                     asked,
                     statuses.getOrDefault(asked.name(), List.of()),
                     reads.getOrDefault(asked.name(), List.of())))
@@ -49,20 +49,20 @@ public final class History {
     return faults;
   }
 
-  public List<Life> lives() {
-    return lives;
+  public List<QueryHistory> queries() {
+    return queries;
   }
 
-  public Optional<Life> life(String name) {
-    return lives.stream().filter(life -> life.name().equals(name)).findFirst();
+  public Optional<QueryHistory> life(String name) {
+    return queries.stream().filter(query -> query.name().equals(name)).findFirst();
   }
 
-  public List<Seen<ClusterStatus>> clusters() {
+  public List<TimedReply<ClusterStatus>> clusters() {
     return replies("GET cluster", ClusterStatus.class).toList();
   }
 
-  public List<Seen<Dataset.Listing>> datasets() {
-    return replies("GET datasets", Dataset.Listing.class).toList();
+  public List<TimedReply<DatasetInfo.Listing>> datasets() {
+    return replies("GET datasets", DatasetInfo.Listing.class).toList();
   }
 
   /** When a client first set about deleting the data set or query; never, if none did. */
@@ -75,27 +75,28 @@ public final class History {
   }
 
   /** Whether a fault of one of these kinds was in force at some time in the span. */
-  public boolean suffered(long from, long to, Fault.Kind... kinds) {
+  public boolean hadFault(long from, long to, Fault.Kind... kinds) {
     return faults.stream()
         .anyMatch(fault -> List.of(kinds).contains(fault.kind()) && fault.overlaps(from, to));
   }
 
   /** The successful replies to requests whose method and target match, as they arrived. */
-  public <T> Stream<Seen<T>> replies(String request, Class<T> type) {
+  public <T> Stream<TimedReply<T>> replies(String request, Class<T> type) {
     Predicate<String> wanted = Pattern.compile(request).asMatchPredicate();
     return all(Exchange.class)
         .filter(each -> each.status() == 200 && wanted.test(each.method() + " " + each.target()))
         .sorted(Comparator.comparingLong(Exchange::answered))
-        .map(each -> new Seen<>(each, Json.decode(type, each.reply().getBytes(UTF_8))));
+        .map(each -> new TimedReply<>(each, Json.decode(type, each.reply().getBytes(UTF_8))));
   }
 
-  private Stream<Seen<QueryStatus>> statuses() {
-    Stream<Seen<QueryStatus>> listed =
+  private Stream<TimedReply<QueryStatus>> statuses() {
+    Stream<TimedReply<QueryStatus>> listed =
         replies("GET queries", QueryStatus.Listing.class)
             .flatMap(seen ->
-                seen.value().queries().stream().map(status -> new Seen<>(seen.exchange(), status)));
+                seen.value().queries().stream()
+                    .map(status -> new TimedReply<>(seen.exchange(), status)));
     return Stream.concat(
             listed, replies("POST queries(/[^/]+/cancel)?|GET queries/[^/]+", QueryStatus.class))
-        .sorted(Comparator.comparingLong(Seen::answered));
+        .sorted(Comparator.comparingLong(TimedReply::answered));
   }
 }

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.Json;
+import org.accrete.client.api.Json;
 
 /** Writes a record: a line for each event, with its type and then its JSON. Safe for any thread. */
 public final class Recorder implements Closeable {

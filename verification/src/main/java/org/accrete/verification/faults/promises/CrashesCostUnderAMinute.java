@@ -9,7 +9,10 @@ final class CrashesCostUnderAMinute implements Promise {
 
   @Override
   public Stream<String> breaches(History history) {
-    return Stream.of(Costs.reported(history), Costs.felt(history), Costs.watched(history))
+    return Stream.of(
+            RecoveryTimes.reported(history),
+            RecoveryTimes.felt(history),
+            RecoveryTimes.watched(history))
         .flatMap(costs -> costs)
         .filter(cost -> cost.seconds() > MOST_SECONDS)
         .map(cost -> "%.1f seconds were lost to %s".formatted(cost.seconds(), cost.what()));

@@ -4,12 +4,12 @@ import java.util.List;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.QueryStatus;
+import org.accrete.client.api.QueryStatus;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Life;
-import org.accrete.verification.faults.history.Seen;
+import org.accrete.verification.faults.history.QueryHistory;
+import org.accrete.verification.faults.history.TimedReply;
 
 /**
  * A query fails only by its own fault, a partition or a full disk, and is cancelled only if its
@@ -20,38 +20,38 @@ final class FailsOnlyWithCause implements Promise {
   public Stream<String> breaches(History history) {
     List<Exchange> cancels =
         history.all(Exchange.class).filter(each -> each.target().endsWith("/cancel")).toList();
-    return history.lives().stream()
-        .flatMap(life ->
-            life.statuses().stream()
-                .map(Seen::value)
-                .filter(status -> !hasCause(history, life, status, cancels))
-                .map(status -> life.name() + " is " + status.state() + ": " + status.reason())
+    return history.queries().stream()
+        .flatMap(query ->
+            query.statuses().stream()
+                .map(TimedReply::value)
+                .filter(status -> !hasCause(history, query, status, cancels))
+                .map(status -> query.name() + " is " + status.state() + ": " + status.reason())
                 .limit(1));
   }
 
   /** Whether work in this span may fail with this message through no fault of its own. */
   static boolean isExcused(History history, long from, long to, String message) {
-    return history.suffered(from, to, Fault.Kind.PARTITION)
-        || (history.suffered(from, to, Fault.Kind.FULL_DISK)
+    return history.hadFault(from, to, Fault.Kind.PARTITION)
+        || (history.hadFault(from, to, Fault.Kind.FULL_DISK)
             && message.matches("(?is).*(disk|space).*"));
   }
 
   private static boolean hasCause(
-      History history, Life life, QueryStatus status, List<Exchange> cancels) {
+      History history, QueryHistory query, QueryStatus status, List<Exchange> cancels) {
     String reason = Objects.requireNonNullElse(status.reason(), "");
-    String expected = life.asked().expected().failure();
+    String expected = query.asked().expected().failure();
     return switch (status.state()) {
       case QUEUED, RUNNING, RECOVERING, COMPLETE -> true;
       case STALLED -> !reason.isBlank();
       case CANCELLED ->
           cancels.stream()
-              .filter(cancel -> cancel.analyst().equals(life.asked().analyst()))
-              .anyMatch(cancel -> life.isTargetOf(cancel, "/cancel"));
+              .filter(cancel -> cancel.analyst().equals(query.asked().analyst()))
+              .anyMatch(cancel -> query.isTargetOf(cancel, "/cancel"));
       case FAILED -> {
-        long ended = life.ending().orElseThrow().answered();
+        long ended = query.ending().orElseThrow().answered();
         yield !reason.isBlank()
             && ((expected != null && Pattern.compile(expected).matcher(reason).find())
-                || isExcused(history, life.asked().at(), ended, reason));
+                || isExcused(history, query.asked().at(), ended, reason));
       }
     };
   }

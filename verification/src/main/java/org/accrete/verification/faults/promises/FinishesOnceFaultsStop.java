@@ -1,7 +1,7 @@
 package org.accrete.verification.faults.promises;
 
 import java.util.stream.Stream;
-import org.accrete.cluster.api.QueryStatus;
+import org.accrete.client.api.QueryStatus;
 import org.accrete.verification.faults.history.Event.Finished;
 import org.accrete.verification.faults.history.History;
 
@@ -10,10 +10,10 @@ final class FinishesOnceFaultsStop implements Promise {
   @Override
   public Stream<String> breaches(History history) {
     Stream<String> queries =
-        history.lives().stream()
-            .filter(life -> !life.statuses().isEmpty() && life.ending().isEmpty())
-            .map(life ->
-                life.name() + " never ended: " + describe(life.statuses().getLast().value()));
+        history.queries().stream()
+            .filter(query -> !query.statuses().isEmpty() && query.ending().isEmpty())
+            .map(query ->
+                query.name() + " never ended: " + describe(query.statuses().getLast().value()));
     Stream<String> clients =
         history
             .all(Finished.class)

@@ -2,23 +2,23 @@ package org.accrete.verification.faults.promises;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.client.api.ClusterStatus;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Seen;
+import org.accrete.verification.faults.history.TimedReply;
 
 /** While queries run, a node that is added gets a share, and one that is drained keeps nothing. */
 final class MachinesComeAndGo implements Promise {
   @Override
   public Stream<String> breaches(History history) {
-    List<Seen<ClusterStatus>> statuses = history.clusters();
+    List<TimedReply<ClusterStatus>> statuses = history.clusters();
     return history.faults().stream()
         .filter(Fault::isUpkeep)
         .filter(change -> !tookEffect(change, statuses))
         .map(change -> "this was never seen to take effect: " + change.line());
   }
 
-  private static boolean tookEffect(Fault change, List<Seen<ClusterStatus>> statuses) {
+  private static boolean tookEffect(Fault change, List<TimedReply<ClusterStatus>> statuses) {
     return statuses.stream()
         .filter(seen -> change.overlaps(seen.sent(), seen.sent()))
         .flatMap(seen -> seen.value().nodes().stream())

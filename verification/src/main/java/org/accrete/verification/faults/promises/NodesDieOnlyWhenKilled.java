@@ -6,16 +6,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.ClusterStatus;
+import org.accrete.client.api.ClusterStatus;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Seen;
+import org.accrete.verification.faults.history.TimedReply;
 
 /** No query, and no other node's fault, ends a node's process: a new one follows a fault there. */
 final class NodesDieOnlyWhenKilled implements Promise {
   @Override
   public Stream<String> breaches(History history) {
     Map<String, Map<Long, Long>> firstSeen = new TreeMap<>();
-    for (Seen<ClusterStatus> seen : history.clusters()) {
+    for (TimedReply<ClusterStatus> seen : history.clusters()) {
       for (ClusterStatus.Member node : seen.value().nodes()) {
         if (node.state() == ClusterStatus.State.UP) {
           firstSeen

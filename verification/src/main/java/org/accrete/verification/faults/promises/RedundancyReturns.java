@@ -2,18 +2,18 @@ package org.accrete.verification.faults.promises;
 
 import java.util.Comparator;
 import java.util.stream.Stream;
-import org.accrete.cluster.api.Json;
-import org.accrete.verification.faults.clients.Crowd;
+import org.accrete.client.api.Json;
+import org.accrete.verification.faults.clients.ClientPool;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Seen;
+import org.accrete.verification.faults.history.TimedReply;
 
 /** In the end every node has come back and taken its share, and every lost copy is made again. */
 final class RedundancyReturns implements Promise {
   @Override
   public Stream<String> breaches(History history) {
     return history.clusters().stream()
-        .max(Comparator.comparingLong(Seen::sent))
-        .filter(last -> !Crowd.isWhole(last.value()))
+        .max(Comparator.comparingLong(TimedReply::sent))
+        .filter(last -> !ClientPool.isWhole(last.value()))
         .map(last -> "the cluster is not whole in the end: " + Json.text(last.value()))
         .stream();
   }

@@ -1,11 +1,11 @@
 package org.accrete.verification.faults.promises;
 
 import java.util.stream.Stream;
-import org.accrete.base.query.QueryState;
-import org.accrete.cluster.api.Problem;
+import org.accrete.client.api.Problem;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.faults.history.Event.Refused;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Life;
+import org.accrete.verification.faults.history.QueryHistory;
 
 /**
  * Clients ride out every fault: a data set that was acknowledged can be queried, and a query and
@@ -32,15 +32,15 @@ final class RefusesOnlyWithCause implements Promise {
           excused
               || history
                   .life(refused.subject())
-                  .filter(life -> hadComeToNothing(life, refused.ended()))
+                  .filter(query -> hadComeToNothing(query, refused.ended()))
                   .isPresent();
       case FOLLOW, CANCEL, FETCH, DROP -> false;
     };
   }
 
-  private static boolean hadComeToNothing(Life life, long time) {
-    return (life.endedAs(QueryState.FAILED) || life.endedAs(QueryState.CANCELLED))
-        && life.statuses().stream()
+  private static boolean hadComeToNothing(QueryHistory query, long time) {
+    return (query.endedAs(QueryState.FAILED) || query.endedAs(QueryState.CANCELLED))
+        && query.statuses().stream()
             .allMatch(seen -> seen.sent() <= time || seen.value().state().ended());
   }
 }

@@ -4,11 +4,11 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
-import org.accrete.base.query.QueryState;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Life;
+import org.accrete.verification.faults.history.QueryHistory;
 
 /** A query's newest 16 snapshots can be read for two minutes, unless it comes to nothing. */
 final class SnapshotsAreKept implements Promise {
@@ -23,20 +23,20 @@ final class SnapshotsAreKept implements Promise {
             .all(Exchange.class)
             .filter(page -> page.status() == NOT_FOUND && page.target().contains("&snapshot="))
             .toList();
-    return history.lives().stream()
-        .filter(life -> !life.endedAs(QueryState.FAILED) && !life.endedAs(QueryState.CANCELLED))
-        .flatMap(life ->
+    return history.queries().stream()
+        .filter(query -> !query.endedAs(QueryState.FAILED) && !query.endedAs(QueryState.CANCELLED))
+        .flatMap(query ->
             missed.stream()
-                .filter(page -> life.isTargetOf(page, "/outputs/"))
-                .filter(page -> page.answered() < history.droppedAt(life.name()))
-                .filter(page -> wasDue(life, page))
-                .map(page -> life.name() + " lost a snapshot: " + page)
+                .filter(page -> query.isTargetOf(page, "/outputs/"))
+                .filter(page -> page.answered() < history.droppedAt(query.name()))
+                .filter(page -> wasDue(query, page))
+                .map(page -> query.name() + " lost a snapshot: " + page)
                 .limit(1));
   }
 
-  private static boolean wasDue(Life life, Exchange page) {
+  private static boolean wasDue(QueryHistory query, Exchange page) {
     List<Read> taken =
-        life.snapshots().stream().filter(read -> read.begun() < page.answered()).toList();
+        query.snapshots().stream().filter(read -> read.begun() < page.answered()).toList();
     return taken.stream()
         .filter(read -> page.target().endsWith("&snapshot=" + read.snapshot()))
         .findFirst()

@@ -2,12 +2,12 @@ package org.accrete.verification.faults.promises;
 
 import java.util.List;
 import java.util.stream.Stream;
-import org.accrete.base.query.QueryState;
-import org.accrete.cluster.api.Output;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Life;
-import org.accrete.verification.faults.history.Seen;
+import org.accrete.verification.faults.history.QueryHistory;
+import org.accrete.verification.faults.history.TimedReply;
 
 /**
  * Promise 5: a snapshot is called complete only once its query is, and the pages of one that is in
@@ -16,30 +16,31 @@ import org.accrete.verification.faults.history.Seen;
 final class SnapshotsAreLabelled implements Promise {
   @Override
   public Stream<String> breaches(History history) {
-    List<Seen<Output.Page>> completePages =
+    List<TimedReply<OutputInfo.Page>> completePages =
         history
-            .replies("GET queries/.*format=json.*&snapshot=.*", Output.Page.class)
+            .replies("GET queries/.*format=json.*&snapshot=.*", OutputInfo.Page.class)
             .filter(page -> page.value().complete())
             .toList();
-    return history.lives().stream()
-        .flatMap(life ->
-            life.snapshots().stream()
-                .filter(snapshot -> isMislabelled(life, snapshot, completePages))
+    return history.queries().stream()
+        .flatMap(query ->
+            query.snapshots().stream()
+                .filter(snapshot -> isMislabelled(query, snapshot, completePages))
                 .map(snapshot ->
                     "snapshot %d of %s was in progress, but called complete"
-                        .formatted(snapshot.snapshot(), life.name())));
+                        .formatted(snapshot.snapshot(), query.name())));
   }
 
-  private static boolean isMislabelled(Life life, Read snapshot, List<Seen<Output.Page>> pages) {
+  private static boolean isMislabelled(
+      QueryHistory query, Read snapshot, List<TimedReply<OutputInfo.Page>> pages) {
     if (snapshot.complete()) {
-      return life.statuses().stream()
+      return query.statuses().stream()
           .anyMatch(seen ->
               seen.sent() > snapshot.ended() && seen.value().state() != QueryState.COMPLETE);
     }
     return pages.stream()
-        .map(Seen::exchange)
+        .map(TimedReply::exchange)
         .anyMatch(page ->
-            life.isTargetOf(page, "/outputs/")
+            query.isTargetOf(page, "/outputs/")
                 && page.target().endsWith("&snapshot=" + snapshot.snapshot()));
   }
 }

@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.language.program.Relation.Mark;
+import org.accrete.compiler.program.Relation.Mark;
 import org.accrete.verification.faults.history.Event.Read;
 import org.accrete.verification.faults.history.History;
-import org.accrete.verification.faults.history.Life;
-import org.accrete.verification.faults.history.Rows;
+import org.accrete.verification.faults.history.QueryHistory;
+import org.accrete.verification.faults.history.RowSample;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,15 +19,15 @@ import org.jspecify.annotations.Nullable;
 final class SnapshotsNeverRegress implements Promise {
   @Override
   public Stream<String> breaches(History history) {
-    return history.lives().stream().flatMap(SnapshotsNeverRegress::breaches);
+    return history.queries().stream().flatMap(SnapshotsNeverRegress::breaches);
   }
 
-  private static Stream<String> breaches(Life life) {
+  private static Stream<String> breaches(QueryHistory query) {
     List<String> breaches = new ArrayList<>();
-    for (int index = 1; index < life.reads().size(); index++) {
-      Read earlier = life.reads().get(index - 1);
-      Read later = life.reads().get(index);
-      String between = "%s, from %s to %s: ".formatted(life.name(), title(earlier), title(later));
+    for (int index = 1; index < query.reads().size(); index++) {
+      Read earlier = query.reads().get(index - 1);
+      Read later = query.reads().get(index);
+      String between = "%s, from %s to %s: ".formatted(query.name(), title(earlier), title(later));
       if (earlier.snapshot() != null
           && later.snapshot() != null
           && later.snapshot() < earlier.snapshot()) {
@@ -35,14 +35,14 @@ final class SnapshotsNeverRegress implements Promise {
       }
       earlier
           .outputs()
-          .forEach((relation, rows) ->
-              regress(rows, later.outputs().get(relation))
+          .forEach((relation, rowSample) ->
+              regress(rowSample, later.outputs().get(relation))
                   .ifPresent(how -> breaches.add(between + relation + " " + how)));
     }
     return breaches.stream();
   }
 
-  private static Optional<String> regress(Rows earlier, @Nullable Rows later) {
+  private static Optional<String> regress(RowSample earlier, @Nullable RowSample later) {
     if (later == null || later.whole().rows() < earlier.whole().rows()) {
       return Optional.of("has fewer rows");
     }

@@ -3,72 +3,74 @@ package org.accrete.verification.simulator.drills;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 
 import java.util.function.Consumer;
-import org.accrete.verification.simulator.Equipment;
-import org.accrete.verification.simulator.Report;
-import org.accrete.verification.simulator.Rig;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.DrillSettings;
 import org.accrete.verification.simulator.Scenario;
-import org.accrete.verification.simulator.world.Pace;
+import org.accrete.verification.simulator.ScenarioResult;
+import org.accrete.verification.simulator.world.LatencyModel;
 
 /** Every drill, and the cluster that it is played on. */
 public enum Drill {
-  ONE_CRASH(Equipment.slow(5), Crashes::lateInALongStage),
-  ONE_CRASH_SHORT_OF_MEMORY(Equipment.slow(5).shortOfMemory(), Crashes::lateInALongStage),
-  BLACKOUT(Equipment.slow(5), Crashes::ofEveryMachine),
-  CRASH_AFTER_HANDOVER(Equipment.slow(5), Crashes::justAfterAHandover),
-  INSTANT_RESTART(Equipment.slow(5), Crashes::overBeforeTheEviction),
-  RUN_OF_CRASHES(Equipment.slow(5), Crashes::throughoutAQuery),
-  LONG_FIRING(Equipment.slow(5), Crashes::throughoutALongFiring),
-  STAGE_GIVEN_UP(Equipment.slow(6), Crashes::ofBothHolders),
+  ONE_CRASH(DrillSettings.slow(5), CrashDrills::lateInALongStage),
+  ONE_CRASH_SHORT_OF_MEMORY(DrillSettings.slow(5).shortOfMemory(), CrashDrills::lateInALongStage),
+  BLACKOUT(DrillSettings.slow(5), CrashDrills::ofEveryMachine),
+  CRASH_AFTER_HANDOVER(DrillSettings.slow(5), CrashDrills::justAfterAHandover),
+  INSTANT_RESTART(DrillSettings.slow(5), CrashDrills::overBeforeTheEviction),
+  RUN_OF_CRASHES(DrillSettings.slow(5), CrashDrills::throughoutAQuery),
+  LONG_FIRING(DrillSettings.slow(5), CrashDrills::throughoutALongFiring),
+  STAGE_GIVEN_UP(DrillSettings.slow(6), CrashDrills::ofBothHolders),
 
-  POWER_RETURNS(Equipment.of(6), Returns::afterAPowerCut),
-  BRIEF_EVICTION(Equipment.slow(5), Returns::beforeItsWorkerNotices),
-  SHARE_RETURNS(Equipment.of(8), Returns::besideASlowNode),
+  POWER_RETURNS(DrillSettings.of(6), RejoinDrills::afterAPowerCut),
+  BRIEF_EVICTION(DrillSettings.slow(5), RejoinDrills::beforeItsWorkerNotices),
+  PARTITIONS_RETURN(DrillSettings.of(8), RejoinDrills::besideASlowNode),
 
-  RISING_COUNT(Equipment.of(3), Waste::joinsBehindACount),
-  SLOW_FOLLOWER(Equipment.slow(4), Waste::checkpointsForASlowFollower),
-  MANY_LINKS(Equipment.of(24).at(Pace.CROWDED), Waste::packetsAmongManyNodes),
+  RISING_COUNT(DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
+  SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowFollower),
+  MANY_LINKS(
+      DrillSettings.of(24).at(LatencyModel.SLOW_WAVES), EfficiencyDrills::packetsAmongManyNodes),
 
-  SNAPSHOT_ASKED_AT_ONCE(Equipment.slow(4), Snapshots::askedManyTimesAtOnce),
-  SNAPSHOT_OF_NOTHING_NEW(Equipment.slow(4), Snapshots::askedWhileNothingIsNew),
-  SNAPSHOT_AT_A_DEAF_NODE(Equipment.slow(5), Snapshots::askedAtADeafNode),
-  SNAPSHOT_AND_WRONG_CLOCKS(Equipment.slow(4), Snapshots::keptByLeadersWithWrongClocks),
-  SNAPSHOT_WITHOUT_HOLDERS(Equipment.slow(6), Snapshots::whoseHoldersAreAway),
+  SNAPSHOT_ASKED_AT_ONCE(DrillSettings.slow(4), SnapshotDrills::askedManyTimesAtOnce),
+  SNAPSHOT_OF_NOTHING_NEW(DrillSettings.slow(4), SnapshotDrills::askedWhileNothingIsNew),
+  SNAPSHOT_AT_A_DEAF_NODE(DrillSettings.slow(5), SnapshotDrills::askedAtADeafNode),
+  SNAPSHOT_AND_WRONG_CLOCKS(DrillSettings.slow(4), SnapshotDrills::keptByLeadersWithWrongClocks),
+  SNAPSHOT_WITHOUT_HOLDERS(DrillSettings.slow(6), SnapshotDrills::whoseHoldersAreAway),
 
-  SECOND_CRASH(Equipment.slow(6), Rewinds::interruptedByASecondCrash),
-  EPOCH_WHILE_REDOING(Equipment.slow(5), Rewinds::interruptedByAnElection),
-  NARROWED_JOIN(Equipment.slow(5), Rewinds::pastFactsThatHaveYetToFire),
+  SECOND_CRASH(DrillSettings.slow(6), RewindDrills::interruptedByASecondCrash),
+  EPOCH_WHILE_REDOING(DrillSettings.slow(5), RewindDrills::interruptedByAnElection),
+  NARROWED_JOIN(DrillSettings.slow(5), RewindDrills::pastFactsThatHaveYetToFire),
 
   RACING_WAVES(
-      Equipment.of(5).at(Pace.INSTANT).withGenerationsOf(MILLISECOND), Windows::whileAWaveIsOut),
-  LINKS_SEAL(Equipment.of(5), Windows::asLinksSeal),
-  PILE_SETTLES(
-      Equipment.slow(4).withGenerationsOf(10 * MILLISECOND), Windows::afterAPileHasSettled);
+      DrillSettings.of(5).at(LatencyModel.INSTANT).withGenerationsOf(MILLISECOND),
+      RaceDrills::whileAWaveIsOut),
+  LINKS_SEAL(DrillSettings.of(5), RaceDrills::asLinksSeal),
+  RUNS_MERGE(
+      DrillSettings.slow(4).withGenerationsOf(10 * MILLISECOND), RaceDrills::afterAPileHasSettled);
 
-  private record Play(Drill drill, long seed) implements Scenario {
+  private record SeededDrill(Drill drill, long seed) implements Scenario {
     @Override
     public String arguments() {
       return "--drill " + drill + " --seed " + seed;
     }
 
     @Override
-    public Report run() {
-      return Rig.play(this, drill.equipment, drill.script);
+    public ScenarioResult run() {
+      return DrillCluster.play(this, drill.settings, drill.script);
     }
   }
 
   // Both are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
-  private final Equipment equipment;
+  private final DrillSettings settings;
 
   @SuppressWarnings("ImmutableEnumChecker")
-  private final Consumer<Rig> script;
+  private final Consumer<DrillCluster> script;
 
-  Drill(Equipment equipment, Consumer<Rig> script) {
-    this.equipment = equipment;
+  Drill(DrillSettings settings, Consumer<DrillCluster> script) {
+    this.settings = settings;
     this.script = script;
   }
 
   public Scenario seeded(long seed) {
-    return new Play(this, seed);
+    return new SeededDrill(this, seed);
   }
 }

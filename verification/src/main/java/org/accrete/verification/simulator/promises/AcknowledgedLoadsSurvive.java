@@ -10,7 +10,7 @@ final class AcknowledgedLoadsSurvive implements Promise {
       acknowledged.forEach((name, rows) ->
           require(
               rows.equals(found.get(name)),
-              () -> name + ": " + Differences.between(rows, found.getOrDefault(name, Set.of()))));
+              () -> name + ": " + RowDiff.between(rows, found.getOrDefault(name, Set.of()))));
     }
   }
 }

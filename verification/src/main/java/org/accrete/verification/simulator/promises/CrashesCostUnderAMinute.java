@@ -4,31 +4,31 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.accrete.control.api.QueryStatus;
-import org.accrete.verification.simulator.promises.Observation.Harm;
+import org.accrete.control.api.QueryReport;
+import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 
 /** Promise 4: after one crash a query keeps the stages that it sealed, and loses under a minute. */
 final class CrashesCostUnderAMinute implements Promise {
   private static final double MOST_SECONDS = 60;
 
-  private final List<Harm> harms = new ArrayList<>();
+  private final List<FaultSeverity> severities = new ArrayList<>();
   private final Map<Long, List<String>> sealedTitles = new HashMap<>();
 
   @Override
   public void check(Observation observation) {
-    if (observation instanceof Observation.Struck(Harm harm)) {
-      harms.add(harm);
-    } else if (observation instanceof Observation.Reported(QueryStatus status)
-        && (harms.isEmpty() || harms.equals(List.of(Harm.CRASH)))) {
-      for (QueryStatus.Recovery recovery : status.recoveries()) {
+    if (observation instanceof Observation.FaultInjected(FaultSeverity severity)) {
+      severities.add(severity);
+    } else if (observation instanceof Observation.Reported(QueryReport status)
+        && (severities.isEmpty() || severities.equals(List.of(FaultSeverity.CRASH)))) {
+      for (QueryReport.Recovery recovery : status.recoveries()) {
         require(
             recovery.lostSeconds() <= MOST_SECONDS,
             () -> "query %d: %s".formatted(status.id(), recovery));
       }
       List<String> sealed =
           status.stages().stream()
-              .filter(QueryStatus.Stage::sealed)
-              .map(QueryStatus.Stage::title)
+              .filter(QueryReport.Stage::sealed)
+              .map(QueryReport.Stage::title)
               .toList();
       List<String> before = sealedTitles.getOrDefault(status.id(), List.of());
       require(

@@ -2,8 +2,8 @@ package org.accrete.verification.simulator.promises;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.accrete.base.query.QueryState;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.QueryReport;
+import org.accrete.core.query.QueryState;
 
 /** A query that was seen to end is never seen in another state, whoever leads. */
 final class EndingsAreFinal implements Promise {
@@ -12,13 +12,13 @@ final class EndingsAreFinal implements Promise {
   @Override
   public void check(Observation observation) {
     switch (observation) {
-      case Observation.Reported(QueryStatus status) -> see(status);
+      case Observation.Reported(QueryReport status) -> see(status);
       case Observation.Listed(var queries) -> queries.forEach(this::see);
       default -> {}
     }
   }
 
-  private void see(QueryStatus status) {
+  private void see(QueryReport status) {
     QueryState ending = endings.getOrDefault(status.id(), status.state());
     require(
         ending == status.state(),

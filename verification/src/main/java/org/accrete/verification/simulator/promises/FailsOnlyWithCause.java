@@ -3,10 +3,10 @@ package org.accrete.verification.simulator.promises;
 import java.util.HashSet;
 import java.util.Set;
 import java.util.regex.Pattern;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.QueryReport;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Outcome;
-import org.accrete.verification.simulator.promises.Observation.Harm;
+import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 
 /**
  * A survivable fault costs time and nothing else. A request fails only if a rule faults on final
@@ -17,16 +17,16 @@ final class FailsOnlyWithCause extends QueryPromise {
   private static final Pattern SHORTAGE = Pattern.compile("No space left|simulated memory is full");
 
   private final Set<Long> cancelled = new HashSet<>();
-  private final Set<Harm> harms = new HashSet<>();
+  private final Set<FaultSeverity> severities = new HashSet<>();
 
   @Override
   void judge(Observation observation) {
     switch (observation) {
       case Observation.Cancelling(long query) -> cancelled.add(query);
-      case Observation.Struck(Harm harm) -> harms.add(harm);
+      case Observation.FaultInjected(FaultSeverity severity) -> severities.add(severity);
       case Observation.Refused(String request, String reason) ->
           require(isExcused(reason), () -> request + " was refused: " + reason);
-      case Observation.Reported(QueryStatus status) ->
+      case Observation.Reported(QueryReport status) ->
           require(
               isJustified(status),
               () -> "query %d is %s: %s".formatted(status.id(), status.state(), status.reason()));
@@ -34,7 +34,7 @@ final class FailsOnlyWithCause extends QueryPromise {
     }
   }
 
-  private boolean isJustified(QueryStatus status) {
+  private boolean isJustified(QueryReport status) {
     return switch (status.state()) {
       case FAILED ->
           isExcused(status.reason())
@@ -47,14 +47,14 @@ final class FailsOnlyWithCause extends QueryPromise {
     };
   }
 
-  private boolean blamesFaultyRule(QueryStatus status) {
-    return exampleOf(status.id()).expected() instanceof Outcome.Faulted(Set<Integer> lines)
+  private boolean blamesFaultyRule(QueryReport status) {
+    return exampleOf(status.id()).expected() instanceof Outcome.EvaluationFails(Set<Integer> lines)
         && lines.stream()
             .anyMatch(line -> status.reason().contains(Example.FILE + ":" + line + ":"));
   }
 
   private boolean isExcused(String reason) {
-    return (harms.contains(Harm.DISASTER) && !reason.isBlank())
-        || (harms.contains(Harm.SHORTAGE) && SHORTAGE.matcher(reason).find());
+    return (severities.contains(FaultSeverity.DISASTER) && !reason.isBlank())
+        || (severities.contains(FaultSeverity.SHORTAGE) && SHORTAGE.matcher(reason).find());
   }
 }

@@ -3,26 +3,26 @@ package org.accrete.verification.simulator.promises;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import org.accrete.base.query.QueryState;
-import org.accrete.control.api.QueryStatus;
-import org.accrete.verification.simulator.promises.Observation.Harm;
+import org.accrete.control.api.QueryReport;
+import org.accrete.core.query.QueryState;
+import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 
 /**
  * When the faults are over, every load, query and fetch ends. If too much was destroyed, a query
  * may instead say that it is stalled.
  */
 final class FinishesOnceFaultsStop implements Promise {
-  private final Map<Long, QueryStatus> latest = new TreeMap<>();
+  private final Map<Long, QueryReport> latest = new TreeMap<>();
   private boolean excused;
 
   @Override
   public void check(Observation observation) {
-    excused |= observation.equals(new Observation.Struck(Harm.DISASTER));
-    if (observation instanceof Observation.Reported(QueryStatus status)) {
+    excused |= observation.equals(new Observation.FaultInjected(FaultSeverity.DISASTER));
+    if (observation instanceof Observation.Reported(QueryReport status)) {
       latest.put(status.id(), status);
     } else if (observation instanceof Observation.Overdue(List<String> waiting)) {
       require(excused, () -> "still waiting for " + waiting);
-      for (QueryStatus status : latest.values()) {
+      for (QueryReport status : latest.values()) {
         require(
             status.state().ended() || status.state() == QueryState.STALLED,
             () ->

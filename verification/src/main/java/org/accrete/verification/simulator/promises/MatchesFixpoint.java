@@ -4,13 +4,13 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.accrete.base.columns.Digest;
-import org.accrete.base.query.QueryState;
-import org.accrete.control.api.QueryStatus;
-import org.accrete.language.program.Relation;
+import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.QueryReport;
+import org.accrete.core.columns.Digest;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;
-import org.accrete.verification.reference.Blocks;
 import org.accrete.verification.reference.Outcome;
+import org.accrete.verification.reference.RowBlocks;
 import org.accrete.verification.reference.Value;
 
 /** Promises 1 and 2: whatever is called complete is exactly the single-machine fixpoint. */
@@ -18,10 +18,10 @@ final class MatchesFixpoint extends QueryPromise {
   @Override
   void judge(Observation observation) {
     switch (observation) {
-      case Observation.Reported(QueryStatus status) when status.state() == QueryState.COMPLETE ->
+      case Observation.Reported(QueryReport status) when status.state() == QueryState.COMPLETE ->
           checkSummary(status);
-      case Observation.Fetched fetched when fetched.answer().complete() -> checkRows(fetched);
-      case Observation.Listed(List<QueryStatus> queries) ->
+      case Observation.Fetched fetched when fetched.result().complete() -> checkRows(fetched);
+      case Observation.Listed(List<QueryReport> queries) ->
           queries.stream()
               .filter(status -> status.state() == QueryState.COMPLETE)
               .forEach(this::checkListed);
@@ -30,9 +30,9 @@ final class MatchesFixpoint extends QueryPromise {
   }
 
   /** A listing names just what can be fetched, so not a relation that is only counted. */
-  private void checkListed(QueryStatus status) {
+  private void checkListed(QueryReport status) {
     List<String> listed =
-        status.outputs().stream().map(QueryStatus.Output::relation).sorted().toList();
+        status.outputs().stream().map(QueryReport.Output::relation).sorted().toList();
     List<String> outputs =
         exampleOf(status.id()).program().outputs().stream().map(Relation::name).sorted().toList();
     require(
@@ -40,13 +40,14 @@ final class MatchesFixpoint extends QueryPromise {
         () -> "query %d is listed with %s, not %s".formatted(status.id(), listed, outputs));
   }
 
-  private void checkSummary(QueryStatus status) {
+  private void checkSummary(QueryReport status) {
     Example example = exampleOf(status.id());
     fixpoint(status.id())
         .forEach((name, rows) -> {
           long digest =
-              Digest.of(Blocks.of(example.program().relation(name).readTypes(), List.copyOf(rows)));
-          QueryStatus.Output expected = new QueryStatus.Output(name, rows.size(), digest);
+              Digest.of(
+                  RowBlocks.of(example.program().relation(name).readTypes(), List.copyOf(rows)));
+          QueryReport.Output expected = new QueryReport.Output(name, rows.size(), digest);
           require(
               status.outputs().contains(expected),
               () -> "query %d has %s, not %s".formatted(status.id(), status.outputs(), expected));
@@ -54,15 +55,14 @@ final class MatchesFixpoint extends QueryPromise {
   }
 
   private void checkRows(Observation.Fetched fetched) {
-    long query = fetched.answer().query();
+    long query = fetched.result().query();
     for (Relation output : exampleOf(query).program().outputs()) {
       Set<List<Value>> expected = fixpoint(query).getOrDefault(output.name(), Set.of());
       List<List<Value>> found = fetched.rows().getOrDefault(output.name(), List.of());
       require(
           found.size() == expected.size() && expected.equals(new HashSet<>(found)),
           () ->
-              "query %d, %s: %s"
-                  .formatted(query, output.name(), Differences.between(expected, found)));
+              "query %d, %s: %s".formatted(query, output.name(), RowDiff.between(expected, found)));
     }
   }
 

@@ -3,9 +3,9 @@ package org.accrete.verification.simulator.promises;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.accrete.control.api.Answer;
-import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryResult;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Value;
 
@@ -18,14 +18,15 @@ public sealed interface Observation {
   record Cancelling(long query) implements Observation {}
 
   /** A query's status was returned. */
-  record Reported(QueryStatus status) implements Observation {}
+  record Reported(QueryReport status) implements Observation {}
 
   /**
    * A snapshot or a result was read to its end.
    *
    * @param askedAt when it was asked for, and {@code answeredAt} when that request returned
    */
-  record Fetched(Answer answer, Map<String, List<List<Value>>> rows, long askedAt, long answeredAt)
+  record Fetched(
+      QueryResult result, Map<String, List<List<Value>>> rows, long askedAt, long answeredAt)
       implements Observation {}
 
   /**
@@ -34,7 +35,8 @@ public sealed interface Observation {
    * @param ageNanos since it was asked for
    * @param laterSnapshots at most this many had been taken since
    */
-  record Vanished(Answer snapshot, long ageNanos, long laterSnapshots) implements Observation {}
+  record SnapshotMissing(QueryResult snapshot, long ageNanos, long laterSnapshots)
+      implements Observation {}
 
   /** A request was refused for good. */
   record Refused(String request, String reason) implements Observation {}
@@ -48,10 +50,10 @@ public sealed interface Observation {
       implements Observation {}
 
   /** A fault was injected. */
-  record Struck(Harm harm) implements Observation {}
+  record FaultInjected(FaultSeverity severity) implements Observation {}
 
   /** The list of all queries, after every client has finished. */
-  record Listed(List<QueryStatus> queries) implements Observation {}
+  record Listed(List<QueryReport> queries) implements Observation {}
 
   /**
    * The faults stopped long ago.
@@ -61,13 +63,13 @@ public sealed interface Observation {
   record Overdue(List<String> waiting) implements Observation {}
 
   /** The cluster has had time to repair itself. */
-  record Settled(ClusterStatus cluster, int liveNodes) implements Observation {}
+  record Settled(ClusterReport cluster, int liveNodes) implements Observation {}
 
   /** What live nodes hold long after every query ended and every data set was dropped. */
   record Emptied(long memoryBytes, List<String> strayFiles) implements Observation {}
 
   /** What a fault may excuse. */
-  enum Harm {
+  enum FaultSeverity {
     /** One host stopped: it excuses a little time. */
     CRASH,
     /** Anything else that excuses only time. */

@@ -2,7 +2,7 @@ package org.accrete.verification.simulator.promises;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.QueryReport;
 
 /** However often submissions were repeated, the cluster lists one query for each. */
 final class RequestsTakeEffectOnce implements Promise {
@@ -12,8 +12,8 @@ final class RequestsTakeEffectOnce implements Promise {
   public void check(Observation observation) {
     if (observation instanceof Observation.Submitted submission) {
       submitted.add(submission.query());
-    } else if (observation instanceof Observation.Listed(List<QueryStatus> queries)) {
-      List<Long> listed = queries.stream().map(QueryStatus::id).sorted().toList();
+    } else if (observation instanceof Observation.Listed(List<QueryReport> queries)) {
+      List<Long> listed = queries.stream().map(QueryReport::id).sorted().toList();
       require(
           listed.equals(submitted.stream().sorted().toList()),
           () -> "clients submitted %s, but the cluster lists %s".formatted(submitted, listed));

@@ -6,7 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import org.accrete.language.program.Relation;
+import org.accrete.compiler.program.Relation;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.reference.Value;
@@ -22,7 +22,7 @@ final class SnapshotsNeverRegress extends QueryPromise {
   @Override
   void judge(Observation observation) {
     if (observation instanceof Fetched fetched) {
-      long query = fetched.answer().query();
+      long query = fetched.result().query();
       Example example = exampleOf(query);
       if (example.expected() instanceof Outcome.Fixpoint(var fixpoint)) {
         for (Relation output : example.program().outputs()) {
@@ -40,13 +40,13 @@ final class SnapshotsNeverRegress extends QueryPromise {
   }
 
   private void compare(Fetched first, Fetched second, Example example) {
-    long sequence = first.answer().sequence();
+    long sequence = first.result().sequence();
     require(
-        first.answeredAt() >= second.askedAt() || sequence <= second.answer().sequence(),
-        () -> "sequence %d came after %d".formatted(second.answer().sequence(), sequence));
-    if (sequence <= second.answer().sequence()) {
+        first.answeredAt() >= second.askedAt() || sequence <= second.result().sequence(),
+        () -> "sequence %d came after %d".formatted(second.result().sequence(), sequence));
+    if (sequence <= second.result().sequence()) {
       for (Relation output : example.program().outputs()) {
-        requireBelow(first, output, rows(second, output), "snapshot " + second.answer().sequence());
+        requireBelow(first, output, rows(second, output), "snapshot " + second.result().sequence());
       }
     }
   }
@@ -63,8 +63,8 @@ final class SnapshotsNeverRegress extends QueryPromise {
           () ->
               "snapshot %d of query %d shows %s%s, but %s has %s"
                   .formatted(
-                      snapshot.answer().sequence(),
-                      snapshot.answer().query(),
+                      snapshot.result().sequence(),
+                      snapshot.result().query(),
                       relation.name(),
                       row,
                       name,

@@ -1,7 +1,7 @@
 package org.accrete.verification.simulator.promises;
 
 import java.time.Duration;
-import org.accrete.control.api.Answer;
+import org.accrete.control.api.QueryResult;
 
 /**
  * The newest 16 snapshots of a query are kept for two minutes. Whatever happens to their holders,
@@ -13,7 +13,8 @@ final class SnapshotsStayReadable implements Promise {
 
   @Override
   public void check(Observation observation) {
-    if (observation instanceof Observation.Vanished(Answer snapshot, long age, long later)) {
+    if (observation
+        instanceof Observation.SnapshotMissing(QueryResult snapshot, long age, long later)) {
       require(
           age >= LIFE.toNanos() || later >= KEPT,
           () ->

@@ -3,8 +3,8 @@ package org.accrete.verification.simulator.world;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
-import org.accrete.base.world.Network.Traffic;
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.world.SimulatedNetwork.Frame;
 
 /** One kind of traffic from others reaches one node at a fixed rate, and queues meanwhile. */

@@ -2,8 +2,8 @@ package org.accrete.verification.simulator.world;
 
 import java.util.HashMap;
 import java.util.Map;
-import org.accrete.base.world.Network.Traffic;
-import org.accrete.base.world.NodeId;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.world.SimulatedNetwork.Frame;
 
 /**

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.OptionalLong;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import org.accrete.base.world.NodeId;
 import org.accrete.control.port.Consensus;
+import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.world.SimulatedLog.Compaction;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +29,7 @@ public final class LogReplica implements Consensus {
   private int applied;
   private long term;
   private int inherited;
-  private int disbelief;
+  private int ticksUntilStepDown;
 
   LogReplica(SimulatedLog log, NodeId node, SimulatedProcess process) {
     this.log = log;
@@ -40,7 +40,7 @@ public final class LogReplica implements Consensus {
   /** Starts from a snapshot, or from nothing. */
   public void drive(StateMachine stateMachine) {
     machine = stateMachine;
-    if (log.compaction().isPresent() && log.dice.chance(0.5)) {
+    if (log.compaction().isPresent() && log.random.chance(0.5)) {
       stateMachine.restore(log.compaction().get().state());
       applied = log.compaction().get().entries();
     }
@@ -57,12 +57,12 @@ public final class LogReplica implements Consensus {
     long proposedIn = term;
     proposals.add(() -> {
       boolean leads = log.leads(this, proposedIn);
-      if (leads && !log.dice.chance(log.pace.straggling())) {
+      if (leads && !log.random.chance(log.latencies.straggling())) {
         log.append(entry);
         await(future);
         return;
       }
-      for (int copies = leads ? log.dice.below(3) : 0; copies > 0; copies--) {
+      for (int copies = leads ? log.random.below(3) : 0; copies > 0; copies--) {
         log.append(entry);
       }
       fail(future, !leads);
@@ -110,8 +110,8 @@ public final class LogReplica implements Consensus {
 
   void tick() {
     if (log.leads(this, term)) {
-      disbelief = log.dice.between(0, 40);
-    } else if (isRunning() && disbelief-- <= 0) {
+      ticksUntilStepDown = log.random.between(0, 40);
+    } else if (isRunning() && ticksUntilStepDown-- <= 0) {
       term = 0;
     }
     catchUpSoon();
@@ -125,7 +125,7 @@ public final class LogReplica implements Consensus {
   }
 
   private void applyUpTo(int known) {
-    int stop = Math.min(known, applied + log.dice.between(1, 30));
+    int stop = Math.min(known, applied + log.random.between(1, 30));
     while (machine != null && applied < stop) {
       machine.apply(log.entries().get(applied++));
       if (applied % 16 == 0) {
@@ -152,13 +152,13 @@ public final class LogReplica implements Consensus {
   }
 
   private void fail(CompletableFuture<Void> future, boolean maybeNever) {
-    if (!maybeNever || log.dice.chance(0.7)) {
+    if (!maybeNever || log.random.chance(0.7)) {
       process.after(
           delay(), () -> future.completeExceptionally(new IllegalStateException("not the leader")));
     }
   }
 
   private long delay() {
-    return log.pace.around(log.pace.commit(), log.dice);
+    return log.latencies.around(log.latencies.commit(), log.random);
   }
 }

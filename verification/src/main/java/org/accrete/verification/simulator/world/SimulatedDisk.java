@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.accrete.base.world.Disk;
-import org.accrete.verification.programs.Dice;
+import org.accrete.core.env.Disk;
+import org.accrete.verification.programs.SeededRandom;
 
 /** One node's files, each as it is now and as it was when last synced. Arrays are never changed. */
 public final class SimulatedDisk implements Disk {
@@ -67,7 +67,7 @@ public final class SimulatedDisk implements Disk {
   }
 
   @Override
-  public long roomBytes() {
+  public long freeBytes() {
     return full ? 0 : Long.MAX_VALUE;
   }
 
@@ -87,11 +87,11 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Cuts about a third of a folder's files short. */
-  public void truncateSome(String folder, Dice dice) {
+  public void truncateSome(String folder, SeededRandom random) {
     files
         .subMap(folder + "/", folder + "0")
         .replaceAll((_, bytes) ->
-            dice.chance(0.35) ? Arrays.copyOf(bytes, dice.between(0, bytes.length)) : bytes);
+            random.chance(0.35) ? Arrays.copyOf(bytes, random.between(0, bytes.length)) : bytes);
   }
 
   /** The names of all files. */
@@ -105,18 +105,18 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Keeps, undoes or tears whatever was not synced, file by file. */
-  public void losePower(Dice dice) {
+  public void losePower(SeededRandom random) {
     TreeSet<String> names = new TreeSet<>(files.keySet());
     names.addAll(synced.keySet());
     for (String name : names) {
       byte[] safe = synced.get(name);
       byte[] latest = files.get(name);
-      if (!Arrays.equals(safe, latest) && dice.chance(0.75)) {
-        boolean undone = latest == null || dice.chance(0.5);
+      if (!Arrays.equals(safe, latest) && random.chance(0.75)) {
+        boolean undone = latest == null || random.chance(0.5);
         files.compute(
             name,
             (_, now) ->
-                undone || now == null ? safe : torn(now, safe == null ? 0 : safe.length, dice));
+                undone || now == null ? safe : torn(now, safe == null ? 0 : safe.length, random));
       }
     }
     restore(image());
@@ -136,26 +136,26 @@ public final class SimulatedDisk implements Disk {
   }
 
   /** Flips a bit in some of the files, and cuts others short. */
-  public void corrupt(Dice dice) {
-    double share = dice.oneOf(0.1, 0.5, 1.0);
+  public void corrupt(SeededRandom random) {
+    double share = random.oneOf(0.1, 0.5, 1.0);
     NavigableMap<String, byte[]> image = image();
     image.replaceAll((_, bytes) -> {
-      if (bytes.length == 0 || !dice.chance(share)) {
+      if (bytes.length == 0 || !random.chance(share)) {
         return bytes;
       }
       byte[] damaged = bytes.clone();
-      damaged[dice.below(bytes.length)] ^= (byte) (1 << dice.below(8));
-      return dice.chance(0.8) ? damaged : Arrays.copyOf(bytes, dice.below(bytes.length));
+      damaged[random.below(bytes.length)] ^= (byte) (1 << random.below(8));
+      return random.chance(0.8) ? damaged : Arrays.copyOf(bytes, random.below(bytes.length));
     });
     restore(image);
   }
 
   /** Cut short, or with a hole, somewhere after the synced bytes. */
-  private static byte[] torn(byte[] latest, int safeLength, Dice dice) {
-    int from = dice.between(Math.min(safeLength, latest.length), latest.length);
+  private static byte[] torn(byte[] latest, int safeLength, SeededRandom random) {
+    int from = random.between(Math.min(safeLength, latest.length), latest.length);
     byte[] torn = latest.clone();
-    Arrays.fill(torn, from, dice.between(from, latest.length), (byte) 0);
-    return dice.chance(0.5) ? torn : Arrays.copyOf(latest, from);
+    Arrays.fill(torn, from, random.between(from, latest.length), (byte) 0);
+    return random.chance(0.5) ? torn : Arrays.copyOf(latest, from);
   }
 
   private byte[] contents(String name) throws IOException {

@@ -5,8 +5,8 @@ import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.accrete.base.world.NodeId;
-import org.accrete.verification.programs.Dice;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.SeededRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,8 +18,8 @@ public final class SimulatedLog {
   private static final long TICK = 40 * MILLISECOND;
 
   final Timeline timeline;
-  final Pace pace;
-  final Dice dice;
+  final LatencyModel latencies;
+  final SeededRandom random;
   private final SimulatedNetwork network;
   private final int majority;
   private final List<LogReplica> replicas = new ArrayList<>();
@@ -34,10 +34,14 @@ public final class SimulatedLog {
   record Compaction(int entries, byte[] state) {}
 
   public SimulatedLog(
-      Timeline timeline, Pace pace, Dice dice, SimulatedNetwork network, int coordinators) {
+      Timeline timeline,
+      LatencyModel latencies,
+      SeededRandom random,
+      SimulatedNetwork network,
+      int coordinators) {
     this.timeline = timeline;
-    this.pace = pace;
-    this.dice = dice;
+    this.latencies = latencies;
+    this.random = random;
     this.network = network;
     this.majority = coordinators / 2 + 1;
     timeline.after(0, this::tick);
@@ -94,12 +98,12 @@ public final class SimulatedLog {
 
   private void tick() {
     if (leader != null && leader.believesItLeads() && hasQuorum(leader)) {
-      patience = dice.between(3, 25);
+      patience = random.between(3, 25);
     } else if (patience-- <= 0) {
       List<LogReplica> candidates = replicas.stream().filter(this::hasQuorum).toList();
       if (!candidates.isEmpty()) {
-        leader = dice.pick(candidates);
-        timeline.tell(leader.node() + " is elected in term " + ++term);
+        leader = random.pick(candidates);
+        timeline.log(leader.node() + " is elected in term " + ++term);
         leader.elect(term);
       }
     }

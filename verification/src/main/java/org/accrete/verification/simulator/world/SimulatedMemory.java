@@ -6,9 +6,9 @@ import java.lang.foreign.MemorySegment;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.Consumer;
-import org.accrete.base.memory.Memory;
-import org.accrete.base.memory.MemoryExhausted;
-import org.accrete.base.memory.Pager;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.Pager;
 
 /** One process's memory. Freeing twice throws, and so does using what was freed. */
 public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
@@ -62,12 +62,12 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   }
 
   @Override
-  public boolean isShort() {
+  public boolean isUnderPressure() {
     return allocatedBytes > budgetBytes;
   }
 
   @Override
-  public long roomBytes() {
+  public long capacityBytes() {
     return budgetBytes;
   }
 

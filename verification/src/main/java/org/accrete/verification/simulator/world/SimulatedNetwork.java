@@ -12,11 +12,11 @@ import java.util.Set;
 import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import java.util.function.ToLongFunction;
-import org.accrete.base.columns.Hashing;
-import org.accrete.base.world.Network;
-import org.accrete.base.world.Network.Traffic;
-import org.accrete.base.world.NodeId;
-import org.accrete.verification.programs.Dice;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.SeededRandom;
 
 /**
  * Carries every frame with a delay of its own, so frames overtake each other freely. A frame
@@ -40,8 +40,8 @@ public final class SimulatedNetwork {
   @SuppressWarnings("ArrayRecordComponent")
   public record Frame(NodeId from, NodeId to, Traffic traffic, byte[] bytes) {}
 
-  /** What becomes of the frames that a {@link Cut} stops. */
-  public enum Fate {
+  /** What becomes of the frames that a {@link LinkOutage} stops. */
+  public enum BlockedFrames {
     /** They arrive when the cut heals, as over a connection that outlasts it. */
     HELD,
     /** They are lost, and when the cut heals the senders learn that their links broke. */
@@ -53,20 +53,20 @@ public final class SimulatedNetwork {
   private record Link(NodeId from, NodeId to) {}
 
   private final Timeline timeline;
-  private final Pace pace;
-  private final Dice dice;
+  private final LatencyModel latencies;
+  private final SeededRandom random;
   private final Map<NodeId, Endpoint> endpoints = new HashMap<>();
-  private final List<Cut> cuts = new ArrayList<>();
+  private final List<LinkOutage> outages = new ArrayList<>();
   private final List<ToLongFunction<Frame>> delays = new ArrayList<>();
   private final Connections connections = new Connections();
   private Consumer<Frame> watcher = _ -> {};
   private long fingerprint;
   private double loss;
 
-  public SimulatedNetwork(Timeline timeline, Pace pace, Dice dice) {
+  public SimulatedNetwork(Timeline timeline, LatencyModel latencies, SeededRandom random) {
     this.timeline = timeline;
-    this.pace = pace;
-    this.dice = dice;
+    this.latencies = latencies;
+    this.random = random;
   }
 
   public Network attach(NodeId node, Endpoint endpoint) {
@@ -80,10 +80,11 @@ public final class SimulatedNetwork {
   }
 
   /** Stops these kinds of traffic on the links that the predicate picks, until it is healed. */
-  public Cut cut(BiPredicate<NodeId, NodeId> links, Set<Traffic> kinds, Fate fate) {
-    Cut cut = new Cut(links, kinds, fate);
-    cuts.add(cut);
-    return cut;
+  public LinkOutage outage(
+      BiPredicate<NodeId, NodeId> links, Set<Traffic> kinds, BlockedFrames blockedFrames) {
+    LinkOutage outage = new LinkOutage(links, kinds, blockedFrames);
+    outages.add(outage);
+    return outage;
   }
 
   /** From now on, each frame takes this many nanoseconds longer. */
@@ -110,9 +111,9 @@ public final class SimulatedNetwork {
 
   /** Whether each can hear the other. */
   public boolean connects(NodeId one, NodeId other) {
-    return cuts.stream()
-        .noneMatch(cut ->
-            cut.stops(one, other, Traffic.CONTROL) || cut.stops(other, one, Traffic.CONTROL));
+    return outages.stream()
+        .noneMatch(outage ->
+            outage.stops(one, other, Traffic.CONTROL) || outage.stops(other, one, Traffic.CONTROL));
   }
 
   /** A hash of every frame so far, with its time: equal only if two runs were the same. */
@@ -127,7 +128,7 @@ public final class SimulatedNetwork {
     fingerprint = Hashing.extend(fingerprint + timeline.now(), Arrays.hashCode(frame.bytes()));
     watcher.accept(frame);
     if (connections.swallows(frame)) {
-      timeline.after(2 * pace.frame(frame.traffic(), dice), () -> disown(frame));
+      timeline.after(2 * latencies.frame(frame.traffic(), random), () -> disown(frame));
       return;
     }
     Endpoint destination = endpoint(frame.to());
@@ -144,7 +145,7 @@ public final class SimulatedNetwork {
   }
 
   private void carry(Frame frame) {
-    long nanos = pace.frame(frame.traffic(), dice);
+    long nanos = latencies.frame(frame.traffic(), random);
     for (ToLongFunction<Frame> delay : delays) {
       nanos += delay.applyAsLong(frame);
     }
@@ -152,16 +153,16 @@ public final class SimulatedNetwork {
   }
 
   private void arrive(Frame frame) {
-    for (Cut cut : cuts) {
-      if (cut.stops(frame.from(), frame.to(), frame.traffic())) {
-        cut.stopped.add(frame);
+    for (LinkOutage outage : outages) {
+      if (outage.stops(frame.from(), frame.to(), frame.traffic())) {
+        outage.stopped.add(frame);
         return;
       }
     }
-    if (!frame.traffic().urgent() && !frame.from().equals(frame.to()) && dice.chance(loss)) {
+    if (!frame.traffic().urgent() && !frame.from().equals(frame.to()) && random.chance(loss)) {
       // The longer until the sender notices, the more the cluster concludes without the frame.
       timeline.after(
-          dice.magnitude(MILLISECOND, 300 * MILLISECOND),
+          random.logUniform(MILLISECOND, 300 * MILLISECOND),
           () -> endpoint(frame.from()).linkBroken(frame.to()));
       return;
     }
@@ -182,23 +183,24 @@ public final class SimulatedNetwork {
   }
 
   /** Some links that are down. A node can always reach itself. */
-  public final class Cut {
+  public final class LinkOutage {
     private final BiPredicate<NodeId, NodeId> links;
     private final Set<Traffic> kinds;
-    private final Fate fate;
+    private final BlockedFrames blockedFrames;
     private final List<Frame> stopped = new ArrayList<>();
 
-    private Cut(BiPredicate<NodeId, NodeId> links, Set<Traffic> kinds, Fate fate) {
+    private LinkOutage(
+        BiPredicate<NodeId, NodeId> links, Set<Traffic> kinds, BlockedFrames blockedFrames) {
       this.links = links;
       this.kinds = kinds;
-      this.fate = fate;
+      this.blockedFrames = blockedFrames;
     }
 
     public void heal() {
-      cuts.remove(this);
-      if (fate == Fate.HELD) {
+      outages.remove(this);
+      if (blockedFrames == BlockedFrames.HELD) {
         stopped.forEach(SimulatedNetwork.this::carry);
-      } else if (fate == Fate.RESET) {
+      } else if (blockedFrames == BlockedFrames.RESET) {
         Set<Link> broken = new LinkedHashSet<>();
         stopped.forEach(frame -> broken.add(new Link(frame.from(), frame.to())));
         broken.forEach(link -> endpoint(link.from()).linkBroken(link.to()));

@@ -2,9 +2,9 @@ package org.accrete.verification.simulator.world;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.accrete.base.world.Agent;
-import org.accrete.base.world.Scheduler;
-import org.accrete.verification.programs.Dice;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.Scheduler;
+import org.accrete.verification.programs.SeededRandom;
 
 /**
  * One life of a node. Its agents' steps and its tasks are events at random times, so a seed picks
@@ -12,18 +12,18 @@ import org.accrete.verification.programs.Dice;
  */
 public final class SimulatedProcess implements Scheduler {
   private final Timeline timeline;
-  private final Pace pace;
-  private final Dice dice;
+  private final LatencyModel latencies;
+  private final SeededRandom random;
   private final long clockOffset;
   private final List<Runnable> overdue = new ArrayList<>();
   private boolean alive = true;
   private int pauses;
 
-  public SimulatedProcess(Timeline timeline, Pace pace, Dice dice) {
+  public SimulatedProcess(Timeline timeline, LatencyModel latencies, SeededRandom random) {
     this.timeline = timeline;
-    this.pace = pace;
-    this.dice = dice;
-    this.clockOffset = dice.bits() >> 3;
+    this.latencies = latencies;
+    this.random = random;
+    this.clockOffset = random.bits() >> 3;
   }
 
   @Override
@@ -35,7 +35,7 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public void compute(Runnable task) {
-    after(pace.around(pace.task(), dice), task);
+    after(latencies.around(latencies.task(), random), task);
   }
 
   @Override
@@ -76,7 +76,7 @@ public final class SimulatedProcess implements Scheduler {
 
   public void resume() {
     if (--pauses == 0) {
-      overdue.forEach(action -> after(pace.step(0, dice), action));
+      overdue.forEach(action -> after(latencies.step(0, random), action));
       overdue.clear();
     }
   }
@@ -111,9 +111,9 @@ public final class SimulatedProcess implements Scheduler {
     private void stepAfter(int work) {
       due = true;
       naps++;
-      long nanos = pace.step(work, dice);
+      long nanos = latencies.step(work, random);
       // One unit of work is only the answer to a wave.
-      timeline.toil(worker && work > 1 ? pace.slowness(work, nanos) : 0);
+      timeline.toil(worker && work > 1 ? latencies.slowness(work, nanos) : 0);
       after(nanos, this::step);
     }
 
@@ -128,7 +128,7 @@ public final class SimulatedProcess implements Scheduler {
       } else {
         long nap = naps;
         after(
-            Math.clamp(agent.patienceNanos(), Timeline.MICROSECOND, 3600 * Timeline.SECOND),
+            Math.clamp(agent.maxSleepNanos(), Timeline.MICROSECOND, 3600 * Timeline.SECOND),
             () -> {
               if (nap == naps) {
                 naps++;

@@ -20,7 +20,7 @@ public final class Timeline {
   }
 
   private final PriorityQueue<Event> events = new PriorityQueue<>();
-  private final List<String> story = new ArrayList<>();
+  private final List<String> trace = new ArrayList<>();
   private long now;
   private long scheduled;
   private long toil;
@@ -50,12 +50,12 @@ public final class Timeline {
   }
 
   /** Adds a line to the story, which is shown if the simulation fails. */
-  public void tell(String happening) {
-    story.add(String.format(Locale.ROOT, "%9.4f  %s", (double) now / SECOND, happening));
+  public void log(String happening) {
+    trace.add(String.format(Locale.ROOT, "%9.4f  %s", (double) now / SECOND, happening));
   }
 
-  public List<String> story() {
-    return List.copyOf(story);
+  public List<String> trace() {
+    return List.copyOf(trace);
   }
 
   /** A worker has handled rows, and that takes it this much longer than a brisk one. */

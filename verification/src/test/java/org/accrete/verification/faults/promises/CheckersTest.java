@@ -10,7 +10,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.accrete.cluster.api.Json;
+import org.accrete.client.api.Json;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
@@ -154,7 +154,7 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
   }
 
   private Set<Class<?>> broken(String shorthand, String fault) throws IOException {
-    Path record = Files.write(folder.resolve("record"), Shorthand.expand(shorthand));
+    Path record = Files.write(folder.resolve("record"), RecordShorthand.expand(shorthand));
     List<Fault> faults = (fault + "\n" + UPKEEP).lines().map(Fault::parse).toList();
     History history = new History(Recorder.read(record), faults);
     return Promise.all().stream()

@@ -1,8 +1,8 @@
 package org.accrete.verification.simulator.flaws;
 
 import java.util.List;
+import org.accrete.verification.simulator.RandomScenario;
 import org.accrete.verification.simulator.Scenario;
-import org.accrete.verification.simulator.Setup;
 import org.accrete.verification.simulator.drills.Drill;
 
 /** Mistakes that are easy to make, as edits to the production sources. */
@@ -179,24 +179,24 @@ enum Flaw {
 
   // The lists are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
-  private final List<Edit> edits;
+  private final List<SourceEdit> edits;
 
-  Flaw(Edit... edits) {
+  Flaw(SourceEdit... edits) {
     this.edits = List.of(edits);
   }
 
   /** The n-th to try. Many flaws need a storm or a drill. */
   Scenario scenario(long n) {
     return switch (this) {
-      case DRAINS_WHILE_A_SENDER_BUFFERS -> Setup.withFaults(4 * n);
+      case DRAINS_WHILE_A_SENDER_BUFFERS -> RandomScenario.withFaults(4 * n);
       case PENDING_AGAIN_NOT_CHECKPOINTED, MISSED_REWINDS_FORGOTTEN -> Drill.SECOND_CRASH.seeded(n);
       case NARROWED_ROWS_REMEMBERED_AS_SENT -> Drill.NARROWED_JOIN.seeded(n);
       case SNAPSHOT_GOES_WITH_ITS_HOLDERS -> Drill.SNAPSHOT_WITHOUT_HOLDERS.seeded(n);
       case BACKLOGS_ARE_NOT_CHECKPOINTED, A_WORKER_WITH_A_BACKLOG_IS_IDLE ->
-          Setup.withFaults(28 * n + 24);
+          RandomScenario.withFaults(28 * n + 24);
       case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Drill.RACING_WAVES.seeded(n);
       case LINKS_STOP_AT_THE_SEAL -> Drill.LINKS_SEAL.seeded(n);
-      case PILE_FORGETS_THAT_ROWS_MOVED, CUT_ENDS_AMONG_MOVED_ROWS -> Drill.PILE_SETTLES.seeded(n);
+      case PILE_FORGETS_THAT_ROWS_MOVED, CUT_ENDS_AMONG_MOVED_ROWS -> Drill.RUNS_MERGE.seeded(n);
       case NOTHING_IS_CHECKPOINTED -> Drill.ONE_CRASH.seeded(n);
       case LONG_FIRINGS_ARE_NOT_PARKED, ROWS_PAST_A_SIDING_ARE_DROPPED ->
           Drill.LONG_FIRING.seeded(n);
@@ -206,32 +206,32 @@ enum Flaw {
       case A_NEW_EPOCH_FORGIVES_ARREARS -> Drill.EPOCH_WHILE_REDOING.seeded(n);
       case A_WORKER_OVERLOOKS_AN_EVICTION -> Drill.BRIEF_EVICTION.seeded(n);
       case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
-      case PIECES_ARE_REPEATED_BLINDLY -> Drill.SLOW_FOLLOWER.seeded(n);
+      case PIECES_ARE_REPEATED_BLINDLY -> Drill.SLOW_BACKUP.seeded(n);
       case EACH_REPEAT_TAKES_A_SNAPSHOT -> Drill.SNAPSHOT_ASKED_AT_ONCE.seeded(n);
       case OLD_OWNER_IS_BACKUP_AT_ONCE -> Drill.CRASH_AFTER_HANDOVER.seeded(n);
-      case HANDOVERS_WAIT_FOR_EACH_OTHER -> Drill.SHARE_RETURNS.seeded(n);
+      case HANDOVERS_WAIT_FOR_EACH_OTHER -> Drill.PARTITIONS_RETURN.seeded(n);
       case WALL_CLOCK_EXPIRES_SNAPSHOTS -> Drill.SNAPSHOT_AND_WRONG_CLOCKS.seeded(n);
       case NOTHING_NEW_PUSHES_SNAPSHOTS_OUT -> Drill.SNAPSHOT_OF_NOTHING_NEW.seeded(n);
       case UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN -> Drill.SNAPSHOT_AT_A_DEAF_NODE.seeded(n);
       case FLUSHES_AS_IF_NODES_WERE_FEW -> Drill.MANY_LINKS.seeded(n);
-      default -> Setup.withFaults(n);
+      default -> RandomScenario.withFaults(n);
     };
   }
 
-  List<Edit> edits() {
+  List<SourceEdit> edits() {
     return edits;
   }
 
-  private static Edit engine(String type, String sound, String flawed) {
+  private static SourceEdit engine(String type, String sound, String flawed) {
     return edit("engine", type, sound, flawed);
   }
 
-  private static Edit control(String type, String sound, String flawed) {
+  private static SourceEdit control(String type, String sound, String flawed) {
     return edit("control", type, sound, flawed);
   }
 
-  private static Edit edit(String module, String type, String sound, String flawed) {
+  private static SourceEdit edit(String module, String type, String sound, String flawed) {
     String file = "%1$s/src/main/java/org/accrete/%1$s/%2$s.java".formatted(module, type);
-    return new Edit(file, sound, flawed);
+    return new SourceEdit(file, sound, flawed);
   }
 }

@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 import javax.tools.ToolProvider;
 import org.accrete.verification.simulator.Scenario;
-import org.accrete.verification.simulator.Simulate;
+import org.accrete.verification.simulator.SimulateCommand;
 
 /** A second copy of the whole system, compiled with a flaw and loaded beside the sound one. */
 final class FlawedBuild implements AutoCloseable {
@@ -27,7 +27,7 @@ final class FlawedBuild implements AutoCloseable {
   FlawedBuild(Flaw flaw, Path scratch) throws IOException {
     String classPath = System.getProperty("java.class.path");
     Map<String, String> sources = new LinkedHashMap<>();
-    for (Edit edit : flaw.edits()) {
+    for (SourceEdit edit : flaw.edits()) {
       String source =
           sources.getOrDefault(edit.file(), Files.readString(ROOT.resolve(edit.file())));
       sources.put(edit.file(), edit.applyTo(source));
@@ -50,12 +50,14 @@ final class FlawedBuild implements AutoCloseable {
     loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
-  /** What the flawed copy's {@link org.accrete.verification.simulator.Report#verdict} says. */
+  /**
+   * What the flawed copy's {@link org.accrete.verification.simulator.ScenarioResult#verdict} says.
+   */
   String verdict(Scenario scenario) {
     try {
       return (String)
           loader
-              .loadClass(Simulate.class.getName())
+              .loadClass(SimulateCommand.class.getName())
               .getMethod("verdict", String.class)
               .invoke(null, scenario.arguments());
     } catch (ReflectiveOperationException e) {

@@ -7,8 +7,8 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.stream.LongStream;
-import org.accrete.verification.simulator.Campaign;
 import org.accrete.verification.simulator.Scenario;
+import org.accrete.verification.simulator.ScenarioBatch;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.api.parallel.Execution;
 import org.junit.jupiter.api.parallel.ExecutionMode;
@@ -26,7 +26,7 @@ final class PlantedFlawsTest {
   @EnumSource
   @Execution(ExecutionMode.CONCURRENT)
   void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException {
-    Campaign.silenceNodes();
+    ScenarioBatch.silenceNodes();
     int widest = 2 * Runtime.getRuntime().availableProcessors();
     Optional<Scenario> caught = Optional.empty();
     try (FlawedBuild build = new FlawedBuild(flaw, scratch)) {

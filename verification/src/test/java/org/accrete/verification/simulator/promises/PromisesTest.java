@@ -1,9 +1,9 @@
 package org.accrete.verification.simulator.promises;
 
-import static org.accrete.base.query.QueryState.CANCELLED;
-import static org.accrete.base.query.QueryState.COMPLETE;
-import static org.accrete.base.query.QueryState.FAILED;
-import static org.accrete.base.query.QueryState.RUNNING;
+import static org.accrete.core.query.QueryState.CANCELLED;
+import static org.accrete.core.query.QueryState.COMPLETE;
+import static org.accrete.core.query.QueryState.FAILED;
+import static org.accrete.core.query.QueryState.RUNNING;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
@@ -12,13 +12,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import org.accrete.base.query.QueryState;
-import org.accrete.control.api.Answer;
-import org.accrete.control.api.ClusterStatus;
-import org.accrete.control.api.QueryStatus;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryResult;
+import org.accrete.core.query.QueryState;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.reference.Value;
-import org.accrete.verification.simulator.promises.Observation.Harm;
+import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 import org.junit.jupiter.api.Test;
 
 /** Every checker can fail: each accepts a story up to its doctored last line. */
@@ -45,10 +45,11 @@ final class PromisesTest {
   @Test
   void aFailureNeedsItsCause() {
     Observation full = reported(FAILED, "No space left on device");
-    breaksAtTheEnd(new FailsOnlyWithCause(), new Observation.Struck(Harm.CRASH), full);
+    breaksAtTheEnd(
+        new FailsOnlyWithCause(), new Observation.FaultInjected(FaultSeverity.CRASH), full);
     breaksAtTheEnd(
         new FailsOnlyWithCause(),
-        new Observation.Struck(Harm.SHORTAGE),
+        new Observation.FaultInjected(FaultSeverity.SHORTAGE),
         full,
         reported(FAILED, "oops"));
     breaksAtTheEnd(
@@ -69,28 +70,28 @@ final class PromisesTest {
   void aCrashMustBeCheap() {
     breaksAtTheEnd(
         new CrashesCostUnderAMinute(),
-        new Observation.Struck(Harm.CRASH),
-        reported(RUNNING, "", new QueryStatus.Recovery("a crash", 1, 60)),
-        reported(RUNNING, "", new QueryStatus.Recovery("a crash", 1, 61)));
+        new Observation.FaultInjected(FaultSeverity.CRASH),
+        reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 60)),
+        reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 61)));
   }
 
   @Test
   void theLesserPromisesCanFailToo() {
     breaksAtTheEnd(
         new EndingsAreFinal(), reported(RUNNING, ""), reported(FAILED, ""), reported(COMPLETE, ""));
-    QueryStatus listed = reported(RUNNING, "").status();
+    QueryReport listed = reported(RUNNING, "").status();
     breaksAtTheEnd(
         new RequestsTakeEffectOnce(),
         new Observation.Listed(List.of(listed)),
         new Observation.Listed(List.of(listed, listed)));
     breaksAtTheEnd(
         new FinishesOnceFaultsStop(),
-        new Observation.Struck(Harm.SHORTAGE),
+        new Observation.FaultInjected(FaultSeverity.SHORTAGE),
         new Observation.Overdue(List.of("a load")));
     breaksAtTheEnd(
         new RedundancyReturns(),
-        new Observation.Settled(new ClusterStatus(1, 4, 0, 0, true, List.of()), 0),
-        new Observation.Settled(new ClusterStatus(1, 4, 1, 0, true, List.of()), 0));
+        new Observation.Settled(new ClusterReport(1, 4, 0, 0, true, List.of()), 0),
+        new Observation.Settled(new ClusterReport(1, 4, 1, 0, true, List.of()), 0));
     breaksAtTheEnd(
         new NothingLeaks(),
         new Observation.Emptied(0, List.of()),
@@ -109,13 +110,13 @@ final class PromisesTest {
     Arrays.stream(distances)
         .forEach(each -> rows.add(List.of(Value.of(rows.size()), Value.of(each))));
     return new Observation.Fetched(
-        new Answer(1, complete, sequence, "", List.of()), Map.of("d", rows), time, time);
+        new QueryResult(1, complete, sequence, "", List.of()), Map.of("d", rows), time, time);
   }
 
   private static Observation.Reported reported(
-      QueryState state, String reason, QueryStatus.Recovery... recoveries) {
+      QueryState state, String reason, QueryReport.Recovery... recoveries) {
     return new Observation.Reported(
-        new QueryStatus(
+        new QueryReport(
             1,
             "",
             "",

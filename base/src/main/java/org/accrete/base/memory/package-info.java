@@ -1,2 +1,0 @@
-/** Memory off the heap, for whatever grows with the data. Start at {@link Memory}. */
-package org.accrete.base.memory;

@@ -1,2 +1,0 @@
-/** What the leader and its clients both say of a query. */
-package org.accrete.base.query;

@@ -1,0 +1,142 @@
+package org.accrete.benchmarks;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ThreadLocalRandom;
+import org.accrete.benchmarks.contention.ContentionScenario;
+import org.accrete.cli.command.OptionConverters;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** What the command line asks for. */
+final class BenchmarkOptions {
+  /** What else answers the same questions. The one-thread program always does. */
+  enum PeerSystem {
+    DUCKDB,
+    SPARK
+  }
+
+  @Option(
+      names = "--workloads",
+      split = ",",
+      paramLabel = "NAME",
+      description = "From ${COMPLETION-CANDIDATES}. Default: the first three, the main job.")
+  List<Workload> workloads =
+      List.of(Workload.LINEAGE, Workload.COMPONENTS, Workload.SHORTEST_PATHS);
+
+  @Option(
+      names = "--scenarios",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Instead of the workloads, any of ${COMPLETION-CANDIDATES}.")
+  List<ContentionScenario> scenarios = List.of();
+
+  @Option(
+      names = "--rows",
+      paramLabel = "N",
+      converter = OptionConverters.Count.class,
+      description = "Input rows; the last three workloads take a fraction. Default: 100M.")
+  long rows = 100_000_000;
+
+  @Option(names = "--seed", paramLabel = "N", description = "Default: a fresh one, printed.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(
+      names = "--hub",
+      paramLabel = "N",
+      converter = OptionConverters.Count.class,
+      description = "How many of the power-law graph's edges leave one vertex.")
+  long hub;
+
+  @Option(
+      names = "--set",
+      paramLabel = "OPTION=VALUE",
+      description = "Any option of `accrete generate`, as in hub-direction=in or order=rising.")
+  Map<String, String> generatorOptions = new LinkedHashMap<>();
+
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      converter = OptionConverters.Positive.class,
+      description = "Default: 4.")
+  int nodes = 4;
+
+  @Option(
+      names = "--threads",
+      paramLabel = "T",
+      converter = OptionConverters.Positive.class,
+      description = "In each node. Peers get as many as all nodes together. Default: 4.")
+  int threads = 4;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = OptionConverters.Bytes.class,
+      description = "Of each node. Default: 4G.")
+  long memoryBytes = 4L << 30;
+
+  @Option(names = "--partitions", paramLabel = "P", description = "Default: the cluster's choice.")
+  int partitions;
+
+  @Option(names = "--tls", description = "Encrypt all traffic.")
+  boolean tls;
+
+  @Option(
+      names = "--cluster",
+      paramLabel = "DIR-or-ADDRESSES",
+      description = "Use a running cluster. One that is not on this machine needs --loss none.")
+  @Nullable String cluster;
+
+  @Option(
+      names = "--loss",
+      paramLabel = "HOW",
+      description = "silent (SIGSTOP), crash (SIGKILL) or none. Default: silent.")
+  NodeLoss loss = NodeLoss.SILENT;
+
+  @Option(
+      names = "--repeats",
+      paramLabel = "N",
+      converter = OptionConverters.Positive.class,
+      description = "Runs of each sort, after the first, which builds the indexes. Default: 3.")
+  int repeats = 3;
+
+  @Option(
+      names = "--peers",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Also time duckdb, spark or both, and compare their answers.")
+  List<PeerSystem> peers = List.of();
+
+  @Option(
+      names = "--text",
+      description = "Load from text files, and not by generating on the nodes.")
+  boolean text;
+
+  @Option(
+      names = "--fresh",
+      description = "Load the data anew for each run, so that all build their indexes.")
+  boolean fresh;
+
+  @Option(
+      names = "--time-limit",
+      paramLabel = "SECONDS",
+      converter = OptionConverters.Positive.class,
+      description = "For any one run. Default: 600.")
+  int timeLimitSeconds = 600;
+
+  @Option(names = "--json", description = "Print one JSON object a line.")
+  boolean json;
+
+  int cores() {
+    return nodes * threads;
+  }
+
+  Map<String, String> allGeneratorOptions() {
+    Map<String, String> all = new LinkedHashMap<>(generatorOptions);
+    if (hub > 0) {
+      all.put("hub", Long.toString(hub));
+    }
+    return all;
+  }
+}

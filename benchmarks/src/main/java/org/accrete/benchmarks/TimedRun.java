@@ -1,0 +1,59 @@
+package org.accrete.benchmarks;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One timed run.
+ *
+ * @param system accrete, one-thread, duckdb or spark
+ * @param note what was lost and when, or what went wrong
+ */
+record TimedRun(
+    String workload,
+    String system,
+    Phase phase,
+    double seconds,
+    @Nullable Long tuplesJoined,
+    @Nullable Long bytesSent,
+    Verdict verdict,
+    String note) {
+
+  static final String ACCRETE = "accrete";
+
+  /** What was timed. */
+  enum Phase {
+    LOAD,
+    /** The first query on fresh data, which builds whatever indexes it needs. */
+    FIRST,
+    /** A later one, with no fault. */
+    KEPT,
+    /** A later one, with a machine lost while it ran. */
+    LOST,
+    /** One that was over before the loss could touch it. It counts for nothing. */
+    MISSED;
+
+    String label() {
+      return name().toLowerCase(Locale.ROOT);
+    }
+  }
+
+  /** How the answer compares with the direct algorithm's. */
+  enum Verdict {
+    EXACT,
+    WRONG,
+    /** There is no answer: the run failed, or reached the time limit. */
+    UNFINISHED,
+    /** There is nothing to compare: a load, or the direct algorithm itself. */
+    UNCHECKED
+  }
+
+  static TimedRun load(Workload workload, String system, double seconds, String note) {
+    return new TimedRun(
+        workload.toString(), system, Phase.LOAD, seconds, null, null, Verdict.UNCHECKED, note);
+  }
+
+  static double secondsSince(long nanos) {
+    return (System.nanoTime() - nanos) / 1e9;
+  }
+}

@@ -1,0 +1,28 @@
+package org.accrete.benchmarks.contention;
+
+import java.io.IOException;
+import java.util.Locale;
+
+/** What {@code --scenarios} can ask for. */
+public enum ContentionScenario {
+  HUBS,
+  WASTE,
+  LOOKUPS,
+  CROWD,
+  WIDE_ROWS;
+
+  public void run(ScenarioContext context) throws IOException, InterruptedException {
+    switch (this) {
+      case HUBS -> new HotKeyScenario(context).run();
+      case WASTE -> new WastedJoinsScenario(context).run();
+      case LOOKUPS -> new TreeLookupScenario(context).run();
+      case CROWD -> new ConcurrentAnalystsScenario(context).run();
+      case WIDE_ROWS -> new WideRowsScenario(context).run();
+    }
+  }
+
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * Scenarios in which a hub, a neighbour or a wide row might hold a query up. All are checked. Start
- * at {@link Scenario}.
- */
-package org.accrete.benchmarks.sharing;

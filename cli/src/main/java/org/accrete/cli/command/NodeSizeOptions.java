@@ -1,0 +1,61 @@
+package org.accrete.cli.command;
+
+import java.util.Objects;
+import org.accrete.cli.local.LocalClusterConfig;
+import org.accrete.cli.local.MachineResources;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.Units;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that starts nodes. */
+public final class NodeSizeOptions {
+  @Option(
+      names = {"--threads", "-j", "--jobs"},
+      paramLabel = "T",
+      description = "Worker threads in each node. Default: its share of the cores.")
+  private @Nullable String threads;
+
+  @Option(
+      names = "--memory",
+      paramLabel = "SIZE",
+      converter = OptionConverters.Bytes.class,
+      description = "The bound on each node, such as 4G. Default: its share of half the machine.")
+  private @Nullable Long memoryBytes;
+
+  @Option(
+      names = "--partitions",
+      paramLabel = "P",
+      description = "Fixed for good at the first load. Default: chosen from the nodes and threads.")
+  private @Nullable Integer partitions;
+
+  /** The settings, with whatever was given in place of their own values. */
+  public LocalClusterConfig.Settings applyTo(LocalClusterConfig.Settings settings) {
+    if (memoryBytes != null && memoryBytes < MachineResources.LEAST_NODE_BYTES) {
+      throw CommandFailure.badInput(
+          "--memory must be at least " + Units.bytes(MachineResources.LEAST_NODE_BYTES));
+    }
+    if (partitions != null && partitions < 0) {
+      throw CommandFailure.badInput("--partitions cannot be negative");
+    }
+    return new LocalClusterConfig.Settings(
+        threads(settings.threads()),
+        Objects.requireNonNullElse(memoryBytes, settings.memoryBytes()),
+        settings.nodesPerHost(),
+        Objects.requireNonNullElse(partitions, settings.partitions()),
+        settings.tls(),
+        settings.allowedFolders());
+  }
+
+  /** Soufflé's users write {@code -j auto}. */
+  private int threads(int usual) {
+    if (threads == null || threads.equals("auto")) {
+      return usual;
+    }
+    if (!threads.matches("[1-9][0-9]{0,2}")) {
+      throw CommandFailure.badInput(
+          "--threads takes a number from 1 to 999, not '" + threads + "'");
+    }
+    return Integer.parseInt(threads);
+  }
+}

@@ -1,0 +1,127 @@
+package org.accrete.cli.files;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.RowSource;
+import org.accrete.formats.Inputs;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options that say where a program's {@code .input} relations are, and how to read them. */
+public final class InputOptions {
+  @Option(
+      names = {"-F", "--fact-dir"},
+      paramLabel = "FACTS",
+      description =
+          "A folder with a file for each input: NAME.facts, unless the program says otherwise.")
+  private @Nullable Path folder;
+
+  @Option(
+      names = "--from",
+      paramLabel = "RELATION=FILES",
+      description = "Read a relation from this file or glob instead. ")
+  private Map<String, String> files = new LinkedHashMap<>();
+
+  @Option(
+      names = "--read",
+      paramLabel = "[RELATION.]KEY=VALUE",
+      description =
+          "A parameter of .input, for one relation or all: format, columns, delimiter, headers."
+              + " See docs/formats.md.")
+  private Map<String, String> parameters = new LinkedHashMap<>();
+
+  public @Nullable Path folder() {
+    return folder;
+  }
+
+  /** Whether anything but the folder was given. */
+  public boolean overridesDirectives() {
+    return !files.isEmpty() || !parameters.isEmpty();
+  }
+
+  /** Whether any of the options was given. */
+  public boolean given() {
+    return folder != null || overridesDirectives();
+  }
+
+  /** Looks in the working folder unless told otherwise, as Soufflé does. */
+  public void defaultToWorkingFolder() {
+    folder = folder == null ? Path.of(".") : folder;
+  }
+
+  /** A source for each directive whose file is there. Only headers are read yet. */
+  public List<RowSource> open(ProgramFile file) {
+    if (!given()) {
+      return List.of();
+    }
+    Program program = file.program();
+    if (folder != null && !Files.isDirectory(folder)) {
+      throw CommandFailure.badInput(
+          folder + ": there is no such folder.\n  -F takes the folder that holds NAME.facts.");
+    }
+    files.keySet().forEach(relation -> requireInput(program, relation));
+    parameters.keySet().stream()
+        .filter(key -> key.contains("."))
+        .forEach(key -> requireInput(program, key.substring(0, key.lastIndexOf('.'))));
+    List<RowSource> sources = new ArrayList<>();
+    for (Relation relation : program.inputs()) {
+      List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
+      Heading heading = new Heading(relation.name(), columns, relation.types());
+      String pattern = files.get(relation.name());
+      if (pattern != null) {
+        Map<String, String> options = options(relation, relation.inputs().getFirst());
+        options.put("filename", pattern);
+        sources.add(
+            Inputs.open(Path.of(""), heading, options)
+                .orElseThrow(() -> CommandFailure.badInput(pattern + ": no file has this name.")));
+      } else if (folder != null) {
+        for (IoDirective directive : relation.inputs()) {
+          Inputs.open(folder, heading, options(relation, directive)).ifPresent(sources::add);
+        }
+      }
+    }
+    return sources;
+  }
+
+  /** The program's inputs that none of the sources brings. */
+  public static List<Relation> missing(Program program, List<RowSource> sources) {
+    List<String> found = sources.stream().map(source -> source.heading().relation()).toList();
+    return program.inputs().stream().filter(input -> !found.contains(input.name())).toList();
+  }
+
+  /** Where an input's file was looked for. */
+  public String expected(Relation input) {
+    String name = input.inputs().getFirst().filename();
+    return folder == null || name.startsWith("/") ? name : folder + "/" + name;
+  }
+
+  private Map<String, String> options(Relation relation, IoDirective directive) {
+    Map<String, String> options = new LinkedHashMap<>(directive.parameters());
+    String prefix = relation.name() + ".";
+    parameters.forEach((key, value) -> {
+      if (key.startsWith(prefix)) {
+        options.put(key.substring(prefix.length()), value);
+      } else if (!key.contains(".") && !parameters.containsKey(prefix + key)) {
+        options.put(key, value);
+      }
+    });
+    return options;
+  }
+
+  private static void requireInput(Program program, String relation) {
+    List<String> inputs = program.inputs().stream().map(Relation::name).toList();
+    if (!inputs.contains(relation)) {
+      throw CommandFailure.badInput(
+          relation + " is not one of the program's inputs, which are " + inputs);
+    }
+  }
+}

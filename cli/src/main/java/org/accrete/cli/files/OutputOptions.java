@@ -1,0 +1,205 @@
+package org.accrete.cli.files;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.client.ParallelJobs;
+import org.accrete.client.ProgressListener;
+import org.accrete.client.ResultReader;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.Schema;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.RowSource;
+import org.accrete.formats.Outputs;
+import org.accrete.formats.RowWriter;
+import org.accrete.formats.common.RowEncoder;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/**
+ * The options that say where a program's {@code .output} relations go, and the writing of them. No
+ * file takes its name until every relation has arrived whole.
+ */
+public final class OutputOptions {
+  private static final Path STANDARD_OUTPUT = Path.of("-");
+
+  private enum Format {
+    TEXT,
+    PARQUET
+  }
+
+  /** What is being written. */
+  public enum Content {
+    /** The answer to the user's own program, whose directives may name any file. */
+    OWN_ANSWER,
+    /** The answer to a program that someone else may have written, so kept inside the folder. */
+    ANSWER,
+    /** Also kept inside the folder, with {@code .partial} in each name. */
+    SNAPSHOT
+  }
+
+  @Option(
+      names = {"-D", "--output-dir"},
+      paramLabel = "OUT",
+      description = "The folder for the results, or - to print them.")
+  private @Nullable Path folder;
+
+  @Option(names = "--format", paramLabel = "text|parquet", description = "Text unless you say so.")
+  private Format format = Format.TEXT;
+
+  public boolean wanted() {
+    return folder != null;
+  }
+
+  public boolean printed() {
+    return STANDARD_OUTPUT.equals(folder);
+  }
+
+  /** Makes the folder now, so that a bad one is found out before the work and not after it. */
+  public void prepare(Terminal terminal) throws IOException {
+    if (printed() && (terminal.json() || format != Format.TEXT)) {
+      throw CommandFailure.badInput(
+          "-D - prints rows as text, so it cannot go with --json or --format.");
+    }
+    if (folder != null && !printed()) {
+      Files.createDirectories(folder);
+    }
+  }
+
+  /** Writes to the working folder unless told otherwise, as Soufflé does. */
+  public void defaultToWorkingFolder() {
+    folder = folder();
+  }
+
+  /** Writes each output, given a way to get its rows. */
+  public void write(
+      Map<String, OutputInfo> outputs,
+      Content content,
+      Function<String, ResultReader> rows,
+      Terminal terminal)
+      throws IOException {
+    Map<Path, RowWriter> drafts = new LinkedHashMap<>();
+    try {
+      for (Map.Entry<String, OutputInfo> output : outputs.entrySet()) {
+        Heading heading = new Schema(output.getKey(), output.getValue().columns()).heading();
+        for (IoDirective directive : output.getValue().directives()) {
+          ResultReader reader = rows.apply(output.getKey());
+          if (printed()
+              || ("stdout".equals(directive.parameters().get("IO")) && !terminal.json())) {
+            print(heading, directive, reader, outputs.size() > 1 || !printed(), terminal);
+            continue;
+          }
+          Path file = file(directive, content);
+          if (drafts.containsKey(file)) {
+            throw CommandFailure.badInput(
+                file + ": two outputs have this name. Give each its own filename.");
+          }
+          Files.createDirectories(file.toAbsolutePath().getParent());
+          RowWriter draft = Outputs.create(file, heading, options(directive));
+          drafts.put(file, draft);
+          reader.read(
+              block -> write(draft::write, block), terminal.progressListener("Writing " + file));
+        }
+      }
+      for (RowWriter draft : drafts.values()) {
+        draft.commit();
+      }
+
+    } finally {
+      for (RowWriter draft : drafts.values()) {
+        draft.close();
+      }
+    }
+  }
+
+  /** Something that takes rows. */
+  private interface Sink {
+    void write(RowBlock block) throws IOException;
+  }
+
+  /** For callbacks that may not throw IOException. */
+  private static void write(Sink sink, RowBlock block) {
+    try {
+      sink.write(block);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * Writes a whole source in parallel, in the format that the file's name implies, and says how
+   * many rows that was.
+   */
+  public static long write(RowSource source, Path file, ProgressListener progress)
+      throws IOException {
+    AtomicLong written = new AtomicLong();
+    try (RowWriter writer = Outputs.create(file, source.heading(), Map.of())) {
+      ParallelJobs.forEach(
+          source.splits(),
+          ParallelJobs.threads(),
+          split ->
+              source.read(
+                  split,
+                  block -> {
+                    write(writer::write, block);
+                    progress.update(
+                        written.addAndGet(block.rows()), (double) split / source.splits());
+                  }));
+      writer.commit();
+    }
+    return written.get();
+  }
+
+  /** The frame is Soufflé's. A lone relation goes without it, so that it can be piped. */
+  private static void print(
+      Heading heading,
+      IoDirective directive,
+      ResultReader reader,
+      boolean framed,
+      Terminal terminal)
+      throws IOException {
+    String rule = "===============";
+    terminal.eraseProgress();
+    if (framed) {
+      String columns = String.join("\t", heading.columns());
+      terminal.print(String.join("\n", "---------------", heading.relation(), columns, rule));
+    }
+    RowEncoder text = Outputs.text(terminal.out(), heading, directive.parameters());
+    reader.read(block -> write(text::write, block), ProgressListener.NONE);
+    text.finish();
+    terminal.print(framed ? rule : "");
+  }
+
+  private Map<String, String> options(IoDirective directive) {
+    Map<String, String> options = new LinkedHashMap<>(directive.parameters());
+    if (format == Format.PARQUET) {
+      options.put("format", "parquet");
+    }
+    return options;
+  }
+
+  private Path file(IoDirective directive, Content content) {
+    Path path = Path.of(directive.filename()).normalize();
+    String name = String.valueOf(path.getFileName());
+    boolean escapes = path.isAbsolute() || path.startsWith("..");
+    Path file = folder().resolve(escapes && content != Content.OWN_ANSWER ? Path.of(name) : path);
+    int dot = name.lastIndexOf('.') > 0 ? name.lastIndexOf('.') : name.length();
+    return file.resolveSibling(
+        name.substring(0, dot)
+            + (content == Content.SNAPSHOT ? ".partial" : "")
+            + (format == Format.PARQUET ? ".parquet" : name.substring(dot)));
+  }
+
+  private Path folder() {
+    return folder == null ? Path.of(".") : folder;
+  }
+}

@@ -1,0 +1,48 @@
+package org.accrete.cli.local;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** What Accrete keeps for a user rather than for a cluster, in {@code ~/.accrete}. */
+public final class UserHome {
+  private static final Pattern LOOPBACK =
+      Pattern.compile("(?:127\\.[0-9.]+|localhost|\\[::1\\]):([0-9]{1,5})");
+
+  private UserHome() {}
+
+  static Path folder() {
+    String home =
+        Objects.requireNonNullElse(System.getenv("HOME"), System.getProperty("user.home"));
+    return Path.of(home, ".accrete");
+  }
+
+  public static boolean isLoopback(String address) {
+    return LOOPBACK.matcher(address).matches();
+  }
+
+  /** The local cluster that one of these addresses belongs to. */
+  public static Optional<ClusterFolder> clusterAt(List<String> addresses) {
+    return addresses.stream()
+        .map(LOOPBACK::matcher)
+        .filter(Matcher::matches)
+        .flatMap(address -> PortRegistry.owner(Integer.parseInt(address.group(1))).stream())
+        .map(ClusterFolder::new)
+        .filter(ClusterFolder::exists)
+        .findFirst();
+  }
+
+  /** The credentials of the cluster at these addresses, when the command line names none. */
+  public static Path credentialsFor(List<String> addresses) {
+    String chosen = System.getenv("ACCRETE_CREDENTIALS");
+    if (chosen != null) {
+      return Path.of(chosen);
+    }
+    return clusterAt(addresses)
+        .map(ClusterFolder::credentials)
+        .orElse(folder().resolve("credentials"));
+  }
+}

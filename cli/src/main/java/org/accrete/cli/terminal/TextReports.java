@@ -1,0 +1,170 @@
+package org.accrete.cli.terminal;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.core.query.QueryState;
+
+/** The API's answers as text for people. */
+public final class TextReports {
+  private TextReports() {}
+
+  public static String word(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+
+  public static String cluster(ClusterStatus cluster) {
+    TextTable nodes =
+        new TextTable().row("NODE", "HOST", "PID", "STATE", "ROLE", "THREADS", "PARTITIONS");
+    for (ClusterStatus.Member node : cluster.nodes()) {
+      nodes.row(
+          node.id(),
+          node.host(),
+          node.pid(),
+          word(node.state()) + (node.draining() ? ", draining" : ""),
+          node.leader() ? "leader" : node.coordinator() ? "coordinator" : "worker",
+          node.threads(),
+          node.partitions());
+    }
+    return nodes
+        + "\nEpoch "
+        + cluster.epoch()
+        + ". "
+        + redundancyWarning(cluster).orElseGet(() -> copies(cluster))
+        + "\nConsole: "
+        + cluster.url()
+        + " (`accrete console` signs you in)";
+  }
+
+  /** Why the loss of some one host would be too much for this cluster, if it would. */
+  public static Optional<String> redundancyWarning(ClusterStatus cluster) {
+    if (!cluster.redundant()) {
+      return Optional.of(
+          "This cluster has one host, so it has no redundancy: if that is lost, so is the data.");
+    }
+    List<String> hosts =
+        cluster.nodes().stream()
+            .filter(ClusterStatus.Member::coordinator)
+            .map(ClusterStatus.Member::host)
+            .toList();
+    return hosts.stream()
+        .filter(host -> 2 * Collections.frequency(hosts, host) >= hosts.size())
+        .max(Comparator.comparingInt(host -> Collections.frequency(hosts, host)))
+        .map(host ->
+            2 * Collections.frequency(hosts, host) > hosts.size()
+                ? "Most coordinators are on " + host + ", so the data cannot survive its loss."
+                : "The data survives the loss of a host, but it takes three hosts to work on.");
+  }
+
+  private static String copies(ClusterStatus cluster) {
+    return cluster.underReplicated() == 0
+        ? "Everything is on two hosts."
+        : "Waiting for a second copy: "
+            + Units.plural(cluster.underReplicated(), "partition")
+            + ".";
+  }
+
+  public static String datasets(List<DatasetInfo> datasets) {
+    TextTable grid = new TextTable().row("DATA SET", "OWNER", "ROWS", "SIZE", "RELATION");
+    for (DatasetInfo dataset : datasets) {
+      for (DatasetInfo.Stored relation : dataset.relations()) {
+        String columns =
+            relation.columns().stream()
+                .map(column -> column.name() + ": " + word(column.type()))
+                .collect(joining(", ", relation.name() + "(", ")"));
+        grid.row(
+            dataset.name(),
+            dataset.owner(),
+            relation.rows(),
+            Units.bytes(relation.bytes()),
+            columns);
+      }
+      if (dataset.indexes() > 0) {
+        grid.row(
+            dataset.name(),
+            dataset.owner(),
+            "",
+            Units.bytes(dataset.indexBytes()),
+            "(kept indexes: " + dataset.indexes() + ")");
+      }
+    }
+    return grid.toString();
+  }
+
+  public static String queries(List<QueryStatus> queries) {
+    TextTable grid =
+        new TextTable().row("ID", "STATE", "TIME", "OWNER", "PROGRAM", "DATA SET", "REASON");
+    for (QueryStatus query : queries) {
+      grid.row(
+          query.id(),
+          word(query.state()),
+          Units.seconds(query.seconds()),
+          query.owner(),
+          query.program(),
+          Objects.requireNonNullElse(query.dataset(), "-"),
+          reason(query).lines().findFirst().orElse(""));
+    }
+    return grid.toString();
+  }
+
+  public static String query(QueryStatus query) {
+    StringBuilder text = new StringBuilder(headline(query)).append('\n');
+    query.recoveries().forEach(recovery -> text.append(recovery(recovery)).append('\n'));
+    return text + outputs(query.outputs());
+  }
+
+  /** How a query is doing, in one line unless its reason has more. */
+  public static String headline(QueryStatus query) {
+    String line =
+        "Query "
+            + query.id()
+            + (query.state() == QueryState.FAILED ? " " : " is ")
+            + word(query.state())
+            + " after "
+            + Units.seconds(query.seconds());
+    QueryStatus.Running stage = query.progress();
+    if (!reason(query).isEmpty()) {
+      return line + ": " + reason(query);
+    }
+    line += ": " + Units.count(query.tuplesJoined()) + " tuples joined, ";
+    return stage == null
+        ? line + Units.bytes(query.bytesSent()) + " sent"
+        : line
+            + Units.count(stage.facts())
+            + " facts, "
+            + Units.count(stage.pending())
+            + " pending in "
+            + stage.stage();
+  }
+
+  public static String outputs(Map<String, OutputInfo> outputs) {
+    TextTable grid = new TextTable();
+    outputs.forEach((name, output) ->
+        grid.row("", name, Units.plural(output.rows(), "row"), "digest " + output.digest()));
+    return grid.toString();
+  }
+
+  private static String recovery(QueryStatus.Recovery recovery) {
+    return "  At "
+        + Units.seconds(recovery.atSeconds())
+        + ", "
+        + recovery.cause()
+        + "; that cost "
+        + Units.seconds(recovery.lostSeconds())
+        + ".";
+  }
+
+  private static String reason(QueryStatus query) {
+    return Objects.requireNonNullElse(query.reason(), "");
+  }
+}

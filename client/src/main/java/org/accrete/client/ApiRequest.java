@@ -1,0 +1,59 @@
+package org.accrete.client;
+
+import java.time.Duration;
+import org.accrete.client.api.Json;
+
+/**
+ * A call of the HTTP API. Any node can answer it, and it takes effect once however often it is
+ * sent.
+ *
+ * @param target the path and query string
+ * @param expected how long a healthy node should take; after that another is asked as well
+ * @param costly whether a second copy would waste real work, so that one is sent only if the first
+ *     node has also stopped answering cheap requests
+ */
+public record ApiRequest(
+    String method,
+    String target,
+    String contentType,
+    byte[] body,
+    Duration expected,
+    boolean costly) {
+
+  private static final String ROOT = "/api/v1/";
+  private static final String JSON = "application/json";
+  private static final Duration BRIEF = Duration.ofMillis(400);
+
+  static ApiRequest get(String path) {
+    return of("GET", path, JSON, new byte[0]);
+  }
+
+  static ApiRequest delete(String path) {
+    return of("DELETE", path, JSON, new byte[0]);
+  }
+
+  static ApiRequest post(String path) {
+    return of("POST", path, JSON, new byte[0]);
+  }
+
+  static ApiRequest post(String path, Object json) {
+    return of("POST", path, JSON, Json.encode(json));
+  }
+
+  static ApiRequest postBytes(String path, byte[] body) {
+    return of("POST", path, "application/octet-stream", body);
+  }
+
+  /** For a request that the node holds back on purpose. It is late by twice that time. */
+  ApiRequest heldFor(Duration time) {
+    return new ApiRequest(method, target, contentType, body, time.multipliedBy(2), costly);
+  }
+
+  ApiRequest asCostly() {
+    return new ApiRequest(method, target, contentType, body, expected, true);
+  }
+
+  private static ApiRequest of(String method, String path, String contentType, byte[] body) {
+    return new ApiRequest(method, ROOT + path, contentType, body, BRIEF, false);
+  }
+}

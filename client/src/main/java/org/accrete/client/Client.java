@@ -1,0 +1,174 @@
+package org.accrete.client;
+
+import static org.accrete.client.ClusterConnection.escape;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.UUID;
+import java.util.function.Consumer;
+import org.accrete.client.api.AccessToken;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.Invitation;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.Problem;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.client.api.SnapshotInfo;
+import org.accrete.core.query.QueryState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A cluster, as its users see it. Every method blocks until some node has answered, and throws
+ * {@link ClusterError} if the answer is a refusal or none comes. Safe for any thread.
+ */
+public final class Client {
+  /** Longer than an election and a recovery together. */
+  public static final Duration DEFAULT_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * How long a node may hold a question about a running query; it answers at once at the end. The
+   * first are short, or a silent node would keep a young query's answer waiting longer than the
+   * cluster does.
+   */
+  private static final Duration FIRST_POLL = Duration.ofMillis(120);
+
+  private static final Duration LONGEST_POLL = Duration.ofMillis(500);
+  private static final int AGE_PER_POLL = 32;
+
+  private final ClusterConnection connection;
+
+  /**
+   * Nothing is sent yet.
+   *
+   * @param addresses the {@code HOST:PORT} of at least one node
+   * @param patience how long to try before the first answer; three times as long afterwards
+   */
+  public Client(ClientTransport transport, List<String> addresses, Duration patience) {
+    connection = new ClusterConnection(transport, addresses, patience);
+  }
+
+  public ClusterStatus cluster() {
+    return connection.discoverNodes();
+  }
+
+  /** Starts to move a node's partitions to the others. */
+  public void drain(String node) {
+    connection.call(ApiRequest.post("nodes/" + escape(node) + "/drain"), 0);
+  }
+
+  public AccessToken token(String analyst, @Nullable Integer days) {
+    return connection.call(
+        ApiRequest.post("tokens", new AccessToken.Request(analyst, days)), AccessToken.class);
+  }
+
+  /** A link that signs one browser in to the console, with this client's token. */
+  public Invitation invite() {
+    return connection.call(ApiRequest.post("invitations"), Invitation.class);
+  }
+
+  /** A load into the data set, which with {@code append} adds to the relations that it has. */
+  public Loader load(String dataset, boolean append, ProgressListener progress) {
+    return new Loader(connection, dataset, append, progress);
+  }
+
+  public List<DatasetInfo> datasets() {
+    return connection.call(ApiRequest.get("datasets"), DatasetInfo.Listing.class).datasets();
+  }
+
+  public void drop(String dataset) {
+    String path = "datasets/" + escape(dataset) + "?request_id=" + UUID.randomUUID();
+    connection.call(ApiRequest.delete(path), 0);
+  }
+
+  /** The submission needs a request id of its own, or a repeated request would run it twice. */
+  public QueryStatus submit(QuerySubmission submission) {
+    Objects.requireNonNull(submission.requestId(), "a submission needs a request id");
+    return connection.call(ApiRequest.post("queries", submission), QueryStatus.class);
+  }
+
+  public String explain(QuerySubmission submission) {
+    return connection
+        .call(ApiRequest.post("explain", submission), QuerySubmission.Explanation.class)
+        .plan();
+  }
+
+  /** Newest first. */
+  public List<QueryStatus> queries() {
+    return connection.call(ApiRequest.get("queries"), QueryStatus.Listing.class).queries();
+  }
+
+  public QueryStatus status(String query) {
+    return connection.call(ApiRequest.get(path(query)), QueryStatus.class);
+  }
+
+  /** Returns when the query has ended, and until then shows the watcher how it is doing. */
+  public QueryStatus await(String query, Consumer<QueryStatus> watcher) {
+    long startNanos = System.nanoTime();
+
+    int turn = 0;
+    for (long polls = 0; ; polls++) {
+      // A cluster that answers late is asked less often.
+      long fittingNanos =
+          Math.max((System.nanoTime() - startNanos) / AGE_PER_POLL, connection.slack().toNanos());
+      Duration hold =
+          Duration.ofNanos(Math.clamp(fittingNanos, FIRST_POLL.toNanos(), LONGEST_POLL.toNanos()));
+      ApiRequest poll =
+          ApiRequest.get(path(query) + "?wait=" + hold.toMillis() / 1000.0).heldFor(hold);
+      QueryStatus status = connection.call(poll, QueryStatus.class, turn);
+      if (status.state().ended()) {
+        return status;
+      }
+
+      watcher.accept(status);
+      if (polls == 0) {
+        // The one node that the user named may be the one that is lost.
+        connection.discoverNodes();
+      }
+      if (status.state() == QueryState.STALLED) {
+        // It may only look so from this node's side of a partition.
+        turn++;
+      }
+    }
+  }
+
+  /** A query that has already ended stays as it is. */
+  public QueryStatus cancel(String query) {
+    return connection.call(ApiRequest.post(path(query) + "/cancel"), QueryStatus.class);
+  }
+
+  /** Deletes an ended query, with its answer. */
+  public void forget(String query) {
+    connection.call(ApiRequest.delete(path(query)), 0);
+  }
+
+  public SnapshotInfo snapshot(String query) {
+    return connection.call(
+        ApiRequest.post(path(query) + "/snapshots").asCostly(), SnapshotInfo.class);
+  }
+
+  /** One relation of a complete query's answer. */
+  public ResultReader rows(QueryStatus complete, String relation) {
+    return reader(complete.id(), relation, "", complete.outputs().get(relation));
+  }
+
+  /** One relation as a snapshot shows it. */
+  public ResultReader rows(String query, SnapshotInfo snapshot, String relation) {
+    String selector = "snapshot=" + snapshot.sequence() + "&";
+    return reader(query, relation, selector, snapshot.outputs().get(relation));
+  }
+
+  private ResultReader reader(
+      String query, String relation, String selector, @Nullable OutputInfo output) {
+    if (output == null) {
+      throw new ClusterError(Problem.Kind.NOT_FOUND, "query " + query + " shows no " + relation);
+    }
+    String path = path(query) + "/outputs/" + escape(relation) + "?format=block&" + selector;
+    return new ResultReader(connection, path, output);
+  }
+
+  private static String path(String query) {
+    return "queries/" + escape(query);
+  }
+}

@@ -1,0 +1,81 @@
+package org.accrete.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.net.URLEncoder;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.Json;
+import org.accrete.client.api.Problem;
+
+/**
+ * Makes {@link HedgedCall}s, and remembers between them which nodes answer. Safe for any thread.
+ */
+final class ClusterConnection {
+  /** A cluster that has never answered and is not listening is more likely stopped than busy. */
+  private static final Duration TIMEOUT_IF_NOTHING_LISTENS = Duration.ofSeconds(2);
+
+  /** Once work is under way, giving up costs more, and an outage deserves more patience. */
+  private static final int TIMEOUT_FACTOR_ONCE_CONNECTED = 3;
+
+  private final ClientTransport transport;
+  private final KnownNodes knownNodes;
+  private final Duration timeout;
+  private volatile boolean answered;
+
+  ClusterConnection(ClientTransport transport, List<String> addresses, Duration patience) {
+    this.transport = transport;
+    this.knownNodes = new KnownNodes(addresses);
+    this.timeout = patience;
+  }
+
+  /** A name as it may appear in a path. */
+  static String escape(String name) {
+    return URLEncoder.encode(name, UTF_8).replace("+", "%20");
+  }
+
+  <T> T call(ApiRequest request, Class<T> type) {
+    return call(request, type, 0);
+  }
+
+  /** Calls with different turns begin at different nodes. */
+  <T> T call(ApiRequest request, Class<T> type, int turn) {
+    try {
+      return Json.decode(type, call(request, turn));
+    } catch (IllegalArgumentException e) {
+      throw new ClusterError(
+          Problem.Kind.UNAVAILABLE,
+          "the answer to " + request.target() + " is not Accrete's. Check the cluster's address.");
+    }
+  }
+
+  byte[] call(ApiRequest request, int turn) {
+    HedgedCall call = new HedgedCall(transport, knownNodes, request, turn);
+    Duration longer = timeout.multipliedBy(TIMEOUT_FACTOR_ONCE_CONNECTED);
+    byte[] body =
+        answered
+            ? call.run(longer, longer)
+            : call.run(timeout, Collections.min(List.of(timeout, TIMEOUT_IF_NOTHING_LISTENS)));
+    answered = true;
+    return body;
+  }
+
+  /** How much longer than usual answers have lately been worth waiting for. */
+  Duration slack() {
+    return knownNodes.slack();
+  }
+
+  /** Asks for the cluster's status, and from then on uses every node that is up. */
+  ClusterStatus discoverNodes() {
+    ClusterStatus status = call(ApiRequest.get("cluster"), ClusterStatus.class);
+    for (ClusterStatus.Member member : status.nodes()) {
+      knownNodes.add(member.id());
+      if (member.state() != ClusterStatus.State.UP) {
+        knownNodes.suspect(member.id());
+      }
+    }
+    return status;
+  }
+}

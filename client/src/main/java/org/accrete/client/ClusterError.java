@@ -1,0 +1,43 @@
+package org.accrete.client;
+
+import java.util.Objects;
+import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.Json;
+import org.accrete.client.api.Problem;
+
+/** The cluster refused a request, or could not be reached. The message is ready to show. */
+public final class ClusterError extends RuntimeException {
+  private final Problem.Kind kind;
+
+  public ClusterError(Problem.Kind kind, String message) {
+    super(message);
+    this.kind = kind;
+  }
+
+  /** What a reply other than a success says. */
+  static ClusterError of(HttpReply reply) {
+    try {
+      Problem problem = Json.decode(Problem.class, reply.body());
+      return new ClusterError(
+          Objects.requireNonNullElse(problem.kind(), Problem.Kind.UNAVAILABLE), problem.message());
+    } catch (IllegalArgumentException notOurs) {
+      return new ClusterError(
+          Problem.Kind.UNAVAILABLE,
+          "answers with HTTP status " + reply.status() + ", and not as an Accrete node would");
+    }
+  }
+
+  static ClusterError interrupted() {
+    Thread.currentThread().interrupt();
+    return new ClusterError(Problem.Kind.UNAVAILABLE, "interrupted while waiting for the cluster");
+  }
+
+  public Problem.Kind kind() {
+    return kind;
+  }
+
+  @Override
+  public String getMessage() {
+    return String.valueOf(super.getMessage());
+  }
+}

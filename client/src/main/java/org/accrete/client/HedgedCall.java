@@ -1,0 +1,226 @@
+package org.accrete.client;
+
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.stream.Collectors.joining;
+
+import java.io.IOException;
+import java.net.ConnectException;
+import java.net.UnknownHostException;
+import java.time.Duration;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.Problem;
+
+/**
+ * One request, sent to as many nodes as it takes to get an answer.
+ *
+ * <p>Invariant: no node can hold a call up for much longer than others have lately taken. A silent
+ * node cannot be told from a slow one, so an attempt is never timed out; another is started beside
+ * it, and the first answer wins. That is safe because a request takes effect once however often it
+ * is sent.
+ */
+final class HedgedCall {
+  private static final int MOST_ATTEMPTS_AT_ONCE = 4;
+  private static final int MOST_ERRORS_SHOWN = 5;
+  private static final Duration PAUSE_BETWEEN_ROUNDS = Duration.ofMillis(100);
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(1500);
+
+  /** Needs the leader, but unlike the cluster's status does not grow with the number of nodes. */
+  private static final ApiRequest PROBE = ApiRequest.get("datasets");
+
+  private sealed interface Event {}
+
+  private record Answered(String node, HttpReply reply) implements Event {}
+
+  /** The node is absent if nothing listens at its address. */
+  private record Missed(String node, String why, boolean absent) implements Event {}
+
+  private record Alive(String node) implements Event {}
+
+  private final ClientTransport transport;
+  private final KnownNodes knownNodes;
+  private final ApiRequest request;
+  private final int turn;
+
+  /** Holds at most one event for each attempt and probe under way. */
+  private final BlockingQueue<Event> events = new LinkedBlockingQueue<>();
+
+  private final Map<String, RequestAttempt> attempts = new LinkedHashMap<>();
+  private final Map<String, RequestAttempt> probes = new LinkedHashMap<>();
+  private final Map<String, String> errorsByNode = new LinkedHashMap<>();
+  private final Set<String> triedThisRound = new HashSet<>();
+  private final Set<String> absent = new HashSet<>();
+  private volatile boolean stalled;
+  private long nextHedgeNanos = System.nanoTime();
+  private long lastHeardNanos = System.nanoTime();
+
+  HedgedCall(ClientTransport transport, KnownNodes knownNodes, ApiRequest request, int turn) {
+    this.transport = transport;
+    this.knownNodes = knownNodes;
+    this.request = request;
+    this.turn = turn;
+  }
+
+  /**
+   * The body of the first success.
+   *
+   * @param patience how long to go on while no node answers or is seen to be working on it
+   * @param patienceIfAbsent the same, while nothing at all listens at any address
+   */
+  byte[] run(Duration patience, Duration patienceIfAbsent) {
+    try {
+      while (true) {
+        Duration limit = absent.containsAll(knownNodes.order(0)) ? patienceIfAbsent : patience;
+        if (System.nanoTime() - lastHeardNanos > limit.toNanos()) {
+          throw giveUp();
+        }
+        switch (events.poll(nextHedgeNanos - System.nanoTime(), NANOSECONDS)) {
+          case null -> hedge();
+          case Answered(String node, HttpReply reply) -> {
+            attempts.remove(node);
+            knownNodes.trust(node);
+            if (reply.status() != 200) {
+              throw ClusterError.of(reply);
+            }
+            return reply.body();
+          }
+          case Missed missed -> note(missed);
+          case Alive(String node) -> {
+            probes.remove(node);
+            if (attempts.containsKey(node)) {
+              lastHeardNanos = System.nanoTime();
+              hedgeAfter(PROBE_TIMEOUT.plus(knownNodes.slack().dividedBy(2)));
+            }
+          }
+        }
+      }
+    } catch (InterruptedException e) {
+      throw ClusterError.interrupted();
+    } finally {
+      attempts.values().forEach(RequestAttempt::abandon);
+      probes.values().forEach(RequestAttempt::abandon);
+    }
+  }
+
+  private void note(Missed missed) {
+    attempts.remove(missed.node());
+    knownNodes.suspect(missed.node());
+    errorsByNode.put(missed.node(), missed.why());
+    if (missed.absent()) {
+      absent.add(missed.node());
+    }
+    hedgeAfter(Duration.ZERO);
+  }
+
+  /** Time is up for the attempts under way, if there are any. */
+  private void hedge() {
+    if (request.costly() && startProbes()) {
+      hedgeAfter(PROBE_TIMEOUT.plus(knownNodes.slack()));
+      return;
+    }
+    attempts.keySet().forEach(knownNodes::suspect);
+    Optional<String> next =
+        knownNodes.order(turn).stream()
+            .filter(node -> !attempts.containsKey(node) && !triedThisRound.contains(node))
+            .findFirst();
+    if (next.isPresent()) {
+      start(next.get());
+      hedgeAfter(request.expected().plus(knownNodes.slack().dividedBy(2)));
+    } else {
+      triedThisRound.clear();
+      hedgeAfter(PAUSE_BETWEEN_ROUNDS);
+    }
+  }
+
+  private void start(String node) {
+    if (attempts.size() == MOST_ATTEMPTS_AT_ONCE) {
+      // The newest goes, since the older ones may be slow rather than silent, and nearly done.
+      String newest = attempts.keySet().stream().reduce((_, later) -> later).orElseThrow();
+      Objects.requireNonNull(attempts.remove(newest)).abandon();
+    }
+    triedThisRound.add(node);
+    absent.remove(node);
+    errorsByNode.putIfAbsent(node, "no answer");
+    attempts.put(node, RequestAttempt.start(self -> report(exchange(node, request, self), self)));
+  }
+
+  /**
+   * Asks each busy node whether it is alive. False if all have been asked, and have not said so.
+   */
+  private boolean startProbes() {
+    boolean started = false;
+    for (String node : attempts.keySet()) {
+      if (!probes.containsKey(node)) {
+        probes.put(node, RequestAttempt.start(self -> probe(node, self)));
+        started = true;
+      }
+    }
+    return started;
+  }
+
+  private void probe(String node, RequestAttempt attempt) {
+    if (exchange(node, PROBE, attempt) instanceof Answered) {
+      report(new Alive(node), attempt);
+    }
+  }
+
+  private void report(Event event, RequestAttempt attempt) {
+    if (!attempt.abandoned()) {
+      events.add(event);
+    }
+  }
+
+  private Event exchange(String node, ApiRequest what, RequestAttempt attempt) {
+    try {
+      long dueNanos = System.nanoTime() + what.expected().toNanos();
+      HttpReply reply = transport.exchange(node, what, attempt);
+      if (reply.status() != 200) {
+        ClusterError error = ClusterError.of(reply);
+        if (error.kind().status() == Problem.Kind.UNAVAILABLE.status()) {
+          if (error.kind() == Problem.Kind.STALLED) {
+            stalled = true;
+          }
+          return new Missed(node, error.getMessage(), false);
+        }
+      }
+      if (!what.costly()) {
+        knownNodes.answered(System.nanoTime() - dueNanos);
+      }
+      return new Answered(node, reply);
+    } catch (UnknownHostException e) {
+      return new Missed(node, "there is no such host", true);
+    } catch (IOException | RuntimeException e) {
+      String why = Objects.requireNonNullElse(e.getMessage(), e.toString());
+      return new Missed(node, why, e instanceof ConnectException);
+    }
+  }
+
+  private void hedgeAfter(Duration delay) {
+    nextHedgeNanos = System.nanoTime() + delay.toNanos();
+  }
+
+  private ClusterError giveUp() {
+    String nodes =
+        errorsByNode.entrySet().stream()
+            .limit(MOST_ERRORS_SHOWN)
+            .map(complaint -> "\n  " + complaint.getKey() + ": " + complaint.getValue())
+            .collect(joining());
+    if (stalled) {
+      return new ClusterError(
+          Problem.Kind.STALLED,
+          "the query is stalled" + nodes + "\nIt goes on when they are back.");
+    }
+    return new ClusterError(
+        Problem.Kind.UNAVAILABLE,
+        absent.containsAll(errorsByNode.keySet())
+            ? "cannot reach the cluster" + nodes + "\nCheck the address, and that it is started."
+            : "the cluster cannot answer now" + nodes + "\nTry again once its nodes are back.");
+  }
+}

@@ -1,0 +1,71 @@
+package org.accrete.client;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+
+/** The nodes that a client knows of, and the order in which to try them. Safe for any thread. */
+final class KnownNodes {
+  private static final int ANSWERS_REMEMBERED = 8;
+  private static final int SLACK_PER_LATENESS = 4;
+  private static final long MOST_SLACK_NANOS = 6_000_000_000L;
+
+  private final AtomicLong meanLateNanos = new AtomicLong();
+  private final List<String> nodes;
+
+  /** Nodes that have let us down since they last answered, numbered in the order they did. */
+  private final Map<String, Long> suspects = new HashMap<>();
+
+  private long suspicions;
+
+  KnownNodes(List<String> addresses) {
+    nodes = new ArrayList<>(addresses);
+  }
+
+  /**
+   * Every node: the trusted ones, beginning at the given turn so that work spreads over them, and
+   * then the suspects, the latest last.
+   */
+  synchronized List<String> order(int turn) {
+    List<String> order = new ArrayList<>(nodes);
+    order.removeIf(suspects::containsKey);
+    Collections.rotate(order, -turn);
+    nodes.stream()
+        .filter(suspects::containsKey)
+        .sorted(Comparator.comparing(suspects::get))
+        .forEach(order::add);
+    return order;
+  }
+
+  synchronized void add(String node) {
+    if (!nodes.contains(node)) {
+      nodes.add(node);
+    }
+  }
+
+  synchronized void suspect(String node) {
+    suspects.put(node, suspicions++);
+  }
+
+  synchronized void trust(String node) {
+    suspects.remove(node);
+  }
+
+  /** Notes how long after it was due an answer came, which may be less than nothing. */
+  void answered(long lateNanos) {
+    meanLateNanos.updateAndGet(mean -> mean + (Math.max(0, lateNanos) - mean) / ANSWERS_REMEMBERED);
+  }
+
+  /**
+   * How much longer than usual to wait for any node. When answers are late all round, the cluster
+   * is busy, and sending everything again would make it busier.
+   */
+  Duration slack() {
+    return Duration.ofNanos(Math.min(SLACK_PER_LATENESS * meanLateNanos.get(), MOST_SLACK_NANOS));
+  }
+}

@@ -1,0 +1,156 @@
+package org.accrete.client;
+
+import static org.accrete.client.ClusterConnection.escape;
+
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.IntConsumer;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.LoadApi;
+import org.accrete.client.api.Problem;
+import org.accrete.client.api.Schema;
+import org.accrete.core.rows.RowSource;
+import org.accrete.workloads.GeneratorSpec;
+
+/**
+ * One load, spread over all nodes. It is all or nothing: nothing is seen before the commit. Blocks
+ * are numbered and count once each, so what a lost node left unanswered is simply sent to another.
+ */
+public final class Loader {
+  private static final int MOST_TASKS_AT_ONCE = 2048;
+
+  /** One makes rows while the other waits for two disks. */
+  private static final long TASKS_PER_WORKER = 2;
+
+  private final ClusterConnection connection;
+  private final String dataset;
+  private final boolean append;
+  private final ProgressListener progress;
+  private final AtomicLong blocks = new AtomicLong();
+  private final AtomicInteger nextBlock = new AtomicInteger();
+  private final AtomicLong rows = new AtomicLong();
+
+  Loader(ClusterConnection connection, String dataset, boolean append, ProgressListener progress) {
+    this.connection = connection;
+    this.dataset = dataset;
+    this.append = append;
+    this.progress = progress;
+  }
+
+  /** Reads the sources here, and sends their rows. Returning is the acknowledgement. */
+  public DatasetInfo upload(List<RowSource> sources) {
+    connection.discoverNodes();
+    List<SourceSplit> splits = SourceSplit.allOf(sources);
+    String load =
+        begin(sources.stream().map(source -> Schema.of(source.heading())).distinct().toList());
+    LoadInterleaving interleaving = interleaving(splits.size());
+    return finish(
+        load,
+        interleaving,
+        ParallelJobs.threads(),
+        job -> send(load, splits.get(job), interleaving.partitionOf(job)));
+  }
+
+  /** Has the nodes make synthetic rows. */
+  public DatasetInfo generate(GeneratorSpec spec) {
+    return runOnNodes(ApiRequest.post("sources/generated", spec));
+  }
+
+  /** Has the nodes read files that all of them see, or of which they have equal copies. */
+  public DatasetInfo readOnNodes(LoadApi.ServerFiles files) {
+    try {
+      return runOnNodes(ApiRequest.post("sources/files", files));
+    } catch (ClusterError error) {
+      if (error.kind() != Problem.Kind.CONFLICT) {
+        throw error;
+      }
+      LoadApi.ServerFiles compared = new LoadApi.ServerFiles(files.schema(), files.folder(), true);
+      return new Loader(connection, dataset, append, progress)
+          .runOnNodes(ApiRequest.post("sources/files", compared));
+    }
+  }
+
+  private DatasetInfo runOnNodes(ApiRequest describe) {
+    ClusterStatus cluster = connection.discoverNodes();
+    int workers =
+        cluster.nodes().stream()
+            .filter(node -> node.state() == ClusterStatus.State.UP)
+            .mapToInt(ClusterStatus.Member::threads)
+            .sum();
+    LoadApi.Source source = connection.call(describe.asCostly(), LoadApi.Source.class);
+    String load = begin(source.relations());
+    LoadInterleaving interleaving = interleaving(source.tasks().size());
+    return finish(
+        load,
+        interleaving,
+        Math.clamp(TASKS_PER_WORKER * workers, 1, MOST_TASKS_AT_ONCE),
+        job ->
+            store(
+                ApiRequest.post(load + "/tasks", source.tasks().get(job)),
+                interleaving.partitionOf(job)));
+  }
+
+  /** Only for a load that has begun: until its first one, a cluster has no partitions. */
+  private LoadInterleaving interleaving(int jobs) {
+    return new LoadInterleaving(jobs, connection.discoverNodes().partitions());
+  }
+
+  /** Returns the load's path. */
+  private String begin(List<Schema> relations) {
+    LoadApi.Begin begin =
+        new LoadApi.Begin(UUID.randomUUID().toString(), dataset, append, relations);
+    return "loads/" + escape(connection.call(ApiRequest.post("loads", begin), LoadApi.class).id());
+  }
+
+  private DatasetInfo finish(
+      String load, LoadInterleaving interleaving, int threads, IntConsumer job) {
+    AtomicInteger done = new AtomicInteger();
+    try {
+      ParallelJobs.forEach(
+          interleaving.roundRobinOrder(),
+          threads,
+          number -> {
+            job.accept(number);
+            progress.update(rows.get(), (double) done.incrementAndGet() / interleaving.jobs());
+          });
+    } catch (RuntimeException failure) {
+      abandon(load, failure);
+      throw failure;
+    }
+    LoadApi.Commit commit = new LoadApi.Commit(blocks.get());
+    return connection.call(ApiRequest.post(load + "/commit", commit).asCostly(), DatasetInfo.class);
+  }
+
+  private void send(String load, SourceSplit split, int turn) {
+    String path = load + "/relations/" + escape(split.relation()) + "/blocks/";
+    String provenance = "?split=" + split.number() + "&splits=" + split.source().splits();
+    AtomicInteger blocksSent = new AtomicInteger();
+    split.read(block -> {
+      int number = nextBlock.getAndIncrement();
+      store(
+          ApiRequest.postBytes(path + number + provenance, block.encode()),
+          turn + blocksSent.getAndIncrement());
+    });
+  }
+
+  private void store(ApiRequest request, int turn) {
+    LoadApi.Receipt receipt = connection.call(request.asCostly(), LoadApi.Receipt.class, turn);
+    blocks.addAndGet(receipt.blocks());
+    rows.addAndGet(receipt.rows());
+  }
+
+  /** Only frees disk space sooner: a load that is never committed is never seen. */
+  private void abandon(String load, RuntimeException cause) {
+    if (cause instanceof ClusterError error && error.kind() == Problem.Kind.UNAVAILABLE) {
+      return;
+    }
+    try {
+      connection.call(ApiRequest.delete(load), 0);
+    } catch (ClusterError alsoFailed) {
+      cause.addSuppressed(alsoFailed);
+    }
+  }
+}

@@ -1,0 +1,10 @@
+package org.accrete.client.api;
+
+import org.jspecify.annotations.Nullable;
+
+/** What {@code POST /api/v1/tokens} gives the operator to hand to an analyst. */
+public record AccessToken(String analyst, String token) {
+
+  /** The request. A token with no {@code days} does not expire. */
+  public record Request(String analyst, @Nullable Integer days) {}
+}

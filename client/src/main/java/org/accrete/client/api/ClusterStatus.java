@@ -1,0 +1,52 @@
+package org.accrete.client.api;
+
+import java.util.List;
+
+/**
+ * {@code GET /api/v1/cluster}.
+ *
+ * @param url the console, on the node that answered
+ * @param ready whether the cluster has formed and takes loads and queries
+ * @param underReplicated how many partitions lack a copy
+ * @param moving how many partitions are being handed to another node
+ * @param redundant false on a one-host cluster, where no second copy can exist
+ */
+public record ClusterStatus(
+    String url,
+    long epoch,
+    boolean ready,
+    int partitions,
+    int underReplicated,
+    int moving,
+    boolean redundant,
+    List<Member> nodes) {
+
+  /**
+   * One node.
+   *
+   * @param id the {@code HOST:PORT} at which it also answers this API
+   * @param partitions how many it owns
+   * @param owned their numbers, by which its files and the reasons for a stall name them
+   * @param held how many it keeps files of; a draining node may be stopped when this is 0
+   */
+  public record Member(
+      String id,
+      String host,
+      long pid,
+      String dataDir,
+      State state,
+      boolean coordinator,
+      boolean leader,
+      boolean draining,
+      int threads,
+      int partitions,
+      List<Integer> owned,
+      int held) {}
+
+  /** Whether a node takes part in queries. */
+  public enum State {
+    UP,
+    JOINING,
+    DOWN
+  }
+}

@@ -1,0 +1,23 @@
+package org.accrete.client.api;
+
+import java.util.List;
+
+/**
+ * {@code GET /api/v1/datasets/NAME}: loaded or saved relations under one name.
+ *
+ * @param indexes how many tables are kept for queries over it
+ */
+public record DatasetInfo(
+    String name, String owner, List<Stored> relations, int indexes, long indexBytes) {
+
+  /**
+   * One relation of a data set.
+   *
+   * @param rows as loaded, so a repeated row counts each time
+   * @param bytes of one copy
+   */
+  public record Stored(String name, List<Schema.Column> columns, long rows, long bytes) {}
+
+  /** {@code GET /api/v1/datasets}. */
+  public record Listing(List<DatasetInfo> datasets) {}
+}

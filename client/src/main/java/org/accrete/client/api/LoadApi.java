@@ -1,0 +1,48 @@
+package org.accrete.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A load that has begun. Nothing of it can be seen until it is committed.
+ *
+ * <p>A client begins it, has rows stored (blocks that it sends, or tasks that nodes run) in
+ * parallel at any nodes, and commits. Blocks have numbers and count once each, so whatever got no
+ * answer is simply sent again, to any node.
+ */
+public record LoadApi(String id) {
+
+  /**
+   * {@code POST /api/v1/loads}.
+   *
+   * @param requestId chosen by the client; repeating it gives the same load
+   */
+  public record Begin(String requestId, String dataset, boolean append, List<Schema> relations) {}
+
+  /** Says that some blocks are on disk on two hosts. */
+  public record Receipt(long blocks, long rows) {}
+
+  /** {@code POST /api/v1/loads/ID/commit}, with the sum of the receipts' blocks. */
+  public record Commit(long blocks) {}
+
+  /**
+   * {@code POST /api/v1/sources/files}: each {@code .input} of a program, read on the nodes from a
+   * folder that the operator allows and that all of them see.
+   *
+   * @param compareEveryByte for a second try, after a task has met a {@link Problem.Kind#CONFLICT}
+   */
+  public record ServerFiles(ProgramText schema, String folder, @Nullable Boolean compareEveryByte) {
+    public ServerFiles(ProgramText schema, String folder) {
+      this(schema, folder, null);
+    }
+  }
+
+  /**
+   * What a source holds, and its rows cut into tasks: the answer for {@link ServerFiles}, and for a
+   * generator's {@code GeneratorSpec} at {@code POST /api/v1/sources/generated}.
+   */
+  public record Source(List<Schema> relations, List<Task> tasks) {}
+
+  /** {@code POST /api/v1/loads/ID/tasks}: the node that is asked does the work. */
+  public record Task(String task) {}
+}

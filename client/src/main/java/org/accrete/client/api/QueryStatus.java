@@ -1,0 +1,74 @@
+package org.accrete.client.api;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.query.QueryState;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code GET /api/v1/queries/ID}.
+ *
+ * @param reason why it is queued, stalled, failed or cancelled
+ * @param outputs by relation; empty until the query is complete
+ * @param sizes the rows of each {@code .printsize} relation, once complete
+ * @param progress absent unless a stage is running
+ * @param stages left out of listings
+ */
+public record QueryStatus(
+    String id,
+    QueryState state,
+    @Nullable String reason,
+    double seconds,
+    long tuplesJoined,
+    long bytesSent,
+    List<Recovery> recoveries,
+    Map<String, OutputInfo> outputs,
+    Map<String, Long> sizes,
+    String owner,
+    String program,
+    @Nullable String dataset,
+    long submittedMillis,
+    @Nullable Running progress,
+    List<Stage> stages) {
+
+  /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
+  public record Recovery(String cause, double lostSeconds, double atSeconds) {}
+
+  /**
+   * A stage that has sealed, was given up, or is running.
+   *
+   * @param hubs how many keys it slices
+   * @param work rows joined and merged by all workers
+   * @param busiestWork those of the worker that had most
+   * @param peakMemoryBytes the most that it held, on all nodes together
+   */
+  public record Stage(
+      String title,
+      double atSeconds,
+      double seconds,
+      boolean sealed,
+      int hubs,
+      long work,
+      long busiestWork,
+      long peakMemoryBytes,
+      List<RuleLoad> rules) {}
+
+  /** The running stage, as the last wave saw it. */
+  public record Running(
+      String stage,
+      int stagesDone,
+      long facts,
+      long pending,
+      long memoryBytes,
+      List<RuleLoad> rules,
+      List<NodeLoad> nodes) {}
+
+  /** The rows that one rule has joined in this stage. */
+  public record RuleLoad(String rule, long joined) {}
+
+  /** One node's share of this stage. */
+  public record NodeLoad(String node, long joined, long merged, double busySeconds, long pending) {}
+
+  /** {@code GET /api/v1/queries}, newest first. */
+  public record Listing(List<QueryStatus> queries) {}
+}

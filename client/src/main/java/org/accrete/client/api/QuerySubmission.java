@@ -1,0 +1,33 @@
+package org.accrete.client.api;
+
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * {@code POST /api/v1/queries}, and {@code /api/v1/explain}.
+ *
+ * @param requestId chosen by the client; repeating it gives the same query
+ * @param dataset absent if the program needs no loaded input
+ * @param facts for this query alone, each written as in a program: {@code galaxy(42)}
+ * @param blocks small relations for this query alone
+ * @param saveAs the data set in which to keep the outputs
+ * @param timeLimitSeconds absent for the cluster's default
+ * @param memoryLimitBytes absent for the cluster's default
+ */
+public record QuerySubmission(
+    @Nullable String requestId,
+    ProgramText program,
+    @Nullable String dataset,
+    @Nullable List<String> facts,
+    @Nullable List<Block> blocks,
+    @Nullable String saveAs,
+    @Nullable Double timeLimitSeconds,
+    @Nullable Long memoryLimitBytes) {
+
+  /** Rows of one relation: an encoded {@code RowBlock}, in Base64 in JSON. There may be several. */
+  @SuppressWarnings("ArrayRecordComponent")
+  public record Block(String relation, byte[] rows) {}
+
+  /** The answer of {@code /api/v1/explain}. */
+  public record Explanation(String plan) {}
+}

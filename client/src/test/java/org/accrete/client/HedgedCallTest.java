@@ -1,0 +1,111 @@
+package org.accrete.client;
+
+import static org.accrete.client.FakeNodes.CUT_OFF;
+import static org.accrete.client.FakeNodes.DEAD;
+import static org.accrete.client.FakeNodes.SILENT;
+import static org.accrete.client.FakeNodes.healthy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.Problem;
+import org.accrete.client.api.SnapshotInfo;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(120)
+class HedgedCallTest {
+  private static final Duration AMPLE = Duration.ofMinutes(1);
+  private static final HttpReply NO_DATASETS = HttpReply.json(new DatasetInfo.Listing(List.of()));
+  private static final HttpReply SNAPSHOT = HttpReply.json(new SnapshotInfo(false, 7, Map.of()));
+
+  @Test
+  void passesOverDeadSilentAndCutOffNodes() {
+    FakeNodes nodes = new FakeNodes().with("dead", DEAD).with("cut", CUT_OFF);
+    for (int silent = 0; silent < 5; silent++) {
+      nodes.with("silent" + silent, SILENT);
+    }
+    assertEquals(List.of(), nodes.with("good", _ -> NO_DATASETS).client(AMPLE).datasets());
+  }
+
+  @Test
+  void startsWithTheNodeThatAnsweredLastTime() {
+    FakeNodes nodes = new FakeNodes().with("silent", SILENT).with("good", _ -> NO_DATASETS);
+    Client client = nodes.client(AMPLE);
+    client.datasets();
+    int before = nodes.asked("datasets").size();
+    client.datasets();
+    assertEquals("good", nodes.asked("datasets").get(before).node());
+  }
+
+  @Test
+  void repeatsTheSameRequestThroughAChangeOfLeader() {
+    AtomicInteger tries = new AtomicInteger();
+    FakeNodes nodes =
+        new FakeNodes()
+            .with(
+                "only",
+                request ->
+                    tries.incrementAndGet() < 4 ? CUT_OFF.answer(request) : HttpReply.json(""));
+    nodes.client(AMPLE).drop("sky");
+    assertEquals(4, tries.get());
+    assertEquals(
+        1,
+        nodes.asked("request_id=").stream()
+            .map(each -> each.request().target())
+            .distinct()
+            .count());
+  }
+
+  @Test
+  void takesARefusalAsTheAnswer() {
+    FakeNodes nodes =
+        new FakeNodes().with("only", _ -> FakeNodes.refusal(Problem.Kind.NOT_FOUND, "no sky"));
+    ClusterError error = assertThrows(ClusterError.class, () -> nodes.client(AMPLE).drop("sky"));
+    assertEquals("no sky", error.getMessage());
+    assertEquals(1, nodes.asked("sky").size());
+  }
+
+  @Test
+  void givesUpWithWhatEachNodeSaid() {
+    Client client =
+        new FakeNodes().with("a", DEAD).with("b", CUT_OFF).client(Duration.ofSeconds(2));
+    ClusterError error = assertThrows(ClusterError.class, client::datasets);
+    assertEquals(Problem.Kind.UNAVAILABLE, error.kind());
+    assertTrue(
+        error.getMessage().contains("a: Connection refused\n  b: no leader"), error.getMessage());
+  }
+
+  @Test
+  void leavesCostlyWorkWithANodeThatShowsItIsAlive() {
+    CountDownLatch probes = new CountDownLatch(2);
+    FakeNodes.Behaviour busy = healthy(_ -> FakeNodes.after(probes, SNAPSHOT));
+    FakeNodes nodes =
+        new FakeNodes()
+            .with(
+                "busy",
+                request -> {
+                  if (request.target().endsWith("/datasets")) {
+                    probes.countDown();
+                  }
+                  return busy.answer(request);
+                })
+            .with("idle", _ -> SNAPSHOT);
+    assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());
+    assertEquals(
+        List.of("busy"), nodes.asked("snapshots").stream().map(FakeNodes.Asked::node).toList());
+  }
+
+  @Test
+  void movesCostlyWorkFromASilentNode() {
+    FakeNodes nodes = new FakeNodes().with("silent", SILENT).with("good", _ -> SNAPSHOT);
+    assertEquals(7, nodes.client(AMPLE).snapshot("1").sequence());
+  }
+}

@@ -1,4 +1,0 @@
-package org.accrete.cluster.api;
-
-/** A program's source, and the file name that errors should cite. */
-public record ProgramText(String name, String text) {}

@@ -1,6 +1,0 @@
-package org.accrete.cluster.api;
-
-import java.util.List;
-
-/** The answer of {@code POST /api/v1/check}: what a sound program takes and gives. */
-public record Signature(List<Schema> inputs, List<Schema> outputs) {}

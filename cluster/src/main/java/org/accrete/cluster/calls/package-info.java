@@ -1,2 +1,0 @@
-/** Requests with answers between nodes, over the one-way frames of the network. */
-package org.accrete.cluster.calls;

@@ -1,2 +1,0 @@
-/** The rule library, as the command line and the API offer it. */
-package org.accrete.cluster.library;

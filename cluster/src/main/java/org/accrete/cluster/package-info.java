@@ -1,5 +1,0 @@
-/**
- * The node process: real threads, sockets, consensus and HTTP around the deterministic node. Start
- * at {@link NodeProcess}.
- */
-package org.accrete.cluster;

@@ -1,5 +1,0 @@
-/**
- * What the operating system gives a node: threads, time, a folder and a log. Start at {@link
- * Threads}.
- */
-package org.accrete.cluster.process;

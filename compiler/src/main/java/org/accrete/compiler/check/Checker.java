@@ -1,0 +1,105 @@
+package org.accrete.compiler.check;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.accrete.compiler.program.Fact;
+import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Term;
+import org.accrete.compiler.syntax.Argument;
+import org.accrete.compiler.syntax.Formula;
+import org.accrete.compiler.syntax.Statement;
+
+/** Runs the checks in order. A phase reports an error for each statement at fault, then stops. */
+public final class Checker {
+  private final ErrorCollector errors = new ErrorCollector();
+  private final SourceMap sourceMap = new SourceMap();
+  private final ExpansionBudget budget = new ExpansionBudget();
+  private final List<Rule> rules = new ArrayList<>();
+  private final List<Fact> facts = new ArrayList<>();
+  private final Declarations declarations;
+
+  private Checker(List<Statement> statements) {
+    declarations = new Declarations(statements, errors);
+  }
+
+  public static Program check(List<Statement> statements) {
+    return new Checker(statements).program(statements);
+  }
+
+  /** Checks an atom of constants against a program's declarations. */
+  public static Fact fact(Program program, Formula.Atom atom) {
+    List<String> names = program.relations().stream().map(Relation::name).toList();
+    Relation relation =
+        program
+            .find(atom.relation().text())
+            .orElseThrow(
+                () -> NameSuggestions.unknown("relation", atom.relation(), names, ".decl"));
+    Declarations.checkArity(relation, atom);
+    List<Term.Value> values = new ArrayList<>();
+    for (Argument argument : atom.arguments()) {
+      if (!(argument instanceof Argument.Constant constant)) {
+        throw argument
+            .span()
+            .error(
+                argument.span().quoted() + " is not a constant",
+                "give the value itself; symbols go in double quotes");
+      }
+      values.add(ConstantTyping.value(constant, relation.types().get(values.size())));
+    }
+    return new Fact(relation.name(), List.copyOf(values));
+  }
+
+  private Program program(List<Statement> statements) {
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Clause clause) {
+        errors.collect(() -> add(clause));
+      }
+    }
+    errors.stopIfAny();
+
+    List<Relation> relations = declarations.relations();
+    DependencyGraph dependencies = new DependencyGraph(relations, rules);
+    rules.forEach(rule -> errors.collect(() -> dependencies.checkStratified(rule, sourceMap)));
+    errors.stopIfAny();
+
+    for (Rule rule : rules) {
+      errors.collect(() -> Monotonicity.check(rule, declarations, dependencies, sourceMap));
+    }
+    errors.stopIfAny();
+    return new Program(relations, List.copyOf(rules), List.copyOf(facts), dependencies.strata());
+  }
+
+  private void add(Statement.Clause clause) {
+    List<List<Conjunct>> alternatives =
+        clause.body().map(DisjunctiveNormalForm::of).orElse(List.of(List.of()));
+    for (Formula.Atom head : clause.heads()) {
+      for (List<Conjunct> alternative : alternatives) {
+        add(clause, head, alternative);
+      }
+    }
+  }
+
+  private void add(Statement.Clause clause, Formula.Atom writtenHead, List<Conjunct> conjuncts) {
+    BodyFlattener.FlatBody flat = BodyFlattener.flatten(conjuncts, writtenHead.arguments(), budget);
+    Formula.Atom head =
+        new Formula.Atom(writtenHead.relation(), flat.results(), writtenHead.span());
+    RuleTyping typing = new RuleTyping(declarations, sourceMap);
+    Supplier<List<Literal>> typedBody = typing.body(flat.literals());
+    Literal.Atom typedHead = typing.head(head).get();
+    List<Literal> body = typedBody.get();
+    Grounding.check(flat.literals(), flat.results(), Set.of());
+    Subtyping.check(head, flat.literals(), declarations);
+
+    if (body.isEmpty() && typedHead.arguments().stream().allMatch(Term.Value.class::isInstance)) {
+      List<Term.Value> values = typedHead.arguments().stream().map(Term.Value.class::cast).toList();
+      facts.add(new Fact(typedHead.relation(), values));
+    } else {
+      rules.add(new Rule(rules.size(), clause.span().position(), clause.text(), typedHead, body));
+    }
+  }
+}

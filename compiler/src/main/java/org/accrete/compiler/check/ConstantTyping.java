@@ -1,0 +1,55 @@
+package org.accrete.compiler.check;
+
+import java.util.Set;
+import org.accrete.compiler.program.Term;
+import org.accrete.compiler.syntax.Argument;
+import org.accrete.compiler.syntax.SourceSpan;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
+
+/** The values of constants. A whole numeral takes whichever numeric type its place needs. */
+final class ConstantTyping {
+  private ConstantTyping() {}
+
+  static Set<Type> candidates(Argument.Constant constant) {
+    return switch (constant.kind()) {
+      case STRING -> Set.of(Type.SYMBOL);
+      case FLOAT -> Set.of(Type.FLOAT);
+      case UNSIGNED -> Set.of(Type.UNSIGNED);
+      default -> TypeVariable.NUMERIC;
+    };
+  }
+
+  static Term.Value value(Argument.Constant constant, Type type) {
+    SourceSpan span = constant.span();
+    if (!candidates(constant).contains(type)) {
+      throw span.error(
+          "type mismatch: " + span.quoted() + " is not " + TypeVariable.describe(type),
+          "write " + TypeVariable.describe(type) + "; only symbols go in double quotes");
+    }
+    if (type == Type.SYMBOL) {
+      return new Term.Text(constant.text());
+    }
+    try {
+      boolean decimal = !constant.text().contains("x") && !constant.text().contains("b");
+      long bits =
+          type == Type.FLOAT && !decimal
+              ? Double.doubleToRawLongBits(
+                  (double) Values.parseNumeric(Type.NUMBER, constant.text()))
+              : Values.parseNumeric(type, constant.text());
+      return new Term.Constant(bits, type);
+    } catch (NumberFormatException _) {
+      throw span.error(
+          span.quoted() + " is out of range for " + TypeVariable.describe(type), range(type));
+    }
+  }
+
+  private static String range(Type type) {
+    return switch (type) {
+      case NUMBER ->
+          "use a value from " + Long.MIN_VALUE + " to " + Long.MAX_VALUE + ", or another type";
+      case UNSIGNED -> "use a value from 0 to " + Long.toUnsignedString(-1) + ", or another type";
+      default -> "use a decimal value of at most " + Double.MAX_VALUE;
+    };
+  }
+}

@@ -1,0 +1,33 @@
+package org.accrete.compiler.check;
+
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.accrete.compiler.program.Diagnostic;
+import org.accrete.compiler.program.ProgramError;
+
+/** Gathers errors, so that one run can report several. */
+final class ErrorCollector {
+  private static final int MOST_REPORTED = 20;
+
+  private final Set<Diagnostic> diagnostics = new LinkedHashSet<>();
+
+  void collect(Runnable check) {
+    if (diagnostics.size() >= MOST_REPORTED) {
+      return;
+    }
+    try {
+      check.run();
+    } catch (ProgramError error) {
+      diagnostics.addAll(error.diagnostics());
+    }
+  }
+
+  /** Ends a phase: the next one would only echo its errors. */
+  void stopIfAny() {
+    if (!diagnostics.isEmpty()) {
+      Comparator<Diagnostic> byLine = Comparator.comparingInt(each -> each.position().line());
+      throw new ProgramError(diagnostics.stream().sorted(byLine).toList());
+    }
+  }
+}

@@ -1,0 +1,29 @@
+package org.accrete.compiler.check;
+
+import org.accrete.compiler.syntax.SourceSpan;
+
+/** Bounds what a program may expand to, as heads, alternatives and witnesses multiply its text. */
+final class ExpansionBudget {
+  private static final int MOST_IN_PROGRAM = 2_000_000;
+  private static final int MOST_IN_RULE = 2_000;
+
+  private int inProgram;
+  private int inRule;
+
+  void startRule() {
+    inRule = 0;
+  }
+
+  /** Counts one condition or argument. */
+  void spend(SourceSpan span) {
+    if (++inRule > MOST_IN_RULE) {
+      throw span.error(
+          "this rule has more than " + MOST_IN_RULE + " parts", "split it into smaller rules");
+    }
+    if (++inProgram > MOST_IN_PROGRAM) {
+      throw span.error(
+          "the program has more than " + MOST_IN_PROGRAM + " parts",
+          "move its facts to `.input` files, and give each `;` group a relation of its own");
+    }
+  }
+}

@@ -1,0 +1,97 @@
+package org.accrete.compiler.planner;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
+
+/** Plans a whole query without running it, by imagining each stage sealed at its estimated size. */
+final class Explanation {
+  private static final long ROWS_IN_A_DATA_SET = 1_000_000;
+  private static final long ROWS_WITH_A_QUERY = 10;
+
+  /** Some strata repeat until their results say stop, which estimates never do. */
+  private static final int MOST_STAGES = 60;
+
+  private final Map<String, List<Table>> stored;
+  private final Map<String, Table> sealed;
+  private final StringBuilder text = new StringBuilder();
+  private long nextTable = 1L << 62;
+
+  private Explanation(PlanningContext context) {
+    stored = new HashMap<>(context.stored());
+    sealed = new HashMap<>(context.sealed());
+  }
+
+  static String of(Program program, PlanningContext context) {
+    Explanation explanation = new Explanation(context);
+    explanation.assumeInputs(program, context);
+    return explanation.describe(program, context);
+  }
+
+  private void assumeInputs(Program program, PlanningContext context) {
+    long rows = stored.isEmpty() ? ROWS_IN_A_DATA_SET : ROWS_WITH_A_QUERY;
+    for (Relation input : program.inputs()) {
+      String name = input.name();
+      if (!stored.containsKey(name)
+          && !context.supplied().containsKey(name)
+          && program.factsOf(name).isEmpty()) {
+        stored.put(name, List.of(imagine(input.types(), new Route.Anywhere(), List.of(), rows)));
+        text.append("%s was not given, so it is taken to have %d rows.\n".formatted(name, rows));
+      }
+    }
+  }
+
+  private String describe(Program program, PlanningContext real) {
+    text.append("%d partitions on %d nodes.".formatted(real.partitions(), real.nodes()))
+        .append(" Each stage is planned again when the sizes before it are known.\n");
+    PlanningContext imagined =
+        new PlanningContext(
+            real.partitions(),
+            real.nodes(),
+            stored,
+            real.supplied(),
+            sealed,
+            Set.of(),
+            real.hubs(),
+            real.thresholds());
+    for (int number = 1; number <= MOST_STAGES + program.rules().size() * 4; number++) {
+      Optional<StageBuilder> stage = Planner.stage(program, imagined);
+      if (stage.isEmpty()) {
+        return text.toString();
+      }
+      text.append("\nstage ").append(number).append(": ");
+      text.append(new StagePrinter(program, stage.get()).render());
+      seal(stage.get());
+    }
+    return text.append("\nand so on.\n").toString();
+  }
+
+  private void seal(StageBuilder stage) {
+    List<Store> stores = stage.plan().stores();
+    for (int index = 0; index < stores.size(); index++) {
+      Store store = stores.get(index);
+      if (store.seal().isPresent()) {
+        Seal seal = store.seal().get();
+
+        sealed.put(
+            seal.name(),
+            imagine(store.sealedTypes(), store.route(), seal.key(), stage.expectedRows(index)));
+      }
+    }
+  }
+
+  private Table imagine(List<Type> types, Route route, List<Integer> key, long rows) {
+    return new Table(nextTable++, types, route, key, Statistics.counted(rows));
+  }
+}

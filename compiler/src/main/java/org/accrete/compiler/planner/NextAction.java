@@ -1,0 +1,27 @@
+package org.accrete.compiler.planner;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
+
+/** What a query should do now. */
+public sealed interface NextAction {
+  /**
+   * Run this stage, add what it seals and the faults it reports to the situation, and ask again.
+   *
+   * @param spent the names of this query's tables that neither this stage nor a later one reads
+   */
+  record Run(StagePlan stage, List<String> unneededTables) implements NextAction {}
+
+  /**
+   * The query is complete.
+   *
+   * @param answers by output or counted relation, a table of this query's own that holds each row
+   *     exactly once, with columns in the order declared
+   */
+  record Done(Map<String, Table> answers) implements NextAction {}
+
+  /** A rule could not be computed on final values. */
+  record Fail(String reason) implements NextAction {}
+}

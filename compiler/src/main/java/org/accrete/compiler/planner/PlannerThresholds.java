@@ -1,0 +1,37 @@
+package org.accrete.compiler.planner;
+
+/**
+ * The sizes at which plans change shape. Any values give the same answers, so tests set them low to
+ * see on a few rows the plans that billions would get.
+ *
+ * @param copiedRows a relation is copied to every partition if that makes no more rows than this
+ * @param hubRows the fewest rows for which a key is sliced
+ * @param wholeRows an aggregate over no more rows than this is reduced whole, however skewed
+ * @param propagatedEdges labels are propagated over this many edges without contracting them
+ * @param largeRows a stored relation larger than this is worth extra planning, such as a join index
+ * @param mostDemanded caps the small numbers that single rewrites demand of the data, such as rows
+ *     for each key; by default it caps none
+ */
+public record PlannerThresholds(
+    long broadcastRows,
+    long hubRows,
+    long singlePhaseAggregateRows,
+    long propagatedEdges,
+    long largeRows,
+    long maxRequiredRatio) {
+  public static final PlannerThresholds DEFAULT =
+      new PlannerThresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20, Long.MAX_VALUE);
+
+  /** What a rewrite that usually demands this much of the data demands here. */
+  public long requiredRatio(long usual) {
+    return Math.min(usual, maxRequiredRatio);
+  }
+
+  /**
+   * The least work under one key for which a running stage is given up: as much as it takes to join
+   * two keys of half a hub each.
+   */
+  public long hubWork() {
+    return hubRows * hubRows / 4;
+  }
+}

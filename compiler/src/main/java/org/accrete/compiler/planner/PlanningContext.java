@@ -1,0 +1,47 @@
+package org.accrete.compiler.planner;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.Table;
+
+/**
+ * Everything that planning depends on besides the program. No iteration order here affects a plan.
+ *
+ * @param stored by relation, the data set's tables as they were when the query was submitted
+ * @param supplied by relation, rows given with the query
+ * @param sealed by {@code Seal} name, this query's intact tables and those kept by any query
+ * @param faults all that this query's sealed stages have reported
+ * @param hubs those for which one of its stages was given up
+ */
+public record PlanningContext(
+    int partitions,
+    int nodes,
+    Map<String, List<Table>> stored,
+    Map<String, List<RowBlock>> supplied,
+    Map<String, Table> sealed,
+    Set<EvaluationError> errors,
+    List<Hub> hubs,
+    PlannerThresholds thresholds) {
+
+  /** A cluster with no data, for explaining a program by itself. */
+  public static PlanningContext withoutData(int partitions, int nodes) {
+    return new PlanningContext(
+        partitions,
+        nodes,
+        Map.of(),
+        Map.of(),
+        Map.of(),
+        Set.of(),
+        List.of(),
+        PlannerThresholds.DEFAULT);
+  }
+
+  public Table table(String name) {
+    return Objects.requireNonNull(sealed.get(name), name);
+  }
+}

@@ -1,0 +1,202 @@
+package org.accrete.compiler.planner;
+
+import static java.util.stream.Collectors.joining;
+
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Rule;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
+
+/** Writes a stage out for people: its stores, and then each pipeline a step to a line. */
+final class StagePrinter {
+  private static final Map<ScalarOperator, String> INFIX =
+      Map.of(
+          ScalarOperator.ADD,
+          "+",
+          ScalarOperator.SUBTRACT,
+          "-",
+          ScalarOperator.MULTIPLY,
+          "*",
+          ScalarOperator.DIVIDE,
+          "/",
+          ScalarOperator.EQUAL,
+          "=",
+          ScalarOperator.NOT_EQUAL,
+          "!=",
+          ScalarOperator.LESS,
+          "<",
+          ScalarOperator.LESS_OR_EQUAL,
+          "<=",
+          ScalarOperator.GREATER,
+          ">",
+          ScalarOperator.GREATER_OR_EQUAL,
+          ">=");
+
+  private final Program program;
+  private final StageBuilder stage;
+  private final StagePlan plan;
+  private List<String> names = List.of();
+
+  StagePrinter(Program program, StageBuilder stage) {
+    this.program = program;
+    this.stage = stage;
+    this.plan = stage.plan();
+  }
+
+  String render() {
+
+    StringBuilder text = new StringBuilder(plan.title());
+    text.append(plan.recursive() ? " (a recursive stratum)\n" : "\n");
+    plan.stores().forEach(store -> text.append("  ").append(describe(store)).append('\n'));
+    for (int index = 0; index < plan.pipelines().size(); index++) {
+      Pipeline pipeline = plan.pipelines().get(index);
+      names = stage.names(index).registers();
+      if (pipeline.rule() == Clause.NO_RULE) {
+        text.append("  ");
+      } else {
+        Rule rule = program.rules().get(pipeline.rule());
+        text.append("  line %d: %s\n    ".formatted(rule.position().line(), rule.text()));
+      }
+      text.append(describe(pipeline.source(), stage.names(index).scanned()));
+      pipeline.steps().forEach(step -> text.append("\n    ").append(describe(step)));
+      text.append('\n');
+    }
+    return text.toString();
+  }
+
+  private static String describe(Store store) {
+    String fate = store.seal().map(StagePrinter::describe).orElse("");
+    return "store %s: %s, %s%s"
+        .formatted(
+            store.name(),
+            lowerCase(store.merge()),
+            describe(store.route(), column -> "column " + (column + 1)),
+            fate);
+  }
+
+  private static String describe(Seal seal) {
+    String reduced =
+        seal.reduction()
+            .map(each -> ", %s %s".formatted(lowerCase(each.phase()), lowerCase(each.function())))
+            .orElse("");
+    return reduced + (seal.role() instanceof Seal.Cached ? ", kept for later queries" : "");
+  }
+
+  private static String describe(Route route, IntFunction<String> name) {
+    Function<List<Integer>, String> list =
+        positions -> positions.stream().map(name::apply).collect(joining(", "));
+    return switch (route) {
+      case Route.Hashed(var key) -> key.isEmpty() ? "in one partition" : "by " + list.apply(key);
+      case Route.Sliced(var key, var hubs, _) ->
+          "by %s, with %d sliced as hubs".formatted(list.apply(key), hubs.size());
+      case Route.Everywhere _ -> "to every partition";
+      case Route.Anywhere _ -> "in place";
+    };
+  }
+
+  private String describe(Source source, String scanned) {
+    String bound = "(" + bound(source.bindings()) + ")";
+    return switch (source) {
+      case Source.Scan(_, boolean keysOnly, _) ->
+          (keysOnly ? "scan the keys of " : "scan ") + scanned + bound;
+      case Source.Fired(int store, _) -> "fire " + storeName(store) + bound;
+      case Source.LocalComponents _ ->
+          "unite " + (scanned.isEmpty() ? "facts" : scanned) + " in place, giving " + bound;
+      case Source.Literal _ -> source.bindings().isEmpty() ? "once" : "read facts" + bound;
+    };
+  }
+
+  private String describe(Step step) {
+    return switch (step) {
+      case Step.Probe(long table, var key, var bindings) ->
+          join(stage.inputName(table), key, bindings);
+      case Step.ProbeStore(int store, _, var key, var bindings) ->
+          join("growing " + storeName(store), key, bindings);
+      case Step.Seek(long table, var key, var equal, var bindings) ->
+          join(stage.inputName(table), key, bindings) + " at " + names.get(equal.register());
+      case Step.AntiSeek(long table, var key, var equal) ->
+          "keep if %s has no (%s) at %s"
+              .formatted(stage.inputName(table), named(key), names.get(equal.register()));
+      case Step.Exists(long table, var key, int register) ->
+          "%s = %s has (%s)".formatted(names.get(register), stage.inputName(table), named(key));
+      case Step.Compute(int register, var value) -> names.get(register) + " = " + describe(value);
+      case Step.PartitionNumber(int register) -> names.get(register) + " = this partition";
+      case Step.Filter(Expression test) -> "keep if " + describe(test);
+      case Step.Range(int register, int from, int to, int stride) ->
+          "%s = range(%s)"
+              .formatted(
+                  names.get(register),
+                  named(
+                      stride == Step.Range.TOWARDS
+                          ? List.of(from, to)
+                          : List.of(from, to, stride)));
+      case Step.Exchange(Route route) -> "exchange " + describe(route, names::get);
+      case Step.Emit(int store, var registers) ->
+          "emit " + storeName(store) + "(" + named(registers) + ")";
+    };
+  }
+
+  private String describe(Expression expression) {
+    return switch (expression) {
+      case Register register -> names.get(register.index());
+      case Expression.Constant(long bits, Type type) ->
+          Values.print(type, bits, new SymbolDictionary());
+      case Expression.Text(String text) -> '"' + text + '"';
+      case Expression.Apply(var operator, var operands, _) when INFIX.containsKey(operator) ->
+          operands.stream()
+              .map(each ->
+                  each instanceof Expression.Apply ? "(" + describe(each) + ")" : describe(each))
+              .collect(joining(" " + INFIX.get(operator) + " "));
+      case Expression.Apply apply -> call(lowerCase(apply.operator()), apply.operands());
+      case Expression.OrElse(var operand, var fallback) ->
+          call("or_else", List.of(operand, fallback));
+      case Expression.ErrorCode(var operand) -> call("fault_of", List.of(operand));
+      case Expression.Raise(var code, var operand) -> call("unless_fault", List.of(code, operand));
+      case Expression.Hash(var operands) -> call("hash", operands);
+    };
+  }
+
+  private String call(String function, List<Expression> operands) {
+    return operands.stream().map(this::describe).collect(joining(", ", function + "(", ")"));
+  }
+
+  private String join(String relation, List<Integer> key, List<Binding> bindings) {
+    return "join %s on (%s) giving (%s)".formatted(relation, named(key), bound(bindings));
+  }
+
+  private String bound(List<Binding> bindings) {
+    return named(bindings.stream().map(Binding::register).toList());
+  }
+
+  private String named(List<Integer> registers) {
+    return String.join(", ", Lists.pick(names, registers));
+  }
+
+  private String storeName(int store) {
+    return plan.stores().get(store).name();
+  }
+
+  private static String lowerCase(Enum<?> constant) {
+    return constant.name().toLowerCase(Locale.ROOT);
+  }
+}

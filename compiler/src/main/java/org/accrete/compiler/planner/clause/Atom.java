@@ -1,0 +1,45 @@
+package org.accrete.compiler.planner.clause;
+
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression.Register;
+
+/** Some columns of a relation, in ascending order, each with the variable that stands there. */
+public record Atom(String relation, List<Integer> columns, List<Register> variables) {
+  /** The relation's leading columns. */
+  public static Atom of(String relation, List<Register> variables) {
+    return new Atom(relation, Lists.upTo(variables.size()), variables);
+  }
+
+  public static Atom of(String relation, Register... variables) {
+    return of(relation, List.of(variables));
+  }
+
+  public List<Type> types() {
+    return variables.stream().map(Register::type).toList();
+  }
+
+  public Register at(int column) {
+    return variables.get(columns.indexOf(column));
+  }
+
+  public List<Register> at(List<Integer> some) {
+    return some.stream().map(this::at).toList();
+  }
+
+  /** The first column of each variable, all of which must be here. */
+  public List<Integer> columnsOf(List<Register> some) {
+    return Lists.pick(columns, Lists.positions(variables, some));
+  }
+
+  public Atom only(Predicate<Register> wanted) {
+    List<Integer> kept = columns.stream().filter(column -> wanted.test(at(column))).toList();
+    return new Atom(relation, kept, at(kept));
+  }
+
+  public Atom rename(UnaryOperator<Register> renaming) {
+    return new Atom(relation, columns, variables.stream().map(renaming).toList());
+  }
+}

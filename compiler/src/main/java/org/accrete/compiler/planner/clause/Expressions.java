@@ -1,0 +1,80 @@
+package org.accrete.compiler.planner.clause;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.UnaryOperator;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.ScalarOperator;
+
+/** Building and inspecting expressions. In a clause, their registers stand for variables. */
+public final class Expressions {
+  private Expressions() {}
+
+  public static Expression number(long value) {
+    return new Expression.Constant(value, Type.NUMBER);
+  }
+
+  public static Expression zero(Type type) {
+    return type == Type.SYMBOL ? new Expression.Text("") : new Expression.Constant(0, type);
+  }
+
+  /** A comparison, or an operation on numbers. */
+  public static Expression numeric(ScalarOperator operator, Expression left, Expression right) {
+    return new Expression.Apply(operator, List.of(left, right), Type.NUMBER);
+  }
+
+  public static Expression numeric(ScalarOperator operator, Expression left, long right) {
+    return numeric(operator, left, number(right));
+  }
+
+  /** Errs towards true, which costs only time. */
+  static boolean canFail(Expression expression) {
+    return switch (expression) {
+      case Register _, Expression.Constant _, Expression.Text _, Expression.ErrorCode _ -> false;
+      case Expression.Raise _ -> true;
+      case Expression.OrElse orElse -> canFail(orElse.fallback());
+      case Expression.Hash hash -> hash.operands().stream().anyMatch(Expressions::canFail);
+      case Expression.Apply apply ->
+          !isTotal(apply.operator()) || apply.operands().stream().anyMatch(Expressions::canFail);
+    };
+  }
+
+  private static boolean isTotal(ScalarOperator operator) {
+    return switch (operator) {
+      case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, MIN, MAX -> true;
+      case BIT_AND, BIT_OR, BIT_XOR, BIT_NOT, STRLEN, CONTAINS -> true;
+      case LOGICAL_AND, LOGICAL_OR, LOGICAL_XOR, LOGICAL_NOT -> true;
+      default -> false;
+    };
+  }
+
+  static List<Register> variables(Expression expression) {
+    List<Register> found = new ArrayList<>();
+    rename(
+        expression,
+        variable -> {
+          found.add(variable);
+          return variable;
+        });
+    return found;
+  }
+
+  public static Expression rename(Expression expression, UnaryOperator<Register> renaming) {
+    UnaryOperator<Expression> within = operand -> rename(operand, renaming);
+    return switch (expression) {
+      case Register register -> renaming.apply(register);
+      case Expression.Constant _, Expression.Text _ -> expression;
+      case Expression.Apply(var operator, var operands, var type) ->
+          new Expression.Apply(operator, operands.stream().map(within).toList(), type);
+      case Expression.OrElse(var operand, var fallback) ->
+          new Expression.OrElse(within.apply(operand), within.apply(fallback));
+      case Expression.ErrorCode(var operand) -> new Expression.ErrorCode(within.apply(operand));
+      case Expression.Raise(var code, var operand) ->
+          new Expression.Raise(within.apply(code), within.apply(operand));
+      case Expression.Hash(var operands) ->
+          new Expression.Hash(operands.stream().map(within).toList());
+    };
+  }
+}

@@ -1,0 +1,39 @@
+package org.accrete.compiler.planner.clause;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.compiler.program.Term;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression.Register;
+
+/** Numbers the variables of the clauses made from one rule, and remembers what to call them. */
+public final class Variables {
+  /** Stands for the outcome of looking a key up. */
+  public static final Register FOUND = new Register(0, Type.NUMBER);
+
+  private final List<String> names = new ArrayList<>(List.of("found"));
+  private final Map<String, Register> written = new HashMap<>();
+
+  public Register of(Term.Variable variable) {
+    return written.computeIfAbsent(variable.name(), name -> named(name, variable.type()));
+  }
+
+  public Register named(String name, Type type) {
+    names.add(name.contains("#") ? "_" + names.size() : name);
+    return new Register(names.size() - 1, type);
+  }
+
+  public Register fresh(Type type) {
+    return named("#", type);
+  }
+
+  public List<Register> fresh(List<Type> types) {
+    return types.stream().map(this::fresh).toList();
+  }
+
+  public String name(Register variable) {
+    return names.get(variable.index());
+  }
+}

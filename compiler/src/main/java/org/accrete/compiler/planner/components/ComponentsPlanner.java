@@ -1,0 +1,72 @@
+package org.accrete.compiler.planner.components;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.planner.worklist.Worklist;
+
+/**
+ * Plans the propagation of labels over symmetric links as the search for connected components that
+ * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
+ * wide, and on a path with rising labels is quadratic. So a large graph is united into {@link
+ * UnionFindPlanner}, after setting its {@link AfforestSampling} component aside where that pays:
+ * where its index will serve later queries, or uniting would gain little.
+ */
+final class ComponentsPlanner {
+  private static final double VERTICES_PER_LINK_IN_A_PLOT = 4;
+
+  /** The links that a giant leaves count as few up to this many times {@code propagatedEdges}. */
+  private static final int FEW_LINKS_TO_PROPAGATED = 64;
+
+  private final Worklist worklist;
+
+  ComponentsPlanner(Worklist worklist) {
+    this.worklist = worklist;
+  }
+
+  /** If there are no seeds, each vertex of a link is its own. */
+  void define(Definition labels, String links, Optional<String> seeds) {
+    solve(new ComponentsProblem(labels, links, seeds), true);
+  }
+
+  private void solve(ComponentsProblem problem, boolean isWhole) {
+    worklist.defineLater(
+        problem.labels().name(),
+        () -> {
+          problem.seeds().ifPresent(worklist::need);
+          worklist.need(problem.links()).ifPresent(links -> reduce(problem, links, isWhole));
+        });
+  }
+
+  private void reduce(ComponentsProblem problem, RelationStats links, boolean isWhole) {
+    long propagatedEdges = worklist.context().thresholds().propagatedEdges();
+    if (links.rows() <= propagatedEdges) {
+      problem.propagate(worklist);
+      return;
+    } else if (!isWhole && links.rows() / FEW_LINKS_TO_PROPAGATED <= propagatedEdges) {
+      new UnionFindPlanner(worklist, problem, links).advanceInFewStages();
+      return;
+    }
+    Optional<AfforestSampling> afforest =
+        isWhole && (links.isShared() || isThinlySpread(links))
+            ? AfforestSampling.suspected(worklist, problem, links)
+            : Optional.empty();
+    Optional<Boolean> isLarge =
+        afforest.isPresent() ? afforest.get().isLarge() : Optional.of(false);
+    if (isLarge.isPresent() && isLarge.get()) {
+      solve(afforest.orElseThrow().setAside(), false);
+    } else if (isLarge.isPresent()) {
+      new UnionFindPlanner(worklist, problem, links).advance();
+    }
+  }
+
+  /** Whether links in no order would seldom meet in a plot, so that uniting them gains little. */
+  private boolean isThinlySpread(RelationStats links) {
+    long inPlot =
+        Math.min(
+            links.rows() / 2 / worklist.context().partitions(),
+            UnionFindPlanner.plotLinks(worklist));
+    return inPlot * VERTICES_PER_LINK_IN_A_PLOT < links.distinct(List.of(0));
+  }
+}

@@ -1,0 +1,149 @@
+package org.accrete.compiler.planner.components;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.clause.Variables;
+import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Store.Merge;
+
+/**
+ * The problem of giving each vertex the best label among the seeds of its connected component, with
+ * a vocabulary for writing the clauses that solve it.
+ *
+ * @param prefix of the names that are made up for it
+ * @param labels the relation to be defined, with no clauses
+ * @param links symmetric
+ * @param seeds if absent, each vertex of a link is its own first label
+ */
+record ComponentsProblem(
+    String prefix, Definition labels, String links, Optional<String> seeds, Variables variables) {
+  ComponentsProblem(Definition labels, String links, Optional<String> seeds) {
+    this(labels.name(), labels.with(List.of()), links, seeds, new Variables());
+  }
+
+  /** The same problem, with names that are made up for it marked as of this version. */
+  ComponentsProblem named(String version) {
+    return new ComponentsProblem(
+        prefix + StageBuilder.VERSION + version, labels, links, seeds, variables);
+  }
+
+  /** Names a relation that is made up for this problem. */
+  String name(String purpose) {
+    return prefix + "." + purpose;
+  }
+
+  Register vertex(String name) {
+    return variables.named(name, labels.types().getFirst());
+  }
+
+  Register label() {
+    return variables.named("label", labels.types().getLast());
+  }
+
+  Register number(String name) {
+    return variables.named(name, Type.NUMBER);
+  }
+
+  Clause clause(Atom head, Goal... body) {
+    return new Clause(Clause.NO_RULE, variables, head, List.of(body));
+  }
+
+  /** A clause over the seeds of the vertices that the given relation starts with. */
+  Clause seedsIn(Atom vertices, Atom head, Goal... more) {
+    Register label = head.variables().getLast();
+    Goal seed =
+        seeds
+            .map(each -> Goal.match(each, vertices.at(0), label))
+            .orElse(new Goal.Define(label, vertices.at(0)));
+    return new Clause(
+        Clause.NO_RULE,
+        variables,
+        head,
+        Lists.concat(List.of(new Goal.Match(vertices), seed), List.of(more)));
+  }
+
+  /** Derives the seeds that pass the tests. The relation starts with every vertex of a link. */
+  Clause seedsWhere(String vertices, Atom head, Goal... tests) {
+    List<Goal> seed =
+        seeds
+            .map(each -> List.of(Goal.match(each, head.at(0), head.at(1))))
+            .orElse(
+                List.of(Goal.match(vertices, head.at(0)), new Goal.Define(head.at(1), head.at(0))));
+    return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
+  }
+
+  /** Defines the best seed of each group, given each vertex's group, if there are seeds. */
+  Optional<String> defineSeedsOfGroups(Worklist worklist, String groups) {
+    Register group = vertex("group");
+    Clause seeding =
+        seedsIn(
+            Atom.of(groups, vertex("vertex"), group), Atom.of(name("group_seeds"), group, label()));
+    return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
+  }
+
+  /** Defines the best seeds of the vertices that a relation lacks, if there are seeds. */
+  Optional<String> defineSeedsOutside(Worklist worklist, String vertices) {
+    Register vertex = vertex("vertex");
+    Clause seeding =
+        seedsWhere(
+            vertices, Atom.of(name("unlinked"), vertex, label()), Goal.absent(vertices, vertex));
+    return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
+  }
+
+  /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
+  void conclude(Worklist worklist, Clause... clauses) {
+    worklist.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
+  }
+
+  /** Defines the labels by passing them along the links, as the program does. */
+  void propagate(Worklist worklist) {
+    worklist.define(passingAlong(links));
+  }
+
+  /**
+   * Defines the labels by passing them both ways between the pairs of some tables, which connect
+   * just what the links do. The pairs are exchanged in the same stage, to spare one for an index.
+   */
+  void propagateOver(Worklist worklist, List<String> tables) {
+    Register from = vertex("from");
+    Register to = vertex("to");
+    String pairs = name("pairs");
+    List<Clause> bothWays = new ArrayList<>();
+    for (String table : tables) {
+      bothWays.add(clause(Atom.of(pairs, from, to), Goal.match(table, from, to)));
+      bothWays.add(clause(Atom.of(pairs, to, from), Goal.match(table, from, to)));
+    }
+    worklist.define(List.of(passingAlong(pairs), Definition.of(Merge.SET, bothWays)));
+  }
+
+  private Definition passingAlong(String pairs) {
+    Atom seeded = Atom.of(labels.name(), vertex("vertex"), label());
+    Register label = seeded.at(1);
+    Register from = vertex("from");
+    Register to = vertex("to");
+    Clause passing =
+        clause(
+            Atom.of(labels.name(), to, label),
+            Goal.match(labels.name(), from, label),
+            Goal.match(pairs, from, to));
+    return labels.with(List.of(seedsWhere(pairs, seeded), passing));
+  }
+
+  /** The same problem for a smaller graph, whose seeds are defined by the clauses. */
+  ComponentsProblem smaller(Worklist worklist, String newLinks, List<Clause> newSeeds) {
+    Definition seeded = Definition.of(labels.merge(), newSeeds);
+    Definition shell =
+        new Definition(
+            name("reduced"), seeded.types(), labels.merge(), new Definition.Free(), List.of());
+    return new ComponentsProblem(shell, newLinks, Optional.of(worklist.define(seeded)));
+  }
+}

@@ -1,0 +1,155 @@
+package org.accrete.compiler.planner.components;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Expressions;
+import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
+
+/** Lays out stores and pipelines for tables of two columns, over one fixed set of registers. */
+record PhysicalPlanBuilder(StageBuilder stage, Worklist worklist, Type vertexType, Type labelType) {
+  static final int VERTEX = 0;
+  static final int PARENT = 1;
+  static final int LABEL = 2;
+  static final int GIANT = 3;
+  static final List<Integer> FIRST = List.of(0);
+  static final Route BY_VERTEX = new Route.Hashed(FIRST);
+  private static final int FOUND = 4;
+  private static final List<String> NAMES =
+      List.of("vertex", "parent", "label", "giant", "found", "found");
+
+  /** Has the stage derive a table of the problem as the layout says. */
+  static void build(
+      Worklist worklist,
+      ComponentsProblem problem,
+      String name,
+      Consumer<PhysicalPlanBuilder> layout) {
+    List<Type> types = problem.labels().types();
+    worklist.defineByPlan(
+        name,
+        stage ->
+            layout.accept(
+                new PhysicalPlanBuilder(stage, worklist, types.getFirst(), types.getLast())));
+  }
+
+  /** Adds a store that is sealed, unless its table is there already. */
+  int store(Shape shape, Store.Merge merge, Route route, List<Integer> key, long rows) {
+    Optional<Seal> seal =
+        Optional.of(new Seal(shape.name(), key, shape.role(), Optional.empty()))
+            .filter(_ -> !worklist.context().sealed().containsKey(shape.name()));
+    return stage.add(
+        new Store(
+            StageBuilder.displayName(shape.name()), shape.types(), merge, route, List.of(), seal),
+        (double) rows);
+  }
+
+  /** Adds a store in which rows wait, where they were made, to go more than one way. */
+  int passage(Shape shape) {
+    String name = StageBuilder.displayName(shape.name());
+    return stage.add(
+        new Store(
+            name,
+            shape.types(),
+            Store.Merge.SET,
+            new Route.Anywhere(),
+            List.of(),
+            Optional.empty()),
+        0);
+  }
+
+  /** What a store is to become. */
+  record Shape(String name, List<Type> types, Seal.Role role) {
+    Shape as(Seal.Role newRole) {
+      return new Shape(name, types, newRole);
+    }
+  }
+
+  Shape links(String name) {
+    return new Shape(name, List.of(vertexType, vertexType), new Seal.Temporary());
+  }
+
+  Shape labels(String name) {
+    return new Shape(name, List.of(vertexType, labelType), new Seal.Temporary());
+  }
+
+  void pipe(Source source, Step... steps) {
+    List<Type> registers =
+        List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER);
+    stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.of(steps)), NAMES);
+  }
+
+  /** Adds a pipeline for each of the relation's feeds. */
+  void pipe(RelationStats stats, List<Binding> bindings, Step... steps) {
+    stage.scan(stats, bindings).forEach(source -> pipe(source, steps));
+  }
+
+  /** Looks for a vertex in a table. A pipeline has room for two outcomes, numbered 0 and 1. */
+  Step find(String table, int vertex, int outcome) {
+    return new Step.Exists(read(table), List.of(vertex), found(outcome).index());
+  }
+
+  static Register found(int outcome) {
+    return new Register(FOUND + outcome, Type.NUMBER);
+  }
+
+  static Step ifFound(int outcome) {
+    return new Step.Filter(found(outcome));
+  }
+
+  static Step unlessFound(int outcome) {
+    return new Step.Filter(Expressions.numeric(ScalarOperator.EQUAL, found(outcome), 0));
+  }
+
+  /** The rows of a table that has been needed. */
+  RelationStats stats(String name) {
+    return worklist.known(name).orElseThrow();
+  }
+
+  List<Long> hubsOf(String sliced) {
+    return ((Route.Sliced) worklist.context().table(sliced).route()).hubs();
+  }
+
+  /** Makes a table one of the stage's inputs, and gives its id. */
+  private long read(String name) {
+    Table table = worklist.context().table(name);
+    stage.read(table, name);
+    return table.id();
+  }
+
+  Step probe(String table, int key, int column, int register) {
+    return new Step.Probe(read(table), List.of(key), List.of(new Binding(column, register)));
+  }
+
+  static Step emit(int store, Integer... registers) {
+    return new Step.Emit(store, List.of(registers));
+  }
+
+  /** Reads the columns, in order, into these registers. */
+  static List<Binding> into(int... registers) {
+    return IntStream.range(0, registers.length)
+        .mapToObj(column -> new Binding(column, registers[column]))
+        .toList();
+  }
+
+  /** Compares two registers that hold vertices. */
+  Step keep(int left, ScalarOperator comparison, int right) {
+    return new Step.Filter(
+        Expressions.numeric(
+            comparison, new Register(left, vertexType), new Register(right, vertexType)));
+  }
+}

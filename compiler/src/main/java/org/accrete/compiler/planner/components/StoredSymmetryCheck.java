@@ -1,0 +1,72 @@
+package org.accrete.compiler.planner.components;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.clause.Expressions;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Variables;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.plan.Store.Merge;
+
+/**
+ * Finds out whether stored links happen to be there in both directions, which no rule can show. The
+ * sketches rule most directed graphs out for nothing, and a sample the rest. The verdict is kept.
+ */
+record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
+  private static final long SAMPLE_ONE_IN = 1024;
+
+  /** Whether both columns seem to hold the same vertices. */
+  boolean isPossible() {
+    return links.isShared() && links.haveSameSketch(0, 1);
+  }
+
+  /** Empty until it is known. */
+  Optional<Boolean> holds() {
+    Variables variables = new Variables();
+    List<Register> ends = variables.fresh(links.types());
+    List<Expression> unordered =
+        List.of(ScalarOperator.MIN, ScalarOperator.MAX).stream()
+            .<Expression>map(
+                each -> new Expression.Apply(each, List.copyOf(ends), links.types().getFirst()))
+            .toList();
+    String sample =
+        keep(
+            new Clause(
+                Clause.NO_RULE,
+                variables,
+                Atom.of(links.identity() + ".sample", ends),
+                List.of(
+                    new Goal.Match(Atom.of(links.name(), ends)),
+                    Goal.oneIn(SAMPLE_ONE_IN, unordered))));
+    return isMirrored(sample, "one_way_in_sample")
+        .flatMap(likely -> likely ? isMirrored(links.name(), "one_way") : Optional.of(false));
+  }
+
+  private Optional<Boolean> isMirrored(String pairs, String purpose) {
+    Variables variables = new Variables();
+    List<Register> ends = variables.fresh(links.types());
+    Register found = variables.fresh(Type.NUMBER);
+    Clause oneWay =
+        new Clause(
+            Clause.NO_RULE,
+            variables,
+            Atom.of(links.identity() + "." + purpose, found),
+            List.of(
+                new Goal.Match(Atom.of(pairs, ends)),
+                new Goal.Absent(Atom.of(pairs, ends.reversed())),
+                new Goal.Define(found, Expressions.number(1))));
+    return worklist.need(keep(oneWay)).map(stats -> stats.rows() == 0);
+  }
+
+  private String keep(Clause clause) {
+    return worklist.define(Definition.of(Merge.SET, List.of(clause)).cached(links.sources()));
+  }
+}

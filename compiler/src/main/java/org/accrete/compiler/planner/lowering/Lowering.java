@@ -1,0 +1,153 @@
+package org.accrete.compiler.planner.lowering;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Expressions;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.clause.Variables;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.ScalarOperator;
+
+/**
+ * Splits one rule into branches that have no aggregates, and defines the relations that they read
+ * in their place.
+ *
+ * <p>For an audit it also splits at every value that can fault, into the bindings where it does and
+ * those where it does not. Where it does, the goals that need the value are left out, which counts
+ * them as passed. An audit's goals never fault themselves, so their order cannot matter.
+ */
+public final class Lowering {
+  private static final int MOST_BRANCHES = 1024;
+
+  private final Translation.Translated rule;
+  private final boolean audit;
+  private final AggregateLowering aggregation;
+  private int branchesMade;
+
+  private record Partial(Branch branch, Body rest) {}
+
+  /** A rule has more cases than any planner should be kept busy with. */
+  @SuppressWarnings("serial")
+  public static final class TooManyCases extends RuntimeException {
+    private final int rule;
+
+    TooManyCases(int rule) {
+      super("too many aggregates and computed values depend on each other");
+      this.rule = rule;
+    }
+
+    public int rule() {
+      return rule;
+    }
+  }
+
+  public Lowering(Translation.Translated rule, LoweringScope scope, boolean audit) {
+    this.rule = rule;
+    this.audit = audit;
+    this.aggregation = new AggregateLowering(this, scope);
+  }
+
+  public Variables variables() {
+    return rule.variables();
+  }
+
+  public Clause clause(Atom head, List<Goal> goals) {
+    return new Clause(rule.rule(), rule.variables(), head, goals);
+  }
+
+  /** Clauses that together derive what the rule does. */
+  public List<Clause> clauses() {
+    return branches(rule.body()).stream().map(each -> clause(rule.head(), each.goals())).toList();
+  }
+
+  /** Derives, for each group in which the branches met a fault, that fault's code. */
+  public List<Clause> faults(String relation, List<Register> group, List<Branch> branches) {
+    Register code = variables().named("fault", Type.NUMBER);
+    return branches.stream()
+        .filter(branch -> !branch.faults().isEmpty())
+        .map(branch -> clause(Atom.of(relation, Lists.plus(group, code)), branch.faulting(code)))
+        .toList();
+  }
+
+  List<Branch> branches(Body body) {
+    long defaults = body.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
+    List<Branch> branches = new ArrayList<>();
+    Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
+    while (!waiting.isEmpty()) {
+      Partial partial = waiting.pop();
+      List<Partial> next = advance(partial.branch(), partial.rest(), defaults);
+      next.reversed().forEach(waiting::push);
+      if (next.isEmpty()) {
+        branches.add(partial.branch());
+        if (++branchesMade > MOST_BRANCHES) {
+          throw new TooManyCases(rule.rule());
+        }
+      }
+    }
+    return branches;
+  }
+
+  /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */
+  private List<Partial> advance(Branch branch, Body body, long defaults) {
+    if (!audit && body.aggregates().isEmpty() && !body.goals().isEmpty()) {
+      return List.of(
+          new Partial(
+              branch.and(body.goals().toArray(Goal[]::new)), new Body(List.of(), List.of())));
+    }
+    List<Register> bound = Goal.boundBy(branch.goals());
+    for (Goal goal : body.goals()) {
+      if (bound.containsAll(goal.reads())) {
+        Body rest = body.without(goal);
+        return cases(branch, goal, rest).map(each -> new Partial(each, rest)).toList();
+      }
+    }
+    for (Body.Aggregate aggregate : body.aggregates()) {
+      if (bound.containsAll(aggregate.group())) {
+        Body rest = body.without(aggregate);
+        return aggregation.cases(aggregate, branch, defaults).stream()
+            .map(each -> new Partial(each.branch(), rest.after(each.goals())))
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
+  private Stream<Branch> cases(Branch branch, Goal goal, Body rest) {
+    if (audit && goal instanceof Goal.Test(Expression condition) && goal.canFail()) {
+      Goal lenient = new Goal.Test(new Expression.OrElse(condition, Expressions.number(1)));
+      return Stream.of(branch.and(lenient).suspecting(new Expression.ErrorCode(condition)));
+    }
+    if (audit && goal instanceof Goal.Define(var variable, var value) && goal.canFail()) {
+      boolean decidesNothing =
+          !rest.mentions(variable) && !Goal.boundBy(branch.goals()).contains(variable);
+      if (branch.spoiled() && decidesNothing) {
+        return Stream.of(branch);
+      }
+      if (branch.spoiled() && isMatched(variable, Lists.concat(branch.goals(), rest.goals()))) {
+        Expression equal = Expressions.numeric(ScalarOperator.EQUAL, variable, value);
+        return cases(branch, new Goal.Test(equal), rest);
+      }
+      Expression fault = new Expression.ErrorCode(value);
+      Expression guarded = new Expression.OrElse(value, Expressions.zero(value.type()));
+      return Stream.of(
+          branch.and(
+              new Goal.Test(Expressions.numeric(ScalarOperator.EQUAL, fault, 0)),
+              new Goal.Define(variable, guarded)),
+          branch.and(new Goal.Test(fault)).spoiledBy(fault));
+    }
+    return Stream.of(branch.and(goal));
+  }
+
+  private static boolean isMatched(Register variable, List<Goal> goals) {
+    return Lists.ofKind(Goal.Match.class, goals).stream()
+        .anyMatch(match -> match.binds().contains(variable));
+  }
+}

@@ -1,0 +1,126 @@
+package org.accrete.compiler.planner.lowering;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.stage.ClauseEstimate;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Store.Merge;
+
+/**
+ * Defines counts and sums over the distinct rows of a relation that share its leading columns. They
+ * are reduced where the group lives if that spreads the rows evenly, and otherwise first in parts.
+ *
+ * @param rows a set, whose name and role the results take
+ */
+public record ReductionPlanner(Definition rows, int groupColumns, Worklist worklist) {
+  /**
+   * A {@code count} column keeps a key's witnesses in one partition, which a large key fills, and
+   * in a hash table, which is slower than grouping them afterwards unless they come many times
+   * each.
+   */
+  public static Definition spreadCount(Definition counted, Worklist worklist) {
+    String name = counted.name() + ".count";
+    List<Clause> witnesses =
+        counted.clauses().stream()
+            .map(each -> each.deriving(name, each.head().variables()))
+            .toList();
+    ReductionPlanner reducing =
+        new ReductionPlanner(
+            Definition.of(Merge.SET, witnesses), counted.keyColumns().size(), worklist);
+    if (reducing.fitsWhole() && !reducing.isLargeWithFewRepeats()) {
+      return counted;
+    }
+    String counts = reducing.define(Reduction.Function.COUNT, Type.NUMBER);
+    Clause copy = Clause.copying(counted.name(), counts, counted.sealedTypes());
+    return Definition.of(Merge.SET, List.of(copy)).as(counted.form());
+  }
+
+  /** Defines the relation of group, result and fault code, and returns its name. */
+  public String define(Reduction.Function function, Type type) {
+    Route byGroup = new Route.Hashed(Lists.upTo(groupColumns));
+    if (fitsWhole()) {
+      return define(rows, new Reduction(function, type, Reduction.Phase.WHOLE), byGroup);
+    }
+    Reduction partial = new Reduction(function, type, Reduction.Phase.PARTIAL);
+    String parts = rows.name() + ".parts";
+    List<Clause> clauses =
+        rows.clauses().stream().map(each -> each.deriving(parts, each.head().variables())).toList();
+    define(Definition.of(Merge.SET, clauses), partial, routeOfParts());
+    List<Type> types = partial.reducedTypes(rows.types().subList(0, groupColumns));
+    Definition gathered =
+        Definition.of(Merge.SET, List.of(Clause.copying(rows.name(), parts, types)))
+            .as(rows.form());
+    return define(gathered, new Reduction(function, type, Reduction.Phase.TOTAL), byGroup);
+  }
+
+  private String define(Definition input, Reduction reduction, Route route) {
+    return worklist.define(
+        input.as(new Definition.Keyed(input.role(), groupColumns, route, Optional.of(reduction))));
+  }
+
+  private boolean isLargeWithFewRepeats() {
+    long largest = 0;
+    for (Clause clause : rows.clauses()) {
+      long read = worklist.largest(clause.relationsRead());
+      if (worklist.estimate(clause).map(ClauseEstimate::rows).orElse(Double.POSITIVE_INFINITY)
+          > 2.0 * read + 1) {
+        return false;
+      }
+      largest = Math.max(largest, read);
+    }
+    return largest > worklist.context().thresholds().largeRows();
+  }
+
+  private boolean fitsWhole() {
+    long few = worklist.context().thresholds().singlePhaseAggregateRows();
+    return rows.clauses().stream()
+        .allMatch(clause -> worklist.largest(clause.relationsRead()) <= few || isEven(clause));
+  }
+
+  /** Whether its largest relation, or one that is not far smaller, shows many groups and no hub. */
+  private boolean isEven(Clause clause) {
+    long largest = worklist.largest(clause.relationsRead());
+    for (Atom atom : clause.atoms()) {
+      List<Integer> columns = atom.only(groupOf(clause)::contains).columns();
+      if (worklist
+          .known(atom.relation())
+          .filter(stats -> stats.rows() * 2 > largest && stats.spreadsEvenly(columns))
+          .isPresent()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Splits only the large groups, if they are known: every part costs a row. */
+  private Route routeOfParts() {
+    Set<Long> hubs = new TreeSet<>();
+    for (Clause clause : rows.clauses()) {
+      List<Register> group = groupOf(clause);
+      for (Atom atom : clause.atoms()) {
+        if (!group.isEmpty() && atom.variables().containsAll(group)) {
+          worklist
+              .known(atom.relation())
+              .ifPresent(stats -> hubs.addAll(stats.hubs(atom.columnsOf(group))));
+        }
+      }
+    }
+    return hubs.isEmpty()
+        ? new Route.Hashed(rows.keyColumns())
+        : new Route.Sliced(Lists.upTo(groupColumns), List.copyOf(hubs), rows.keyColumns());
+  }
+
+  private List<Register> groupOf(Clause clause) {
+    return clause.head().variables().subList(0, groupColumns);
+  }
+}

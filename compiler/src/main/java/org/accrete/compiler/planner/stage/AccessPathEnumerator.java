@@ -1,0 +1,312 @@
+package org.accrete.compiler.planner.stage;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Table;
+
+/** The ways to start a draft and to take it one goal further, each with its estimated cost. */
+public final class AccessPathEnumerator {
+  /** What it costs to put one row in an index, where reading a row costs 1. */
+  private static final double BUILD = 8;
+
+  /**
+   * The same for an index that is kept. It serves later queries too, so it is preferred to a scan.
+   */
+  private static final double BUILD_KEPT = 0.5;
+
+  /** What waiting for one more stage is worth. */
+  private static final double STAGE = 20_000;
+
+  /** A projection is worth an index of its own when each row stands for this many. */
+  static final double MANY_REPEATS = 4;
+
+  /** A probe reads an index widely if it asks for at least one key in this many. */
+  private static final double WIDE = 32;
+
+  /** A query that has already derived this fraction of a relation's rows is not a mere lookup. */
+  private static final double HEAVY = 1024;
+
+  /** Allows for large groups that a sample is too small to show. */
+  private static final double SEARCH = 4;
+
+  private static final double RANGE_LENGTH = 100;
+
+  private final Map<String, RelationStats> extents;
+  private final IndexCatalog indexes;
+  private final int partitions;
+
+  /** Stands for the size of a recursive relation, which nothing tells in advance. */
+  private final double growingRows;
+
+  public AccessPathEnumerator(
+      Map<String, RelationStats> extents, IndexCatalog indexes, int partitions) {
+    this.extents = extents;
+    this.indexes = indexes;
+    this.partitions = partitions;
+    growingRows =
+        (double) extents.values().stream().mapToLong(RelationStats::rows).reduce(100, Math::max);
+  }
+
+  double growingRows() {
+    return growingRows;
+  }
+
+  /** For a clause of finished relations. */
+  public ClauseEstimate estimate(Clause clause) {
+    CostEstimate cost = best(clause).estimate();
+    return new ClauseEstimate(cost.rows(), cost.totalCost());
+  }
+
+  /** Whether a recursive clause has to wait for an index of a large relation. */
+  public boolean lacksLargeIndex(Clause clause, Goal.Match match) {
+    return JoinOrder.cheapest(List.of(fired(clause, match, -1, match.atom().columns())), this)
+        .indexes()
+        .stream()
+        .anyMatch(index -> !index.isBuilt() && index.stats().rows() > indexes.largeRows());
+  }
+
+  /** The goals after the place where such a clause is best cut in two, if there is one. */
+  public Optional<List<Goal>> cut(Clause clause) {
+    return best(clause).cuts().stream().findFirst();
+  }
+
+  /** For a clause that reads no growing relation. */
+  PartialPlan best(Clause clause) {
+    List<PartialPlan> starts = new ArrayList<>();
+    for (Goal.Match match : Lists.ofKind(Goal.Match.class, clause.body())) {
+      starts.addAll(scans(clause, match));
+    }
+    PartialPlan nothing = new PartialPlan(clause, CostEstimate.of(1));
+    nothing.startFromNothing();
+    starts.add(nothing);
+    return JoinOrder.cheapest(starts, this);
+  }
+
+  /** Starts from each new fact of a store with this route. */
+  public PartialPlan fired(Clause clause, Goal.Match match, int store, List<Integer> route) {
+    PartialPlan partial = new PartialPlan(clause, CostEstimate.of(growingRows));
+    partial.startFrom(
+        match, Optional.of(route), (_, bindings) -> List.of(new Source.Fired(store, bindings)));
+    return partial;
+  }
+
+  public List<PartialPlan> extensionsOf(PartialPlan partial) {
+    List<PartialPlan> next = new ArrayList<>();
+    for (Goal goal : partial.remaining()) {
+      switch (goal) {
+        case Goal.Match match when !extents.containsKey(match.atom().relation()) ->
+            next.add(joinGrowing(partial, match));
+        case Goal.Match(Atom atom) -> next.addAll(probes(partial, goal, atom));
+        case Goal.Absent(Atom atom) when partial.isReady(goal) ->
+            next.addAll(probes(partial, goal, atom));
+        case Goal.Range range when partial.isReady(goal) -> next.add(enumeration(partial, range));
+        default -> {}
+      }
+    }
+    return next;
+  }
+
+  private List<PartialPlan> scans(Clause clause, Goal.Match match) {
+    Atom atom = match.atom();
+    RelationStats stats = extentOf(atom);
+    List<PartialPlan> partials = new ArrayList<>();
+    for (Index index : indexes.available(stats)) {
+      if (index.columns().containsAll(atom.columns())
+          && !(index.table().route() instanceof Route.Everywhere)) {
+        partials.add(scan(clause, match, index, 0));
+      }
+    }
+    PartialPlan direct = new PartialPlan(clause, start(atom, (double) stats.rows()));
+    direct.startFrom(match, Optional.empty(), (stage, bindings) -> stage.scan(stats, bindings));
+    partials.add(direct);
+    if (stats.isShared() && stats.distinct(atom.columns()) * MANY_REPEATS < stats.rows()) {
+      Index projection = IndexCatalog.hashed(stats, atom.columns(), atom.columns(), atom.columns());
+      partials.add(scan(clause, match, projection, buildCost(projection)));
+    }
+    if (stats.rows() > indexes.largeRows()) {
+      for (Index grouped : GroupLocalJoin.forSelfJoin(clause, match, stats, indexes.largeRows())) {
+        partials.add(scan(clause, match, grouped, buildCost(grouped)));
+      }
+    }
+    return partials;
+  }
+
+  private PartialPlan scan(Clause clause, Goal.Match match, Index index, double buildCost) {
+    Table table = index.table();
+    boolean keysOnly =
+        index.key().containsAll(match.atom().columns())
+            && table.key().size() < table.types().size();
+    double rows = keysOnly && !index.key().contains(-1) ? index.keys() : index.rows();
+    PartialPlan partial = new PartialPlan(clause, start(match.atom(), rows).addCost(buildCost));
+    partial.use(index);
+    if (match.atom().columns().containsAll(index.key())) {
+      partial.comeInRunsOf(match.atom().at(index.key()));
+    }
+    partial.startFrom(
+        match,
+        table.route() instanceof Route.Hashed(List<Integer> key)
+            ? Optional.of(index.inRelation(key))
+            : Optional.empty(),
+        (_, bindings) -> List.of(new Source.Scan(table.id(), keysOnly, index.translate(bindings))));
+    return partial;
+  }
+
+  private CostEstimate start(Atom atom, double rows) {
+    CostEstimate cost = CostEstimate.of(rows);
+    for (int column : atom.columns()) {
+      cost = cost.reading(atom.at(column), extentOf(atom), column);
+    }
+    return cost;
+  }
+
+  private List<PartialPlan> probes(PartialPlan partial, Goal goal, Atom atom) {
+    RelationStats stats = extentOf(atom);
+    List<Integer> bound = atom.only(partial::isBound).columns();
+    if (bound.isEmpty() && partial.joinsDone() == 0) {
+      return List.of();
+    }
+    List<PartialPlan> partials = new ArrayList<>();
+    for (Index index : indexes.available(stats)) {
+      if (serves(index, goal, atom, bound)) {
+        partials.add(probe(partial, goal, atom, index, 0));
+      }
+    }
+    Stream.concat(indexes.available(stats).stream(), partial.indexes().stream())
+        .filter(index -> index.stats().equals(stats))
+        .distinct()
+        .forEach(index ->
+            GroupLocalJoin.seek(partial, goal, atom, index, partitions, indexes.thresholds())
+                .ifPresent(partials::add));
+    List<Integer> located =
+        partial
+            .location()
+            .filter(atom.variables()::containsAll)
+            .map(atom::columnsOf)
+            .orElse(List.of());
+    for (Index index : indexes.candidates(stats, atom.columns(), bound, located)) {
+      partials.add(probeUnbuilt(partial, goal, atom, index));
+    }
+    return partials;
+  }
+
+  /**
+   * An index counts at its full price if it would be read widely, or by a query that is far from
+   * selective anyway: one scan adds little to such a query, and a build would add much.
+   */
+  private PartialPlan probeUnbuilt(PartialPlan before, Goal goal, Atom atom, Index index) {
+    double rows = (double) index.stats().rows();
+    boolean wide =
+        goal instanceof Goal.Match
+            && index.stats().isShared()
+            && rows > indexes.largeRows()
+            && extents.keySet().containsAll(before.clause().relationsRead())
+            && (before.estimate().rows() * WIDE >= index.keys()
+                || indexes.derivedRows() * HEAVY >= rows);
+    if (!wide) {
+      return probe(before, goal, atom, index, buildCost(index));
+    }
+    if (before.joinsDone() < 2 || before.estimate().rows() * BUILD > rows) {
+      return probe(before, goal, atom, index, rows * BUILD + STAGE);
+    }
+    PartialPlan cut = before.copy();
+    cut.cutBefore(goal);
+    return probe(
+        cut, goal, atom, index, rows * (1 + CostEstimate.PROBE) + before.estimate().rows() * BUILD);
+  }
+
+  private static boolean serves(Index index, Goal goal, Atom atom, List<Integer> bound) {
+    List<Integer> key = index.key();
+    if (!bound.containsAll(key) || !index.columns().containsAll(atom.columns())) {
+      return false;
+    }
+    Route route = index.table().route();
+    if (key.containsAll(atom.columns())) {
+      return !(route instanceof Route.Sliced);
+    }
+    boolean leavesHubsWhole =
+        route instanceof Route.Hashed && !key.isEmpty() && !index.stats().hubs(key).isEmpty();
+    return goal instanceof Goal.Match && !leavesHubsWhole;
+  }
+
+  private PartialPlan probe(
+      PartialPlan before, Goal goal, Atom atom, Index index, double buildCost) {
+    PartialPlan partial = before.copy();
+    partial.updateEstimate(cost -> cost.addCost(buildCost).addCostPerRow(CostEstimate.PROBE));
+    partial.routeTo(atom, index, partitions);
+    double found = 1;
+    for (int column : atom.columns()) {
+      Register variable = atom.at(column);
+
+      if (index.key().contains(column)) {
+        found *=
+            Math.min(
+                1, index.stats().distinct(List.of(column)) / partial.estimate().domain(variable));
+      } else {
+        partial.updateEstimate(cost -> cost.reading(variable, index.stats(), column));
+      }
+    }
+    if (goal instanceof Goal.Match match && !index.key().containsAll(atom.columns())) {
+      double group = index.rows() / index.keys();
+      // Reading a whole group to keep one row is quadratic, so the large groups set the price.
+      boolean searches =
+          before.joinsDone() > 0 && !index.key().containsAll(atom.only(before::isBound).columns());
+      double fanOut =
+          found
+              * (searches
+                  ? SEARCH * Math.max(group, index.stats().typicalGroupSize(index.key()))
+                  : group);
+      partial.updateEstimate(cost -> cost.times(fanOut).addCostPerRow(CostEstimate.PROBE));
+      partial.probe(match, index);
+    } else {
+      double passing =
+          Math.min(CostEstimate.DEFAULT_SELECTIVITY, goal instanceof Goal.Match ? found : 1);
+      partial.updateEstimate(cost -> cost.times(passing));
+      partial.check(goal, atom, index);
+    }
+    return partial;
+  }
+
+  /** Only estimates: the clause will be cut here, and each part planned by itself. */
+  private PartialPlan joinGrowing(PartialPlan before, Goal.Match match) {
+    PartialPlan partial = before.copy();
+    Atom atom = match.atom();
+    List<Integer> key = atom.only(partial::isBound).columns();
+    double unbound = key.isEmpty() ? 1 : 1 - (double) key.size() / atom.columns().size();
+    double fanOut = StrictMath.pow(growingRows, unbound * (key.isEmpty() ? 1 : 0.5));
+    partial.updateEstimate(cost -> cost.addCostPerRow(BUILD).times(fanOut).addCostPerRow(1));
+    partial.probeStore(match, -1, key);
+    return partial;
+  }
+
+  private static PartialPlan enumeration(PartialPlan before, Goal.Range range) {
+    PartialPlan partial = before.copy();
+    partial.updateEstimate(cost ->
+        cost.times(RANGE_LENGTH).addCostPerRow(1).withDomain(range.variable(), RANGE_LENGTH));
+    partial.enumerate(range);
+    return partial;
+  }
+
+  private double buildCost(Index index) {
+    int copies = index.table().route() instanceof Route.Everywhere ? partitions : 1;
+    double rows = (double) index.stats().rows();
+    return index.stats().isShared() ? rows * BUILD_KEPT : rows * (BUILD + copies) + STAGE;
+  }
+
+  private RelationStats extentOf(Atom atom) {
+    return Objects.requireNonNull(extents.get(atom.relation()));
+  }
+}

@@ -1,0 +1,103 @@
+package org.accrete.compiler.planner.stage;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.plan.Route;
+
+/**
+ * Moves that search within a group. A relation that is joined with itself on one column, and on a
+ * second that is computed, needs only one index and no exchange: each group is joined with itself.
+ */
+final class GroupLocalJoin {
+  /** Hashing one row of a group. */
+  private static final double HASH = 0.5;
+
+  /** Smaller groups are as quickly read whole. */
+  private static final long FEWEST_ROWS = 8;
+
+  private GroupLocalJoin() {}
+
+  /** The indexes in which the rows of this atom would lie with their partners in later ones. */
+  static List<Index> forSelfJoin(
+      Clause clause, Goal.Match first, RelationStats stats, long largeRows) {
+    Atom atom = first.atom();
+    List<Atom> others =
+        Lists.minus(clause.body(), first).stream()
+            .flatMap(goal -> goal.tableAtom().stream())
+            .filter(other -> other.relation().equals(atom.relation()))
+            .toList();
+    List<Integer> columns =
+        Stream.concat(Stream.of(atom), others.stream())
+            .flatMap(each -> each.columns().stream())
+            .distinct()
+            .sorted()
+            .toList();
+    List<Index> indexes = new ArrayList<>();
+    for (int column : atom.columns()) {
+      List<Integer> key = List.of(column);
+      if (others.stream()
+              .anyMatch(other ->
+                  other.columns().contains(column) && other.at(column).equals(atom.at(column)))
+          && (stats.spreadsEvenly(key) || stats.distinct(key) > largeRows)
+          && stats.hubs(key).isEmpty()) {
+        indexes.add(IndexCatalog.hashed(stats, columns, key, key));
+      }
+    }
+    return indexes;
+  }
+
+  /** Empty unless more of the atom is bound than the index's key, and its groups are large. */
+  static Optional<PartialPlan> seek(
+      PartialPlan before,
+      Goal goal,
+      Atom atom,
+      Index index,
+      int partitions,
+      PlannerThresholds thresholds) {
+    RelationStats stats = index.stats();
+    List<Integer> key = index.key();
+    List<Integer> bound = atom.only(before::isBound).columns();
+    List<Integer> beyond = Lists.without(bound, key);
+    if (key.isEmpty()
+        || !bound.containsAll(key)
+        || beyond.isEmpty()
+        || (goal instanceof Goal.Absent && beyond.size() > 1)
+        || !index.columns().containsAll(atom.columns())
+        || !(index.table().route() instanceof Route.Hashed)
+        || index.rows() < thresholds.requiredRatio(FEWEST_ROWS) * index.keys()
+        || !stats.hubs(key).isEmpty()) {
+      return Optional.empty();
+    }
+    int column =
+        beyond.stream()
+            .max(Comparator.comparingDouble(each -> stats.distinct(List.of(each))))
+            .orElseThrow();
+    PartialPlan partial = before.copy();
+    partial.routeTo(atom, index, partitions);
+    double group = Math.max(index.rows() / index.keys(), stats.typicalGroupSize(key));
+    double hashed = partial.estimate().rows() * group;
+    double cost =
+        HASH * (partial.comesInRunsOf(atom.at(key)) ? Math.min(hashed, index.rows()) : hashed);
+    double fanOut =
+        goal instanceof Goal.Match
+            ? index.rows() / stats.distinct(Lists.plus(key, column))
+            : CostEstimate.DEFAULT_SELECTIVITY;
+    partial.updateEstimate(flow -> flow.addCost(cost).addCostPerRow(HASH).times(fanOut));
+    for (int read : Lists.without(atom.columns(), bound)) {
+      partial.updateEstimate(flow -> flow.reading(atom.at(read), stats, read));
+    }
+    partial.seek(goal, atom, index, column);
+    return Optional.of(partial);
+  }
+}

@@ -1,0 +1,58 @@
+package org.accrete.compiler.planner.stage;
+
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.core.plan.Expression.Register;
+
+/**
+ * Finds a cheap order for a clause's goals: dynamic programming over which goals are done and where
+ * the rows are, keeping only the most promising drafts at each length so that long rules stay
+ * quick.
+ */
+final class JoinOrder {
+  private static final int MOST_DRAFTS = 24;
+
+  /** Trying every move from every draft is quadratic in the moves, so long rules keep fewer. */
+  private static final long EFFORT = 1536;
+
+  private JoinOrder() {}
+
+  private record Progress(List<Goal> remaining, Optional<List<Register>> location) {}
+
+  static PartialPlan cheapest(List<PartialPlan> starts, AccessPathEnumerator accessPaths) {
+    Comparator<PartialPlan> cheaper =
+        Comparator.comparingDouble(partial -> partial.estimate().totalCost());
+    TreeMap<Long, Map<Progress, PartialPlan>> byMovesLeft = new TreeMap<>();
+    long length = movesLeft(starts.getFirst()) + 1;
+    long kept = Math.clamp(EFFORT / (length * length), 1, MOST_DRAFTS);
+    List<PartialPlan> made = starts;
+    while (true) {
+      for (PartialPlan partial : made) {
+        byMovesLeft
+            .computeIfAbsent(movesLeft(partial), _ -> new LinkedHashMap<>())
+            .merge(
+                new Progress(partial.remaining(), partial.location()),
+                partial,
+                (old, rival) -> cheaper.compare(rival, old) < 0 ? rival : old);
+      }
+      Map.Entry<Long, Map<Progress, PartialPlan>> furthestBehind = byMovesLeft.pollLastEntry();
+      List<PartialPlan> best =
+          furthestBehind.getValue().values().stream().sorted(cheaper).limit(kept).toList();
+      if (furthestBehind.getKey() == 0) {
+        return best.getFirst();
+      }
+      made = best.stream().flatMap(partial -> accessPaths.extensionsOf(partial).stream()).toList();
+    }
+  }
+
+  private static long movesLeft(PartialPlan partial) {
+    return partial.remaining().stream()
+        .filter(goal -> goal.relation().isPresent() || goal instanceof Goal.Range)
+        .count();
+  }
+}

@@ -1,0 +1,355 @@
+package org.accrete.compiler.planner.stage;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Expressions;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.clause.Variables;
+import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Step;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A pipeline for a clause, part way through its goals. It knows which register holds each variable,
+ * and which partition a row is in, so that it exchanges rows only when they are not there already.
+ */
+final class PartialPlan {
+  private final Clause clause;
+  private final List<Goal> remaining;
+  private final Map<Register, Register> registers;
+  private final List<Register> contents;
+  private final List<Step> steps;
+  private final List<Index> indexes;
+  private final List<List<Goal>> cuts;
+  private Function<StageBuilder, List<Source>> sources = _ -> List.of();
+  private @Nullable List<Register> location;
+  private List<Register> runs = List.of();
+  private CostEstimate estimate;
+
+  PartialPlan(Clause clause, CostEstimate cost) {
+    this.clause = clause;
+    this.estimate = cost;
+    remaining = new ArrayList<>(clause.body());
+    registers = new HashMap<>();
+    contents = new ArrayList<>();
+    steps = new ArrayList<>();
+    indexes = new ArrayList<>();
+    cuts = new ArrayList<>();
+  }
+
+  PartialPlan copy() {
+    PartialPlan copy = new PartialPlan(clause, estimate);
+    copy.remaining.clear();
+    copy.remaining.addAll(remaining);
+    copy.registers.putAll(registers);
+    copy.contents.addAll(contents);
+    copy.steps.addAll(steps);
+    copy.indexes.addAll(indexes);
+    copy.cuts.addAll(cuts);
+    copy.sources = sources;
+    copy.location = location;
+    copy.runs = runs;
+    return copy;
+  }
+
+  Clause clause() {
+    return clause;
+  }
+
+  List<Goal> remaining() {
+    return remaining;
+  }
+
+  List<Index> indexes() {
+    return indexes;
+  }
+
+  /** The goals that remained wherever the clause must be cut, the next atom first. */
+  List<List<Goal>> cuts() {
+    return cuts;
+  }
+
+  CostEstimate estimate() {
+    return estimate;
+  }
+
+  void updateEstimate(UnaryOperator<CostEstimate> change) {
+    estimate = change.apply(estimate);
+  }
+
+  /** The variables by whose hash the rows are now placed, if any. */
+  Optional<List<Register>> location() {
+    return Optional.ofNullable(location);
+  }
+
+  /** Says that rows which agree on these variables come one after another, until an exchange. */
+  void comeInRunsOf(List<Register> variables) {
+    runs = variables;
+  }
+
+  boolean comesInRunsOf(List<Register> variables) {
+    return runs.equals(variables);
+  }
+
+  long joinsDone() {
+    return clause.joins() - remaining.stream().filter(Goal::multiplies).count();
+  }
+
+  boolean isBound(Register variable) {
+    return registers.containsKey(variable);
+  }
+
+  boolean isReady(Goal goal) {
+    return registers.keySet().containsAll(goal.reads());
+  }
+
+  /** Starts from one row with no columns. */
+  void startFromNothing() {
+    RowBlock unit = new RowBlock(List.of(), new long[0][], 1, new SymbolDictionary());
+    sources = _ -> List.of(new Source.Literal(unit.encode(), List.of()));
+    evaluateReadyGoals();
+  }
+
+  /**
+   * Starts from an atom's rows.
+   *
+   * @param route the relation's columns by which they are placed, if any
+   */
+  void startFrom(
+      Goal.Match match,
+      Optional<List<Integer>> route,
+      BiFunction<StageBuilder, List<Binding>, List<Source>> reading) {
+    Atom atom = match.atom();
+    location = route.filter(atom.columns()::containsAll).map(atom::at).orElse(null);
+    read(match, List.of(), bindings -> sources = stage -> reading.apply(stage, bindings));
+  }
+
+  void use(Index index) {
+    indexes.add(index);
+  }
+
+  /** Joins with the rows that the index has here. */
+  void probe(Goal.Match match, Index index) {
+    List<Integer> key = registersOf(match.atom().at(index.key()));
+    read(
+        match,
+        index.key(),
+        bindings -> steps.add(new Step.Probe(index.table().id(), key, index.translate(bindings))));
+  }
+
+  /** Looks for a bound column's value among the rows that the index has for its key. */
+  void seek(Goal goal, Atom atom, Index index, int column) {
+    long table = index.table().id();
+    List<Integer> key = registersOf(atom.at(index.key()));
+    Binding equal =
+        new Binding(index.columns().indexOf(column), registerOf(atom.at(column)).index());
+    if (goal instanceof Goal.Match match) {
+      read(
+          match,
+          Lists.plus(index.key(), column),
+          bindings -> steps.add(new Step.Seek(table, key, equal, index.translate(bindings))));
+    } else {
+      steps.add(new Step.AntiSeek(table, key, equal));
+      remaining.remove(goal);
+      evaluateReadyGoals();
+    }
+  }
+
+  /** Keeps the rows for which the index has the atom's key, or for a negation those without. */
+  void check(Goal goal, Atom atom, Index index) {
+    List<Integer> key = registersOf(atom.at(index.key()));
+    Register found = allocate(Variables.FOUND);
+    steps.add(new Step.Exists(index.table().id(), key, found.index()));
+    steps.add(
+        new Step.Filter(
+            goal instanceof Goal.Match
+                ? found
+                : Expressions.numeric(ScalarOperator.EQUAL, found, 0)));
+    remaining.remove(goal);
+    evaluateReadyGoals();
+  }
+
+  void cutBefore(Goal goal) {
+    cuts.add(Lists.concat(List.of(goal), Lists.minus(remaining, goal)));
+  }
+
+  /** Joins with what a store in this partition holds under the key, which is its only lookup. */
+  void probeStore(Goal.Match match, int store, List<Integer> key) {
+    cutBefore(match);
+    List<Integer> keyRegisters = registersOf(match.atom().at(key));
+    location = match.atom().at(key);
+    read(match, key, bindings -> steps.add(new Step.ProbeStore(store, 0, keyRegisters, bindings)));
+  }
+
+  void enumerate(Goal.Range range) {
+    List<Integer> bounds = registersOf(range.bounds());
+    int step = bounds.size() > 2 ? bounds.get(2) : Step.Range.TOWARDS;
+    Register value = allocate(range.variable());
+    steps.add(new Step.Range(value.index(), bounds.get(0), bounds.get(1), step));
+    assign(range.variable(), value);
+    remaining.remove(range);
+    evaluateReadyGoals();
+  }
+
+  /** Computes what was put off, and adds the pipelines, which end by emitting the head. */
+  void finish(StageBuilder stage, int store) {
+    while (!remaining.isEmpty()) {
+      evaluate(remaining.stream().filter(this::isReady).findFirst().orElseThrow());
+    }
+    steps.add(new Step.Emit(store, registersOf(clause.head().variables())));
+    indexes.forEach(index -> stage.read(index.table(), index.stats().name()));
+    List<Type> types = contents.stream().map(Register::type).toList();
+    List<String> names = contents.stream().map(clause.variables()::name).toList();
+    for (Source source : sources.apply(stage)) {
+      stage.add(new Pipeline(clause.rule(), types, source, List.copyOf(steps)), names);
+    }
+  }
+
+  /** The rows may be anywhere, because they come from a store that slices or copies its hubs. */
+  void forgetLocation() {
+    location = null;
+  }
+
+  /** Takes the rows to wherever the index holds their key. */
+  void routeTo(Atom atom, Index index, int partitions) {
+    use(index);
+    switch (index.table().route()) {
+      case Route.Everywhere _ -> {}
+      case Route.Hashed hashed when index.table().key().containsAll(hashed.key()) -> {
+        List<Register> wanted = atom.at(index.inRelation(hashed.key()));
+        if (!wanted.equals(location)) {
+          exchange(
+              new Route.Hashed(registersOf(wanted)),
+              estimate.imbalance(wanted, partitions),
+              wanted);
+        }
+      }
+      case Route.Sliced sliced -> {
+        List<Register> wanted = atom.at(index.inRelation(sliced.key()));
+        exchange(
+            new Route.Sliced(registersOf(wanted), sliced.hubs(), List.of()),
+            wanted.equals(location) ? 0 : 1,
+            null);
+      }
+      case Route.Hashed _, Route.Anywhere _ -> exchange(new Route.Everywhere(), partitions, null);
+    }
+  }
+
+  private void exchange(Route route, double effort, @Nullable List<Register> newLocation) {
+    steps.add(new Step.Exchange(route));
+    estimate = estimate.addCostPerRow(effort * CostEstimate.EXCHANGE);
+    location = newLocation;
+    runs = List.of();
+  }
+
+  /** Binds the atom's columns outside the key by the given step, and tests those bound already. */
+  private void read(Goal.Match match, List<Integer> key, Consumer<List<Binding>> step) {
+    Atom atom = match.atom();
+    List<Binding> bindings =
+        atom.columns().stream()
+            .filter(column -> !key.contains(column))
+            .map(column -> new Binding(column, allocate(atom.at(column)).index()))
+            .toList();
+    step.accept(bindings);
+    for (Binding binding : bindings) {
+      Register variable = atom.at(binding.column());
+      assign(variable, new Register(binding.register(), variable.type()));
+    }
+    remaining.remove(match);
+    evaluateReadyGoals();
+  }
+
+  private void assign(Register variable, Register value) {
+    Register earlier = registers.putIfAbsent(variable, value);
+    if (earlier != null) {
+      requireEqual(variable, value);
+    }
+  }
+
+  private void requireEqual(Register variable, Expression value) {
+    steps.add(
+        new Step.Filter(Expressions.numeric(ScalarOperator.EQUAL, registerOf(variable), value)));
+    estimate =
+        estimate.times(Math.min(CostEstimate.DEFAULT_SELECTIVITY, 1 / estimate.domain(variable)));
+  }
+
+  /** Evaluates tests as early as possible, and what can fault after what cannot. */
+  private void evaluateReadyGoals() {
+    while (true) {
+      Optional<Goal> next =
+          remaining.stream().filter(this::isDue).min(Comparator.comparing(Goal::canFail));
+      if (next.isEmpty()) {
+        return;
+      }
+      evaluate(next.get());
+    }
+  }
+
+  /** A value that only the head needs waits until every test has been passed. */
+  private boolean isDue(Goal goal) {
+    return switch (goal) {
+      case Goal.Test _ -> isReady(goal);
+      case Goal.Define(Register variable, _) ->
+          isReady(goal)
+              && (isBound(variable)
+                  || remaining.stream().filter(each -> each.variables().contains(variable)).count()
+                      > 1);
+      case Goal.Match _, Goal.Absent _, Goal.Range _ -> false;
+    };
+  }
+
+  private void evaluate(Goal goal) {
+    remaining.remove(goal);
+    if (goal instanceof Goal.Test(Expression condition)) {
+      steps.add(new Step.Filter(Expressions.rename(condition, this::registerOf)));
+      estimate = estimate.times(CostEstimate.DEFAULT_SELECTIVITY);
+    } else if (goal instanceof Goal.Define(Register variable, Expression definition)) {
+      Expression value = Expressions.rename(definition, this::registerOf);
+      if (isBound(variable)) {
+        requireEqual(variable, value);
+      } else {
+        registers.put(variable, allocate(variable));
+        steps.add(new Step.Compute(registerOf(variable).index(), value));
+        estimate =
+            estimate
+                .withDomain(variable, estimate.domain(goal.reads()))
+                .withHubFraction(variable, goal.reads().isEmpty() ? 1 : 0);
+      }
+    }
+  }
+
+  private Register allocate(Register variable) {
+    contents.add(variable);
+    return new Register(contents.size() - 1, variable.type());
+  }
+
+  private Register registerOf(Register variable) {
+    return Objects.requireNonNull(registers.get(variable));
+  }
+
+  private List<Integer> registersOf(List<Register> variables) {
+    return variables.stream().map(variable -> registerOf(variable).index()).toList();
+  }
+}

@@ -1,0 +1,145 @@
+package org.accrete.compiler.planner.stage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.Function;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.plan.Table;
+
+/** A {@link StagePlan} being put together, with what is needed besides to explain it. */
+public final class StageBuilder {
+  /** Begins a part of a relation's name that is only there to tell versions apart. */
+  public static final String VERSION = "~";
+
+  private final Map<Long, Table> inputs = new TreeMap<>();
+  private final Map<Long, String> inputNames = new HashMap<>();
+  private final List<Store> stores = new ArrayList<>();
+  private final List<Double> expectedRows = new ArrayList<>();
+  private final List<Pipeline> pipelines = new ArrayList<>();
+  private final List<Names> names = new ArrayList<>();
+
+  /** What a pipeline calls its registers, and the table it scans, which may have several names. */
+  public record Names(List<String> registers, String scanned) {}
+
+  /** A part of a name that tells it from those made for other contents. */
+  public static String version(String contents) {
+    return VERSION + UUID.nameUUIDFromBytes(contents.getBytes(UTF_8));
+  }
+
+  /** What people are shown of a relation's name. */
+  public static String displayName(String name) {
+    return name.replaceAll(
+        VERSION + "[\\w-]+|^" + RelationStats.CACHED_PREFIX + "(.*\\)|[^.]*)\\.", "");
+  }
+
+  int nextStore() {
+    return stores.size();
+  }
+
+  public int add(Store store, double rows) {
+    stores.add(store);
+    expectedRows.add(rows);
+    return stores.size() - 1;
+  }
+
+  public void add(Pipeline pipeline, List<String> registers) {
+    pipelines.add(pipeline);
+    names.add(
+        new Names(
+            registers,
+            pipeline.source().underlying().getFirst() instanceof Source.Scan scan
+                ? inputName(scan.table())
+                : ""));
+  }
+
+  public void read(Table table, String name) {
+    inputs.put(table.id(), table);
+    inputNames.put(table.id(), displayName(name));
+  }
+
+  public List<Source> scan(RelationStats stats, List<Binding> bindings) {
+    stats.tables().forEach(table -> read(table, stats.name()));
+    return stats.rowSources().stream().map(feed -> feed.source(bindings)).toList();
+  }
+
+  /** Adds pipelines that emit some columns of their sources as they are. */
+  void copy(
+      List<Type> types,
+      List<Integer> columns,
+      Function<List<Binding>, List<Source>> sources,
+      int store) {
+    List<Integer> registers = Lists.upTo(columns.size());
+    List<Binding> bindings =
+        registers.stream().map(register -> new Binding(columns.get(register), register)).toList();
+    for (Source source : sources.apply(bindings)) {
+      add(
+          new Pipeline(Clause.NO_RULE, types, source, List.of(new Step.Emit(store, registers))),
+          columns.stream().map(column -> "column " + (column + 1)).toList());
+    }
+  }
+
+  public void build(Index index) {
+    RelationStats stats = index.stats();
+    Table table = index.table();
+    Seal.Role role = stats.isShared() ? new Seal.Cached(stats.sources()) : new Seal.Temporary();
+    Store store =
+        new Store(
+            "index of " + displayName(stats.name()),
+            table.types(),
+            index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows()
+                ? Merge.SET
+                : Merge.COLLECT,
+            table.route(),
+            List.of(),
+            Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
+    copy(
+        table.types(),
+        index.columns(),
+        bindings -> scan(stats, bindings),
+        add(store, index.rows()));
+  }
+
+  public StagePlan plan() {
+    String title =
+        stores.stream()
+            .filter(store -> store.seal().isPresent())
+            .map(Store::name)
+            .distinct()
+            .collect(joining(", "));
+    return new StagePlan(
+        title, List.copyOf(inputs.values()), List.copyOf(stores), List.copyOf(pipelines));
+  }
+
+  public String inputName(long table) {
+    return Objects.requireNonNull(inputNames.get(table));
+  }
+
+  public long expectedRows(int store) {
+    return Math.max(2, Math.round(expectedRows.get(store)));
+  }
+
+  public Names names(int pipeline) {
+    return names.get(pipeline);
+  }
+}

@@ -1,0 +1,33 @@
+package org.accrete.compiler.planner.stage;
+
+import java.util.List;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Goal;
+
+/** What sets a clause off. */
+sealed interface Trigger {
+  Clause clause();
+
+  /** It reads only finished relations, so it runs once. */
+  record Once(Clause clause) implements Trigger {}
+
+  /** Each new fact of its one growing atom. */
+  record Linear(Clause clause, Goal.Match match) implements Trigger {}
+
+  /**
+   * Each new fact of either of two growing atoms, which then looks for its partners among those of
+   * the other. No pair is missed: both are stored in the partition of their shared variables, and
+   * whichever fires later finds the other there.
+   */
+  record Symmetric(Clause clause, Goal.Match left, Goal.Match right) implements Trigger {
+    /** The columns by which this side must be stored. */
+    List<Integer> key(Goal.Match side) {
+      return side.atom()
+          .columnsOf(
+              left.atom().variables().stream()
+                  .filter(right.atom().variables()::contains)
+                  .distinct()
+                  .toList());
+    }
+  }
+}

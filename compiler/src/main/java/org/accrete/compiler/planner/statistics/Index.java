@@ -1,0 +1,91 @@
+package org.accrete.compiler.planner.statistics;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
+
+/**
+ * A table that holds some columns of a relation, routed and keyed so that it can be probed.
+ *
+ * @param columns for each of the table's columns, the relation's, or -1 if it has no such column
+ */
+public record Index(RelationStats stats, List<Integer> columns, Table table) {
+  private static final long UNBUILT = -1;
+
+  /** One that has yet to be built. The key and the route name the relation's columns. */
+  static Index unbuilt(
+      RelationStats stats,
+      List<Integer> columns,
+      List<Integer> key,
+      Function<UnaryOperator<List<Integer>>, Route> route) {
+    UnaryOperator<List<Integer>> inTable = some -> Lists.positions(columns, some);
+    Statistics size = Statistics.counted((long) stats.distinct(columns));
+    List<Type> types = Lists.pick(stats.types(), columns);
+    return new Index(
+        stats, columns, new Table(UNBUILT, types, route.apply(inTable), inTable.apply(key), size));
+  }
+
+  /**
+   * The columns of the index that has this name, if it is one of the relation with the identity.
+   */
+  static Optional<List<Integer>> columnsIn(String name, String identity) {
+    if (!name.startsWith(identity + "/")) {
+      return Optional.empty();
+    }
+    String columns = name.substring(identity.length() + 1, name.indexOf(' ', identity.length()));
+    return Optional.of(Arrays.stream(columns.split(",")).map(Integer::valueOf).toList());
+  }
+
+  /** The relation that a table of this name belongs to. */
+  public static String owner(String name) {
+    return name.contains("/") ? name.substring(0, name.indexOf('/')) : name;
+  }
+
+  public String name() {
+    String placement =
+        switch (table.route()) {
+          case Route.Hashed hashed -> "hashed " + Lists.commas(inRelation(hashed.key()));
+          case Route.Sliced _ -> "sliced";
+          case Route.Everywhere _ -> "everywhere";
+          case Route.Anywhere _ -> "anywhere";
+        };
+    return stats.identity()
+        + ("/" + Lists.commas(columns) + " by " + Lists.commas(key()) + " " + placement);
+  }
+
+  public boolean isBuilt() {
+    return table.id() != UNBUILT;
+  }
+
+  /** The relation's columns by which it is probed. */
+  public List<Integer> key() {
+    return inRelation(table.key());
+  }
+
+  public List<Integer> inRelation(List<Integer> tableColumns) {
+    return Lists.pick(columns, tableColumns);
+  }
+
+  public List<Binding> translate(List<Binding> bindings) {
+    return bindings.stream()
+        .map(binding -> new Binding(columns.indexOf(binding.column()), binding.register()))
+        .toList();
+  }
+
+  public double keys() {
+    return stats.distinct(key());
+  }
+
+  /** Estimated the same way before and after it is built, so that building it changes no choice. */
+  public double rows() {
+    return columns.contains(-1) ? (double) stats.rows() : stats.distinct(columns);
+  }
+}

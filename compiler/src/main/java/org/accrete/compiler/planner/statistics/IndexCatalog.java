@@ -1,0 +1,138 @@
+package org.accrete.compiler.planner.statistics;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+
+/** The indexes that exist, those that the stage being planned will build, and those it could. */
+public final class IndexCatalog {
+  private final PlanningContext context;
+  private final long derivedRows;
+  private final Map<String, List<Index>> existing = new HashMap<>();
+  private final Map<String, Index> requested = new LinkedHashMap<>();
+
+  public IndexCatalog(PlanningContext context) {
+    this.context = context;
+    derivedRows = derivedRows(context);
+  }
+
+  /** Those that are built or already requested, so cost nothing more. */
+  public List<Index> available(RelationStats stats) {
+    return existing.computeIfAbsent(stats.name(), _ -> find(stats));
+  }
+
+  public void request(Index index) {
+    if (!index.isBuilt()) {
+      requested.putIfAbsent(index.name(), index);
+      existing.clear();
+    }
+  }
+
+  public PlannerThresholds thresholds() {
+    return context.thresholds();
+  }
+
+  /** From this size, building an index takes long enough to be worth avoiding. */
+  public long largeRows() {
+    return context.thresholds().largeRows();
+  }
+
+  /** The most rows that the query has derived for any one relation, if that is many. */
+  public long derivedRows() {
+    return derivedRows;
+  }
+
+  private static long derivedRows(PlanningContext context) {
+    return context.sealed().entrySet().stream()
+        .filter(table -> !table.getKey().startsWith(RelationStats.CACHED_PREFIX))
+        .mapToLong(table -> table.getValue().statistics().rows())
+        .filter(rows -> rows > context.thresholds().broadcastRows())
+        .max()
+        .orElse(0);
+  }
+
+  public Collection<Index> requested() {
+    return requested.values();
+  }
+
+  /**
+   * The new indexes worth considering for a probe.
+   *
+   * @param located the columns by which the probing rows are already routed, if they are
+   */
+  public List<Index> candidates(
+      RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> located) {
+    List<Index> options = new ArrayList<>();
+    if (stats.rows() * (double) context.partitions() <= context.thresholds().broadcastRows()) {
+      options.add(Index.unbuilt(stats, columns, key, _ -> new Route.Everywhere()));
+      return options;
+    }
+    if (key.isEmpty()) {
+      return List.of(hashed(stats, columns, key, columns));
+    }
+    List<Integer> others = columns.stream().filter(column -> !key.contains(column)).toList();
+    if (!others.isEmpty() && !stats.hubs(key).isEmpty()) {
+      List<Integer> spread = stats.spread(key, others);
+      return List.of(
+          Index.unbuilt(
+              stats,
+              columns,
+              key,
+              in -> new Route.Sliced(in.apply(key), stats.hubs(key), in.apply(spread))));
+    }
+    options.add(hashed(stats, columns, key, narrowest(stats, key)));
+    if (!located.isEmpty() && key.containsAll(located) && stats.spreadsEvenly(located)) {
+      options.add(hashed(stats, columns, key, located));
+    }
+    return options;
+  }
+
+  public static Index hashed(
+      RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> route) {
+    return Index.unbuilt(stats, columns, key, in -> new Route.Hashed(in.apply(route)));
+  }
+
+  /** Routing by one column of a key lets more joins find their rows in the same partition. */
+  private static List<Integer> narrowest(RelationStats stats, List<Integer> key) {
+    return key.stream()
+        .map(column -> List.of(column))
+        .filter(stats::spreadsEvenly)
+        .max(Comparator.comparingDouble(stats::distinct))
+        .orElse(key);
+  }
+
+  private List<Index> find(RelationStats stats) {
+    List<Index> found = new ArrayList<>();
+    if (stats.rowSources().size() == 1
+        && stats.rowSources().getFirst() instanceof RelationSource.OfTable feed) {
+      Table table = feed.table();
+      List<Integer> columns = Lists.positions(feed.columns(), Lists.upTo(table.types().size()));
+      if (table.route() instanceof Route.Hashed || table.route() instanceof Route.Sliced) {
+        found.add(new Index(stats, columns, table));
+      }
+    }
+    String identity = stats.identity();
+    context.sealed().keySet().stream()
+        .filter(name -> name.startsWith(identity))
+        .sorted()
+        .forEach(name ->
+            Index.columnsIn(name, identity)
+                .map(columns -> new Index(stats, columns, context.table(name)))
+                .ifPresent(found::add));
+    requested.forEach((name, index) -> {
+      if (Index.owner(name).equals(identity)) {
+        found.add(new Index(stats, index.columns(), index.table()));
+      }
+    });
+    return found;
+  }
+}

@@ -1,0 +1,192 @@
+package org.accrete.compiler.planner.statistics;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The rows of a finished relation, and what is known about them. They are those of its feeds, where
+ * they may repeat; so a relation that only selects and unites columns of others costs no stage.
+ */
+public final class RelationStats {
+  public static final String CACHED_PREFIX = "kept:";
+  private static final int LONGEST_NAME = 80;
+
+  /** Hashing balances partitions only if each gets about this many keys. */
+  private static final int KEYS_PER_PARTITION = 16;
+
+  private final String name;
+  private final List<Type> types;
+  private final List<RelationSource> rowSources;
+  private final PlanningContext context;
+  private final Statistics sketches;
+  private final Map<Integer, Long> distinct = new HashMap<>();
+  private @Nullable SkewEstimator skew;
+
+  public RelationStats(
+      String name,
+      List<Type> types,
+      List<? extends RelationSource> sources,
+      PlanningContext context) {
+    this.name = name;
+    this.types = types;
+    this.rowSources =
+        sources.stream()
+            .filter(source -> source.rows() > 0)
+            .map(RelationSource.class::cast)
+            .toList();
+    this.context = context;
+    this.sketches =
+        this.rowSources.stream()
+            .map(RelationSource::sketches)
+            .reduce(Statistics.EMPTY, Statistics::plus);
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public List<Type> types() {
+    return types;
+  }
+
+  public List<RelationSource> rowSources() {
+    return rowSources;
+  }
+
+  /** With repeats; 0 only if the relation is empty. */
+  public long rows() {
+    return sketches.rows();
+  }
+
+  /** About how many different values the columns have together. */
+  public double distinct(List<Integer> columns) {
+    double combinations = 1;
+    for (int column : columns) {
+      combinations *= distinct.computeIfAbsent(column, sketches::distinct);
+    }
+    return Math.max(1, Math.min((double) rows(), combinations));
+  }
+
+  /** Of a symmetric relation of two columns: all but the feeds that only mirror others. */
+  public RelationStats oneWay() {
+    List<RelationSource> kept = new ArrayList<>();
+    for (RelationSource source : rowSources) {
+      if (!kept.contains(source) && !kept.contains(source.select(List.of(1, 0)))) {
+        kept.add(source);
+      }
+    }
+    return new RelationStats(name + ".one_way", types, kept, context);
+  }
+
+  /** Of a relation of two columns: the same with those swapped. */
+  public RelationStats mirrored() {
+    List<RelationSource> swapped =
+        rowSources.stream().map(source -> source.select(List.of(1, 0))).toList();
+    return new RelationStats(name + ".mirrored", types, swapped, context);
+  }
+
+  /** True if two columns have the same values, and perhaps if they have nearly the same. */
+  public boolean haveSameSketch(int column, int other) {
+    List<byte[]> registers = sketches.sketches();
+    return !registers.isEmpty() && Arrays.equals(registers.get(column), registers.get(other));
+  }
+
+  /** The hashes of the keys that are too large to leave to one partition. */
+  public List<Long> hubs(List<Integer> key) {
+    return skew().hubs(key);
+  }
+
+  /** The columns, among the others, by which the rows of the key's hubs are best spread. */
+  List<Integer> spread(List<Integer> key, List<Integer> others) {
+    return skew().spread(key, others);
+  }
+
+  /** The share of the rows that a column's largest hub has, or 0 if it has none. */
+  public double largestHubFraction(int column) {
+    return skew().largestHubFraction(List.of(column));
+  }
+
+  /** The size of a typical row's group, which with skewed keys is far above the mean size. */
+  public double typicalGroupSize(List<Integer> key) {
+    return skew().typicalGroupSize(key);
+  }
+
+  /** The value that the sample shows most often in a column, unless it is a symbol. */
+  public Optional<Expression.Constant> mostFrequent(int column) {
+    Type type = types.get(column);
+    return skew()
+        .mostFrequent(column)
+        .filter(_ -> type != Type.SYMBOL)
+        .map(bits -> new Expression.Constant(bits, type));
+  }
+
+  public boolean spreadsEvenly(List<Integer> columns) {
+    return distinct(columns) >= (double) KEYS_PER_PARTITION * context.partitions()
+        && hubs(columns).isEmpty();
+  }
+
+  /** Whether its indexes are the same for every query, and so are worth keeping. */
+  public boolean isShared() {
+    return rowSources.stream()
+        .allMatch(
+            source -> source instanceof RelationSource.OfTable table && table.shared().isPresent());
+  }
+
+  public List<Table> tables() {
+    return Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
+        .map(RelationSource.OfTable::table)
+        .toList();
+  }
+
+  /** The ids of the data set's tables that a shared relation is made of. */
+  public List<Long> sources() {
+    return Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
+        .flatMap(feed -> feed.shared().orElseThrow().sources().stream())
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** What its indexes are named after: for a shared relation, nothing that a program chose. */
+  public String identity() {
+    if (!isShared()) {
+      return name;
+    }
+    String structure =
+        Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
+            .map(feed ->
+                feed.shared().orElseThrow().identity() + "(" + Lists.commas(feed.columns()) + ")")
+            .sorted()
+            .collect(joining("+"));
+    return cachedName(structure);
+  }
+
+  public static String cachedName(String structure) {
+    return CACHED_PREFIX
+        + (structure.length() <= LONGEST_NAME
+            ? structure
+            : UUID.nameUUIDFromBytes(structure.getBytes(UTF_8)));
+  }
+
+  private SkewEstimator skew() {
+    if (skew == null) {
+      skew = new SkewEstimator(this, context);
+    }
+    return skew;
+  }
+}

@@ -1,0 +1,37 @@
+package org.accrete.compiler.planner.worklist;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.stage.AccessPathEnumerator;
+import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Store.Merge;
+
+/**
+ * Cuts a clause where it would otherwise build an index only to read a large part of it. What has
+ * been joined so far becomes a small relation, and the large one is scanned against that.
+ */
+final class PrefixMaterializer {
+  private PrefixMaterializer() {}
+
+  /** Defines the part that it cuts off, if it does. The clause reads only finished relations. */
+  static Clause cut(Clause clause, AccessPathEnumerator accessPaths, Worklist worklist) {
+    Optional<List<Goal>> cut = clause.joins() > 2 ? accessPaths.cut(clause) : Optional.empty();
+    if (cut.isEmpty()) {
+      return clause;
+    }
+    List<Goal> later = cut.get();
+    List<Goal> done = Lists.without(clause.body(), later);
+    List<Register> passed = clause.passed(done, later);
+    // Another query's index can move the cut, so the name depends on what the table holds.
+    String version = StageBuilder.version("" + done + passed);
+    Atom prefix = Atom.of(clause.head().relation() + version + ".prefix", passed);
+    worklist.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
+    return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));
+  }
+}

@@ -1,0 +1,94 @@
+package org.accrete.compiler.planner.worklist;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.clause.Atom;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.plan.Expression.Register;
+
+/** Rewrites a clause to do less, given the relations that it reads. */
+public final class Simplifier {
+  private Simplifier() {}
+
+  /** Empty if the clause can derive nothing. Recursive relations have no extent. */
+  public static Optional<Clause> simplify(Clause clause, Map<String, RelationStats> extents) {
+    Clause narrowed = withoutUnusedColumns(unify(clause));
+    List<Goal> body = new ArrayList<>();
+    for (Goal goal : narrowed.body()) {
+      RelationStats stats = goal.relation().map(extents::get).orElse(null);
+      if (stats != null && (stats.rows() == 0 || goal.variables().isEmpty())) {
+        if ((stats.rows() == 0) == (goal instanceof Goal.Match)) {
+          return Optional.empty();
+        }
+      } else if (stats != null
+          && stats.rows() == 1
+          && narrowed.projected().isEmpty()
+          && goal instanceof Goal.Match(Atom atom)) {
+        body.addAll(constants(atom, stats.rowSources().getFirst()).orElse(List.of(goal)));
+      } else {
+        body.add(goal);
+      }
+    }
+    // Ties between plans go to the earlier goal, which must not depend on how the rule is written.
+    body.sort(Comparator.comparing(Simplifier::canonicalOrder));
+    return Optional.of(clause.with(narrowed.head(), body.stream().distinct().toList()));
+  }
+
+  private static String canonicalOrder(Goal goal) {
+    return goal.relation().orElse("");
+  }
+
+  /** A relation of one row, such as a parameter, is as good as constants. */
+  private static Optional<List<Goal>> constants(Atom atom, RelationSource source) {
+    List<Goal> goals = new ArrayList<>();
+    for (int column : atom.columns()) {
+      source
+          .firstValue(column)
+          .ifPresent(value -> goals.add(new Goal.Define(atom.at(column), value)));
+    }
+    return goals.size() == atom.columns().size() ? Optional.of(goals) : Optional.empty();
+  }
+
+  /** Makes one variable of any two that must be equal. */
+  public static Clause unify(Clause clause) {
+    for (Goal goal : clause.body()) {
+      if (goal instanceof Goal.Define(Register left, Register right)) {
+        Register kept = left.index() < right.index() ? left : right;
+        UnaryOperator<Register> renaming =
+            variable -> variable.equals(left) || variable.equals(right) ? kept : variable;
+        List<Goal> rest = Lists.minus(clause.body(), goal);
+        return unify(
+            clause.with(
+                clause.head().rename(renaming),
+                rest.stream().map(each -> each.rename(renaming)).toList()));
+      }
+    }
+    return clause;
+  }
+
+  public static Clause withoutUnusedColumns(Clause clause) {
+    Map<Register, Integer> uses = new HashMap<>();
+    Stream.concat(
+            clause.head().variables().stream(),
+            clause.body().stream().flatMap(goal -> goal.variables().stream()))
+        .forEach(variable -> uses.merge(variable, 1, Integer::sum));
+    Predicate<Register> used = variable -> uses.getOrDefault(variable, 0) > 1;
+    List<Goal> body =
+        clause.body().stream()
+            .map(goal ->
+                goal instanceof Goal.Match(Atom atom) ? new Goal.Match(atom.only(used)) : goal)
+            .toList();
+    return clause.with(clause.head(), body);
+  }
+}

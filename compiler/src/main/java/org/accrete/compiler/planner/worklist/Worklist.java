@@ -1,0 +1,295 @@
+package org.accrete.compiler.planner.worklist;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.clause.Clause;
+import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.stage.AccessPathEnumerator;
+import org.accrete.compiler.planner.stage.ClauseEstimate;
+import org.accrete.compiler.planner.stage.RecursiveGroupPlanner;
+import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Table;
+
+/**
+ * Works out what can be derived next, as {@code make} does: a relation that is needed and has no
+ * table needs those that its clauses read, and once they all have one it goes into the stage.
+ * Nothing is remembered between stages, so a table that was lost is simply derived again.
+ */
+public final class Worklist {
+  private static final int MOST_DEPTH = 48;
+
+  private final PlanningContext context;
+  private final IndexCatalog indexes;
+  private final Map<String, Runnable> definers = new HashMap<>();
+  private final Map<String, List<Definition>> groups = new HashMap<>();
+  private final Map<String, Optional<RelationStats>> needed = new HashMap<>();
+  private final Map<String, Job> jobs = new LinkedHashMap<>();
+
+  private final Map<String, Consumer<StageBuilder>> drawings = new LinkedHashMap<>();
+  private int depth;
+
+  /** Unwinds a long chain of relations, which is then taken up from its far end. */
+  @SuppressWarnings("serial")
+  private static final class NeededFirst extends RuntimeException {
+    final String relation;
+
+    NeededFirst(String relation) {
+      super(null, null, false, false);
+      this.relation = relation;
+    }
+  }
+
+  /** A group whose inputs are all there, and those of its relations that are needed. */
+  private record Job(
+      List<Definition> group, Map<String, RelationStats> inputs, Set<String> wanted) {}
+
+  public Worklist(PlanningContext context) {
+    this.context = context;
+    indexes = new IndexCatalog(context);
+  }
+
+  public PlanningContext context() {
+    return context;
+  }
+
+  /**
+   * When the relation is needed, the definer defines it, needs whatever that must wait for, or
+   * names another definer.
+   */
+  public void defineLater(String name, Runnable definer) {
+    definers.put(name, definer);
+  }
+
+  /** The relations of a group may read each other. */
+  public void define(List<Definition> group) {
+    group.forEach(definition -> groups.put(definition.name(), group));
+  }
+
+  /** Returns the relation's name. */
+  public String define(Definition definition) {
+    define(List.of(definition));
+    return definition.name();
+  }
+
+  /**
+   * Has the stage derive a relation by stores and pipelines that are laid out by hand. It is for a
+   * definer to call, once all that those read is finished.
+   */
+  public void defineByPlan(String name, Consumer<StageBuilder> drawing) {
+    drawings.put(name, drawing);
+  }
+
+  public void give(RelationStats stats) {
+    needed.put(stats.name(), Optional.of(stats));
+  }
+
+  /**
+   * The relation's rows if it is finished; otherwise sees to it that the stage brings it nearer.
+   */
+  public Optional<RelationStats> need(String name) {
+    if (depth == MOST_DEPTH && !needed.containsKey(name)) {
+      throw new NeededFirst(name);
+    }
+    Deque<String> waiting = new ArrayDeque<>(List.of(name));
+    while (!needed.containsKey(name)) {
+      depth++;
+      try {
+        needed.put(waiting.element(), find(waiting.element()));
+        waiting.pop();
+      } catch (NeededFirst deep) {
+        if (depth > 1) {
+          throw deep;
+        }
+        waiting.push(deep.relation);
+      } finally {
+        depth--;
+      }
+    }
+    return known(name);
+  }
+
+  /** Needs every one of them, so that what is missing for any is derived side by side. */
+  public boolean needAll(Collection<String> names) {
+    return names.stream().map(this::need).filter(Optional::isEmpty).toList().isEmpty();
+  }
+
+  /** The rows of a relation that has been needed, and was finished. */
+  public Optional<RelationStats> known(String name) {
+    return needed.getOrDefault(name, Optional.empty());
+  }
+
+  /** Whether the clause only copies an empty relation, as that for the given rows mostly does. */
+  public boolean copiesNothing(Clause clause, List<String> growing) {
+    return clause
+        .projected()
+        .filter(atom -> !growing.contains(atom.relation()))
+        .flatMap(atom -> need(atom.relation()))
+        .filter(stats -> stats.rows() == 0)
+        .isPresent();
+  }
+
+  /** Empty unless all that the clause reads is finished. */
+  public Optional<ClauseEstimate> estimate(Clause clause) {
+    Map<String, RelationStats> inputs = new LinkedHashMap<>();
+    for (String name : clause.relationsRead()) {
+      Optional<RelationStats> stats = clause.projected().isPresent() ? need(name) : known(name);
+      if (stats.isEmpty()) {
+        return Optional.empty();
+      }
+      inputs.put(name, stats.get());
+    }
+    AccessPathEnumerator accessPaths =
+        new AccessPathEnumerator(inputs, new IndexCatalog(context), context.partitions());
+    return Optional.of(
+        Simplifier.simplify(clause, inputs)
+            .map(accessPaths::estimate)
+            .orElse(ClauseEstimate.NOTHING));
+  }
+
+  /** The most rows that any of the relations is known to have. */
+  public long largest(List<String> names) {
+    return names.stream()
+        .flatMap(name -> known(name).stream())
+        .mapToLong(RelationStats::rows)
+        .max()
+        .orElse(0);
+  }
+
+  /** The tables of the query that nothing which was needed depends on. */
+  public List<String> unneededTables() {
+    return context.sealed().keySet().stream()
+        .filter(name ->
+            !name.startsWith(RelationStats.CACHED_PREFIX) && !needed.containsKey(Index.owner(name)))
+        .sorted()
+        .toList();
+  }
+
+  public StageBuilder stage() {
+    StageBuilder stage = new StageBuilder();
+    for (Job job : jobs.values()) {
+      AccessPathEnumerator accessPaths =
+          new AccessPathEnumerator(job.inputs(), indexes, context.partitions());
+      RecursiveGroupPlanner.plan(
+          job.group(), job.wanted(), context.hubs(), accessPaths, indexes, stage);
+    }
+    drawings.values().forEach(drawing -> drawing.accept(stage));
+    indexes.requested().forEach(stage::build);
+    return stage;
+  }
+
+  private Optional<RelationStats> find(String name) {
+    Table table = context.sealed().get(name);
+    if (table != null) {
+      return Optional.of(extentOf(name, table));
+    }
+    for (Runnable done = null; !groups.containsKey(name) && !definerOf(name).equals(done); ) {
+      done = definerOf(name);
+      done.run();
+    }
+    List<Definition> group = groups.get(name);
+    if (group == null) {
+      return known(name);
+    }
+    List<String> members = group.stream().map(Definition::name).toList();
+    List<String> read =
+        group.stream()
+            .flatMap(definition -> definition.clauses().stream())
+            .flatMap(clause -> clause.relationsRead().stream())
+            .filter(relation -> !members.contains(relation))
+            .distinct()
+            .toList();
+    if (!needAll(read)) {
+      return Optional.empty();
+    }
+    Job job = jobs.get(members.getFirst());
+    if (job == null) {
+      job = job(group, read);
+      List<Definition> cut = cutPrefixes(job, members);
+      if (!cut.equals(job.group())) {
+        define(cut);
+        return find(name);
+      }
+    }
+    Optional<RelationStats> view =
+        ProjectionInliner.of(job.group().get(members.indexOf(name)), job.inputs(), context);
+    if (view.isEmpty()) {
+      jobs.put(members.getFirst(), job);
+      job.wanted().add(name);
+    }
+    return view;
+  }
+
+  private Runnable definerOf(String name) {
+    return Objects.requireNonNull(definers.get(name), name);
+  }
+
+  private Job job(List<Definition> group, List<String> read) {
+    Map<String, RelationStats> inputs = new LinkedHashMap<>();
+    read.forEach(name -> inputs.put(name, known(name).orElseThrow()));
+    List<Definition> simplified = new ArrayList<>();
+    for (Definition definition : group) {
+      simplified.add(
+          definition.with(
+              definition.clauses().stream()
+                  .flatMap(clause -> Simplifier.simplify(clause, inputs).stream())
+                  .toList()));
+    }
+    return new Job(simplified, inputs, new HashSet<>());
+  }
+
+  private List<Definition> cutPrefixes(Job job, List<String> growing) {
+    AccessPathEnumerator accessPaths =
+        new AccessPathEnumerator(job.inputs(), new IndexCatalog(context), context.partitions());
+    UnaryOperator<Clause> cut =
+        clause ->
+            clause.matches(growing).isEmpty()
+                ? PrefixMaterializer.cut(clause, accessPaths, this)
+                : clause;
+    return job.group().stream()
+        .map(each -> each.with(each.clauses().stream().map(cut).toList()))
+        .toList();
+  }
+
+  private RelationStats extentOf(String name, Table table) {
+    Optional<RelationSource.Shared> shared = Optional.empty();
+    Table placed = table;
+    for (Definition definition : groups.getOrDefault(name, List.of())) {
+      if (definition.name().equals(name)
+          && definition.role() instanceof Seal.Cached(List<Long> sources)) {
+        shared = Optional.of(new RelationSource.Shared(name, sources));
+      }
+      // Parts of a reduction have the route of the rows that went in, not of those that came out.
+      if (definition.form() instanceof Definition.Keyed keyed
+          && keyed
+              .reduction()
+              .filter(each -> each.phase() == Reduction.Phase.PARTIAL)
+              .isPresent()) {
+        placed =
+            new Table(
+                table.id(), table.types(), new Route.Anywhere(), table.key(), table.statistics());
+      }
+    }
+    return new RelationStats(
+        name, table.types(), List.of(RelationSource.OfTable.whole(placed, shared)), context);
+  }
+}

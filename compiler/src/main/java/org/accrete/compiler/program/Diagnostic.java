@@ -1,0 +1,28 @@
+package org.accrete.compiler.program;
+
+/**
+ * One thing wrong with a program.
+ *
+ * @param length how many characters of the line are at fault, at least 1
+ * @param sourceLine the text of the line
+ * @param remedy what to do about it
+ */
+public record Diagnostic(
+    SourcePosition position, int length, String sourceLine, String message, String remedy) {
+  private static final int CONTEXT_CHARACTERS = 100;
+
+  /** The place, the cause, the line with carets beneath the fault, and the remedy. */
+  public String render() {
+    int fault = Math.min(position.column() - 1, sourceLine.length());
+    int from = Math.max(0, fault - CONTEXT_CHARACTERS);
+    int to = Math.min(sourceLine.length(), fault + CONTEXT_CHARACTERS);
+    // Tabs are kept so that the carets line up however wide a terminal draws them.
+    String indent = sourceLine.substring(from, fault).replaceAll("[^\t]", " ");
+    return String.join(
+        "\n",
+        position + ": error: " + message,
+        "  " + sourceLine.substring(from, to).replaceAll("[\\p{Cc}&&[^\t]]", "?"),
+        "  " + indent + "^".repeat(Math.max(1, Math.min(length, to - fault))),
+        "  help: " + remedy);
+  }
+}

@@ -1,0 +1,85 @@
+package org.accrete.compiler.program;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.compiler.program.Term.Variable;
+
+/**
+ * One condition of a rule's body. A literal that can bind a variable tests it instead if another
+ * has bound it first.
+ */
+public sealed interface Literal {
+  /**
+   * Binds each argument that is a lone variable. An expression argument binds nothing, and may use
+   * variables that are bound only once the atom has been read, as in {@code a(x, y + 1), a(y, x +
+   * 1)}.
+   */
+  record Atom(String relation, List<Term> arguments) implements Literal {}
+
+  /**
+   * No row has these arguments in these columns.
+   *
+   * @param columns ascending; those written {@code _} are left out
+   */
+  record Negation(String relation, List<Integer> columns, List<Term> arguments)
+      implements Literal {}
+
+  /** Both sides have the same bits. Binds a side that is a lone variable, from the other. */
+  record Equality(Term left, Term right) implements Literal {}
+
+  /** The condition, a number, is not 0. */
+  record Test(Term condition) implements Literal {}
+
+  /** Binds the result to each value from {@code from} up or down to, but short of, {@code to}. */
+  record Range(Variable result, Term from, Term to, Optional<Term> step) implements Literal {}
+
+  /**
+   * Binds the result to a function of the distinct assignments to {@code locals} that satisfy the
+   * body. Over no assignments, {@code COUNT} and {@code SUM} are 0, and the others do not hold.
+   *
+   * @param value absent for {@code COUNT}; may use outer variables too
+   * @param body reads only earlier strata, and may hold further aggregates
+   * @param outer bound outside first; the body need not bind them, and may only test them
+   * @param locals bound by the body and unknown outside; not those of a nested aggregate, nor the
+   *     wildcards of a {@code SUM} or {@code MEAN} over several atoms
+   */
+  record Aggregate(
+      Function function,
+      Variable result,
+      Optional<Term> value,
+      List<Literal> body,
+      List<Variable> outer,
+      List<Variable> locals)
+      implements Literal {
+
+    /** {@code COUNT} is a number and {@code MEAN} a float; the others have the value's type. */
+    public enum Function {
+      COUNT,
+      SUM,
+      MIN,
+      MAX,
+      MEAN
+    }
+  }
+
+  /** The terms that the literal shares with the rest of its body. */
+  default List<Term> terms() {
+    return switch (this) {
+      case Atom atom -> atom.arguments();
+      case Negation negation -> negation.arguments();
+      case Equality equality -> List.of(equality.left(), equality.right());
+      case Test test -> List.of(test.condition());
+      case Range range ->
+          Stream.concat(Stream.of(range.result(), range.from(), range.to()), range.step().stream())
+              .toList();
+      case Aggregate aggregate ->
+          Stream.<Term>concat(Stream.of(aggregate.result()), aggregate.outer().stream()).toList();
+    };
+  }
+
+  /** The variables of {@link #terms}, once each. */
+  default List<Variable> variables() {
+    return Term.variablesOf(terms());
+  }
+}

@@ -1,0 +1,65 @@
+package org.accrete.compiler.program;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.IoDirective;
+
+/**
+ * A declared relation. Its rows may come from input, facts and rules all at once, and are merged
+ * alike.
+ *
+ * @param inputs its {@code .input} directives
+ * @param outputs its {@code .output} directives
+ */
+public record Relation(
+    String name,
+    List<Column> columns,
+    Mark mark,
+    List<IoDirective> inputs,
+    List<IoDirective> outputs,
+    boolean printSize) {
+
+  /** A column, with the primitive type under whatever it was declared as. */
+  public record Column(String name, Type type) {}
+
+  /** How the last column merges. */
+  public enum Mark {
+    NONE,
+    MIN,
+    MAX,
+    UNION,
+    COUNT;
+
+    /** Whether a row's last column may be replaced by a better value. */
+    public boolean improves() {
+      return this == MIN || this == MAX || this == COUNT;
+    }
+  }
+
+  public int arity() {
+    return columns.size();
+  }
+
+  public boolean isInput() {
+    return !inputs.isEmpty();
+  }
+
+  public boolean isOutput() {
+    return !outputs.isEmpty();
+  }
+
+  /** The types that heads, facts and input files write. */
+  public List<Type> types() {
+    return columns.stream().map(Column::type).toList();
+  }
+
+  /** The types that bodies read and results hold: a {@code count} column reads as a number. */
+  public List<Type> readTypes() {
+    List<Type> types = new ArrayList<>(types());
+    if (mark == Mark.COUNT) {
+      types.set(arity() - 1, Type.NUMBER);
+    }
+    return List.copyOf(types);
+  }
+}

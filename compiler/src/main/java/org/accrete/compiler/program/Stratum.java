@@ -1,0 +1,11 @@
+package org.accrete.compiler.program;
+
+import java.util.List;
+
+/**
+ * Relations that all depend on each other, with the rules that derive them. A relation that no rule
+ * derives is a stratum with no rules.
+ *
+ * @param recursive whether a rule here reads a relation of this stratum
+ */
+public record Stratum(List<String> relations, List<Rule> rules, boolean recursive) {}

@@ -1,0 +1,21 @@
+package org.accrete.compiler.syntax;
+
+import java.util.List;
+import org.accrete.core.plan.ScalarOperator;
+
+/** A rule's body, or part of one, as written. */
+public sealed interface Formula {
+  record Atom(Token relation, List<Argument> arguments, SourceSpan span) implements Formula {}
+
+  /** One of the six comparisons, {@code match} or {@code contains}. */
+  record Comparison(ScalarOperator operator, Argument left, Argument right, SourceSpan span)
+      implements Formula {}
+
+  record Truth(boolean value, SourceSpan span) implements Formula {}
+
+  record Not(Formula operand) implements Formula {}
+
+  record And(List<Formula> operands) implements Formula {}
+
+  record Or(List<Formula> operands) implements Formula {}
+}

@@ -1,0 +1,177 @@
+package org.accrete.compiler.syntax;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.accrete.compiler.program.ProgramError;
+import org.accrete.compiler.syntax.Token.Kind;
+
+/** The parsers' place in the text. Brackets are paired beforehand, so nothing is parsed twice. */
+final class TokenStream {
+  static final int MAX_DEPTH = 100;
+
+  private final List<Token> tokens;
+  private final int[] closingBracket;
+  private final boolean[] holdsComma;
+  private int next;
+  private int depth;
+
+  TokenStream(SourceText source) {
+    tokens = Lexer.tokens(source);
+    closingBracket = new int[tokens.size()];
+    holdsComma = new boolean[tokens.size()];
+    Arrays.fill(closingBracket, tokens.size());
+    Deque<Integer> open = new ArrayDeque<>();
+    for (int index = 0; index < tokens.size(); index++) {
+      Token token = tokens.get(index);
+      if (token.is("(") || token.is("{")) {
+        open.push(index);
+      } else if (!open.isEmpty() && (token.is(")") || token.is("}"))) {
+        closingBracket[open.pop()] = index;
+      } else if (!open.isEmpty() && token.is(",")) {
+        holdsComma[open.element()] = true;
+      }
+    }
+  }
+
+  Token peek() {
+    return peek(0);
+  }
+
+  Token peek(int ahead) {
+    return tokens.get(Math.min(next + ahead, tokens.size() - 1));
+  }
+
+  /** The token after the bracket that closes the one {@code ahead} of here. */
+  Token afterBrackets(int ahead) {
+    return peek(closingBracket[next + ahead] + 1 - next);
+  }
+
+  /** Whether a bracket opens here and directly holds a comma. */
+  boolean atArgumentList() {
+    return at("(") && holdsComma[next];
+  }
+
+  boolean at(String text) {
+    return peek().is(text);
+  }
+
+  boolean at(Kind kind) {
+    return peek().kind() == kind;
+  }
+
+  Token take() {
+    Token token = peek();
+    next = Math.min(next + 1, tokens.size() - 1);
+    return token;
+  }
+
+  boolean accept(String text) {
+    boolean found = at(text);
+    if (found) {
+      take();
+    }
+    return found;
+  }
+
+  void expect(String text, String remedy) {
+    if (!accept(text)) {
+      throw missing("`" + text + "`", remedy);
+    }
+  }
+
+  Token expect(Kind kind, String what, String remedy) {
+    if (!at(kind)) {
+      throw missing(what, remedy);
+    }
+    return take();
+  }
+
+  /** The name of a relation or a type. */
+  Token name(String what, String remedy) {
+    refuseQualifiedName();
+    return expect(Kind.WORD, what, remedy);
+  }
+
+  /** Only a component's members have names like {@code graph.edge}. */
+  void refuseQualifiedName() {
+    boolean dotted = at(Kind.WORD) && peek(1).is(".") && peek(2).kind() == Kind.WORD;
+    if (dotted && peek(2).span().start() == peek().span().end() + 1) {
+      throw UnsupportedFeature.COMPONENTS.at(peek().span().to(peek(2).span()));
+    }
+  }
+
+  <T> List<T> separated(String separator, Supplier<T> item) {
+    List<T> items = new ArrayList<>();
+    do {
+      items.add(item.get());
+    } while (accept(separator));
+    return List.copyOf(items);
+  }
+
+  /** Items between round brackets, separated by commas; perhaps none. */
+  <T> List<T> bracketed(Supplier<T> item, String remedy) {
+    expect("(", remedy);
+    List<T> items = at(")") ? List.of() : separated(",", item);
+    if (!accept(")")) {
+      throw missing("`,` or `)`", remedy);
+    }
+    return items;
+  }
+
+  /** Parses one level deeper. Every cycle of the grammar passes through here. */
+  <T> T nested(Supplier<T> part) {
+    if (++depth > MAX_DEPTH) {
+      throw tooDeep(peek().span());
+    }
+    T result = part.get();
+    depth--;
+    return result;
+  }
+
+  static ProgramError tooDeep(SourceSpan span) {
+    return span.error(
+        "this is nested more than " + MAX_DEPTH + " deep",
+        "name its parts with `=`, or split the rule");
+  }
+
+  SourceSpan spanSince(Token first) {
+    return first.span().to(tokens.get(next - 1).span());
+  }
+
+  int mark() {
+    return next;
+  }
+
+  /** The text since a mark, with one space for each run of spaces and comments. */
+  String textSince(int mark) {
+    StringBuilder text = new StringBuilder();
+    for (int index = mark; index < next; index++) {
+      SourceSpan span = tokens.get(index).span();
+      boolean apart = index > mark && tokens.get(index - 1).span().end() < span.start();
+      text.append(apart ? " " : "").append(span.text());
+    }
+    return text.toString();
+  }
+
+  ProgramError unexpected(String expected, String remedy) {
+    return syntaxError(peek().span(), expected, remedy);
+  }
+
+  /** As {@link #unexpected}, but something forgotten at the end of a line is reported there. */
+  ProgramError missing(String expected, String remedy) {
+    SourceSpan last = tokens.get(Math.max(0, next - 1)).span();
+    boolean lineEnded = last.position().line() < peek().span().position().line();
+    SourceSpan place =
+        lineEnded ? new SourceSpan(last.source(), last.end(), last.end()) : peek().span();
+    return syntaxError(place, expected, remedy);
+  }
+
+  private ProgramError syntaxError(SourceSpan place, String expected, String remedy) {
+    return place.error(
+        "syntax error: expected " + expected + ", found " + peek().describe(), remedy);
+  }
+}

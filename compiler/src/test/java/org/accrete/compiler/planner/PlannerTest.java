@@ -1,0 +1,288 @@
+package org.accrete.compiler.planner;
+
+import static java.util.stream.Collectors.joining;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertInstanceOf;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.program.Program;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Statistics;
+import org.accrete.core.table.TableImage;
+import org.accrete.core.table.TableWriter;
+import org.junit.jupiter.api.Test;
+
+/** How plans follow the statistics. Whether they give right answers is checked in verification. */
+final class PlannerTest {
+  private static final int LARGE = 100_000;
+  private static final String DECLARATIONS =
+      """
+      .decl a, b, c, out(x: number, y: number)
+      .input a, b, c
+      .output out
+      """;
+
+  private final Map<String, List<Table>> stored = new HashMap<>();
+  private final List<Hub> met = new ArrayList<>();
+  private final Map<String, Table> sealed = new HashMap<>();
+  private final Set<EvaluationError> errors = new HashSet<>();
+  private long nextTable;
+
+  @Test
+  void theSmallestRelationIsScannedInWhateverOrderTheAtomsAreWritten() {
+    load("a", LARGE, row -> row);
+    Table small = load("b", 20, row -> row);
+    load("c", LARGE, row -> row);
+    for (String body :
+        List.of(
+            "a(x, p), b(p, q), c(q, y)",
+            "c(q, y), a(x, p), b(p, q)",
+            "b(p, q), c(q, y), a(x, p)")) {
+      Source source =
+          stages("out(x, y) :- " + body + ".").getLast().pipelines().getFirst().source();
+      assertEquals(small.id(), assertInstanceOf(Source.Scan.class, source).table());
+    }
+  }
+
+  @Test
+  void aTinyRelationIsCopiedAndNothingIsExchanged() {
+    load("a", LARGE, row -> row % 1000);
+    load("b", 20, row -> row);
+    List<StagePlan> stages = stages("out(x, y) :- a(x, y), !b(y, _).");
+    assertInstanceOf(Route.Everywhere.class, stages.getFirst().stores().getFirst().route());
+    assertEquals(List.of(), steps(stages.getLast(), Step.Exchange.class));
+  }
+
+  @Test
+  void aLookupScansNothingAndAnotherProgramFindsItsIndex() {
+    load("a", LARGE, row -> row / 10);
+    assertEquals(2, stages("out(7, y) :- a(7, y).").size());
+    List<StagePlan> later =
+        stages(".decl same(p: number, q: number)\nsame(p, q) :- a(p, q). out(y, y) :- same(8, y).");
+    assertEquals(1, later.size());
+    assertInstanceOf(Source.Literal.class, later.getFirst().pipelines().getFirst().source());
+  }
+
+  @Test
+  void onlyAKeyWithManyRowsIsSliced() {
+    load("a", LARGE, row -> row % 4 == 0 ? -5 : row);
+    String rules = "out(0, 0). out(0, y) :- out(_, x), a(x, y).";
+    List<StagePlan> stages = stages(rules);
+    List<Long> hubs = List.of(Hashing.extend(Hashing.SEED, -5));
+    assertEquals(
+        new Route.Sliced(List.of(0), hubs, List.of(1)),
+        stages.getFirst().stores().getFirst().route());
+    Route probing = steps(stages.getLast(), Step.Exchange.class).getFirst().route();
+    assertEquals(hubs, assertInstanceOf(Route.Sliced.class, probing).hubs());
+
+    load("a", LARGE, row -> row / 20);
+    assertInstanceOf(Route.Hashed.class, stages(rules).getFirst().stores().getFirst().route());
+  }
+
+  @Test
+  void aHubsRowsAreNotAllSentToOnePartition() {
+    load("a", LARGE, row -> row % 2 == 0 ? -5 : row);
+    load("b", 4 * LARGE, row -> row);
+    StagePlan last = stages("out(x, y) :- a(k, x), b(k, y).").getLast();
+    assertInstanceOf(Route.Sliced.class, steps(last, Step.Exchange.class).getFirst().route());
+  }
+
+  @Test
+  void onlyACountWithAGiantKeyIsTakenInParts() {
+    String rules = ".decl size(x: number, count y: number) .output size\nsize(x, y) :- a(x, y).";
+    load("a", 2 * LARGE, row -> row / 10);
+    assertEquals(1, stages(rules).size());
+    load("a", 2 * LARGE, row -> row % 2 == 0 ? -5 : row);
+    assertTrue(
+        stages(rules).getFirst().stores().stream()
+            .anyMatch(store -> store.route() instanceof Route.Sliced));
+  }
+
+  @Test
+  void theLargerSideOfAHubIsSlicedAndOnlyTheOtherIsCopied() {
+    load("a", LARGE, row -> row);
+    met.add(new Hub("out", List.of(0), 42, 1_000_000, 0));
+    met.add(new Hub("side", List.of(0), 42, 1_000, 0));
+    StagePlan stage =
+        stages(
+                """
+                .decl side(x: number, y: number)
+                side(x, y) :- a(x, y) ; out(y, x), y < 0.
+                out(x, y) :- a(x, y).
+                out(y, z) :- out(x, y), side(x, z).
+                """)
+            .getLast();
+    List<String> copied =
+        stage.pipelines().stream()
+            .filter(each ->
+                each.steps().getLast() instanceof Step.Emit emit
+                    && stage.stores().get(emit.store()).route() instanceof Route.Everywhere)
+            .map(each -> stage.stores().get(((Source.Fired) each.source()).store()).name())
+            .toList();
+    assertEquals(List.of("side"), copied);
+  }
+
+  @Test
+  void aSlicedSetMeetsItsKeysRowsOfATableWithoutAnExchange() {
+    load("a", LARGE, row -> row);
+    load("b", LARGE, row -> row);
+    met.add(new Hub("out", List.of(0), 42, 1_000_000, 0));
+    StagePlan stage =
+        stages("out(x, y) :- b(x, y). out(z, y) :- out(x, y), a(x, z), z != y.").getLast();
+    assertInstanceOf(Route.Sliced.class, stage.stores().getFirst().route());
+    assertEquals(2, steps(stage, Step.ProbeStore.class).size());
+  }
+
+  @Test
+  void aRuleOfFortyAtomsIsPlanned() {
+    load("a", LARGE, row -> row);
+    String body =
+        IntStream.range(0, 40)
+            .mapToObj(i -> "a(v%d, v%d)".formatted(i, i + 1))
+            .collect(joining(", "));
+    StagePlan last = stages("out(v0, v40) :- " + body + ".").getLast();
+    assertEquals(39, steps(last, Step.Probe.class).size());
+    assertTrue(steps(last, Step.Probe.class).stream().noneMatch(probe -> probe.key().isEmpty()));
+  }
+
+  @Test
+  void aChainOfThousandsOfRelationsIsStartedAtItsFarEnd() {
+    load("a", LARGE, row -> row);
+    String chain =
+        IntStream.range(0, 2_000)
+            .mapToObj(i -> ".decl r%2$d(x: number) r%2$d(x + 1) :- r%1$d(x).\n".formatted(i, i + 1))
+            .collect(joining());
+    Program program =
+        compile(".decl r0(x: number)\nr0(x) :- a(x, _). out(x, x) :- r2000(x).\n" + chain);
+    assertEquals("r1", run(program).stage().title());
+  }
+
+  @Test
+  void aRuleWithMillionsOfCasesFailsItsQueryAndNotThePlanner() {
+    load("a", LARGE, row -> row);
+    String tests =
+        IntStream.range(0, 24).mapToObj(i -> "!a(x + " + i + ", _)").collect(joining(", "));
+    Program program = compile("out(x, y) :- a(x, y), " + tests + ".");
+    errors.add(new EvaluationError(0, EvaluationError.Kind.OVERFLOW));
+    String reason =
+        assertInstanceOf(NextAction.Fail.class, Planner.next(program, context())).reason();
+    assertTrue(reason.startsWith("p.dl:4:1: too many aggregates"), reason);
+  }
+
+  @Test
+  void aTableIsSpentOnceItsReadersAreSealedAndDerivedAgainIfItIsLost() {
+    load("a", LARGE, row -> row);
+    Program program =
+        compile(
+            """
+            .decl first, second(x: number, y: number)
+            first(x + 1, y) :- a(x, y). second(x + 1, y) :- first(x, y). out(x + 1, y) :- second(x, y).
+            """);
+    seal(run(program).stage());
+    assertEquals(List.of(), run(program).unneededTables());
+    seal(run(program).stage());
+    assertEquals(List.of("first"), run(program).unneededTables());
+    sealed.clear();
+    assertEquals("first", run(program).stage().title());
+  }
+
+  @Test
+  void aReportedFaultIsAuditedBeforeTheQueryEnds() {
+    load("a", LARGE, row -> row);
+    Program program = compile("out(x, y / x) :- a(x, y).");
+    seal(run(program).stage());
+    assertInstanceOf(NextAction.Done.class, Planner.next(program, context()));
+    errors.add(new EvaluationError(0, EvaluationError.Kind.DIVISION_BY_ZERO));
+    String audit = run(program).stage().stores().getFirst().seal().orElseThrow().name();
+
+    sealed.put(audit, table(new long[][] {{}}));
+    assertInstanceOf(NextAction.Done.class, Planner.next(program, context()));
+    sealed.put(audit, table(new long[][] {{EvaluationError.Kind.DIVISION_BY_ZERO.code()}}));
+    String reason =
+        assertInstanceOf(NextAction.Fail.class, Planner.next(program, context())).reason();
+    assertTrue(reason.startsWith("p.dl:4:1: division by zero in the rule out(x, y / x)"), reason);
+  }
+
+  /** The second column counts the rows. */
+  private Table load(String relation, int rows, IntUnaryOperator first) {
+    long[] firsts = IntStream.range(0, rows).map(first).asLongStream().toArray();
+    Table table = table(new long[][] {firsts, LongStream.range(0, rows).toArray()});
+    stored.put(relation, List.of(table));
+    return table;
+  }
+
+  private Table table(long[][] columns) {
+    List<Type> types = Collections.nCopies(columns.length, Type.NUMBER);
+    RowBlock block = new RowBlock(types, columns, columns[0].length, new SymbolDictionary());
+    try (TableImage image = TableWriter.segment(block, new NativeMemory())) {
+      return new Table(nextTable++, types, new Route.Anywhere(), List.of(), image.statistics());
+    }
+  }
+
+  /** Plans a whole query, after which only what it kept is left. */
+  private List<StagePlan> stages(String rules) {
+    Program program = compile(rules);
+    List<StagePlan> stages = new ArrayList<>();
+    while (Planner.next(program, context()) instanceof NextAction.Run(StagePlan stage, _)) {
+      stages.add(stage);
+      seal(stage);
+    }
+    sealed.keySet().removeIf(name -> !name.startsWith(RelationStats.CACHED_PREFIX));
+    return stages;
+  }
+
+  private void seal(StagePlan stage) {
+    for (Store store : stage.stores()) {
+      Statistics size = Statistics.counted(LARGE);
+      store
+          .seal()
+          .ifPresent(seal ->
+              sealed.put(
+                  seal.name(),
+                  new Table(nextTable++, store.sealedTypes(), store.route(), seal.key(), size)));
+    }
+  }
+
+  private NextAction.Run run(Program program) {
+    return assertInstanceOf(NextAction.Run.class, Planner.next(program, context()));
+  }
+
+  private PlanningContext context() {
+    return new PlanningContext(
+        24, 4, stored, Map.of(), sealed, errors, met, PlannerThresholds.DEFAULT);
+  }
+
+  private static Program compile(String rules) {
+    return Compiler.compile("p.dl", DECLARATIONS + rules);
+  }
+
+  private static <T> List<T> steps(StagePlan stage, Class<T> kind) {
+    return Lists.ofKind(
+        kind, stage.pipelines().stream().flatMap(each -> each.steps().stream()).toList());
+  }
+}

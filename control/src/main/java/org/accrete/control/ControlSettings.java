@@ -1,0 +1,33 @@
+package org.accrete.control;
+
+import java.util.List;
+import org.accrete.control.port.Tuning;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.env.NodeId;
+
+/**
+ * One node's settings.
+ *
+ * @param build names the code that it runs
+ * @param incarnation drawn at random each time the node starts
+ * @param partitions how many there are to be; 0 to suit the nodes present at the first table
+ * @param memoryBytes the bound on the process, from which the usual quota follows
+ */
+public record ControlSettings(
+    NodeId id,
+    String build,
+    String host,
+    int workers,
+    long incarnation,
+    List<NodeId> coordinators,
+    long pid,
+    String dataDirectory,
+    int partitions,
+    long memoryBytes,
+    Tuning tuning) {
+
+  NodeIdentity identity(boolean coordinator) {
+    return new NodeIdentity(
+        id, host, workers, memoryBytes, incarnation, coordinator, pid, dataDirectory);
+  }
+}

@@ -1,0 +1,61 @@
+package org.accrete.control;
+
+import java.util.Optional;
+import java.util.OptionalLong;
+import org.accrete.control.leader.Leader;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.membership.Takeover;
+import org.accrete.control.tree.LeaderWatchdog;
+import org.accrete.control.tree.TreeNode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a {@link Leader} whenever consensus says that this coordinator leads, and ends it after.
+ */
+final class LeaderLifecycle {
+  private final LeaderContext context;
+  private final TreeNode treeNode;
+  private final LeaderWatchdog watchdog;
+  private @Nullable Leader leader;
+  private long term;
+  private long termsLed;
+  private long retryAt = Long.MIN_VALUE;
+
+  LeaderLifecycle(LeaderContext context, TreeNode treeNode) {
+    this.context = context;
+    this.treeNode = treeNode;
+    this.watchdog =
+        new LeaderWatchdog(context.consensus()::suspect, context.timings(), context.scheduler());
+  }
+
+  Optional<Leader> leader() {
+    return Optional.ofNullable(leader);
+  }
+
+  LeaderWatchdog watchdog() {
+    return watchdog;
+  }
+
+  void step() {
+    watchdog.step();
+    OptionalLong leading = context.consensus().leadingTerm();
+    long now = context.scheduler().nanos();
+    if (leader != null && (leader.isDeposed() || !leading.equals(OptionalLong.of(term)))) {
+      leader = null;
+      retryAt = now + context.timings().heartbeatNanos();
+    }
+    if (leader == null && leading.isPresent() && now >= retryAt) {
+      term = leading.getAsLong();
+      OptionalLong silentNanos = treeNode.pingedAt().stream().map(at -> now - at).findAny();
+      leader =
+          new Leader(
+              context,
+              context.self().incarnation() + ++termsLed,
+              new Takeover(silentNanos, watchdog.handOver()),
+              treeNode::update);
+    }
+    if (leader != null) {
+      leader.step();
+    }
+  }
+}

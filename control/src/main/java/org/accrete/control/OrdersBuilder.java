@@ -1,0 +1,90 @@
+package org.accrete.control;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Epoch;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.Replicas;
+import org.accrete.core.table.Part;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.StageOrder;
+import org.accrete.storage.manifest.Manifest;
+
+/** Turns the shared state into what the engine and storage are told. */
+final class OrdersBuilder {
+  private final ClusterView view;
+  private final List<Replicas> placement;
+  private final Map<NodeId, String> hosts = new LinkedHashMap<>();
+
+  /** Good for as long as the state has this roster. */
+  OrdersBuilder(ClusterView view) {
+    this.view = view;
+    this.placement =
+        view.placement().stream()
+            .map(replicaSet -> new Replicas(replicaSet.owner(), replicaSet.backups()))
+            .toList();
+    view.live().forEach(member -> hosts.put(member.id(), member.host()));
+  }
+
+  ClusterView view() {
+    return view;
+  }
+
+  ClusterOrders orders(Catalogue state) {
+    List<StageOrder> stages =
+        state.all(RunningStage.class).stream().map(s -> order(state, s)).toList();
+    Epoch epoch = view.epoch();
+    return new ClusterOrders(epoch.number(), epoch.leader(), view.liveIds(), placement, stages);
+  }
+
+  Manifest manifest(Catalogue state, long version) {
+    Map<Long, List<Part>> committed = new LinkedHashMap<>();
+    state.all(TableParts.class).forEach(table -> committed.put(table.table(), table.parts()));
+    Set<Long> open = new TreeSet<>();
+    state.all(RunningStage.class).forEach(stage -> stage.openTables().forEach(open::add));
+    Set<Long> indexes = new TreeSet<>();
+    state.all(RunningStage.class).forEach(stage -> stage.keptTables().forEach(indexes::add));
+    state.all(LoadEntry.class).stream()
+        .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
+        .forEach(load -> open.addAll(load.tables()));
+    return new Manifest(
+        version,
+        placement,
+        hosts,
+        view.copies(),
+        committed,
+        open,
+        indexes,
+        state.counters().nextTable());
+  }
+
+  private static StageOrder order(Catalogue state, RunningStage stage) {
+    Map<Long, List<Part>> inputs = new LinkedHashMap<>();
+    stage.inputs().forEach(table -> inputs.put(table, state.parts(table)));
+    return new StageOrder(
+        stage.id(),
+        stage.analyst(),
+        stage.plan(),
+        inputs,
+        stage.id(),
+        stage.rewinds(),
+        stage.quotaBytes(),
+        stage.snapshot().map(pendingSnapshot -> snapshot(state, pendingSnapshot)));
+  }
+
+  private static StageOrder.Snapshot snapshot(
+      Catalogue state, RunningStage.PendingSnapshot pendingSnapshot) {
+    Map<Integer, List<Part>> previous = new TreeMap<>();
+    pendingSnapshot.previous().forEach((store, table) -> previous.put(store, state.parts(table)));
+    return new StageOrder.Snapshot(pendingSnapshot.firstTable(), previous);
+  }
+}

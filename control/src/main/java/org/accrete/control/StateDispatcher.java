@@ -1,0 +1,164 @@
+package org.accrete.control;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import org.accrete.control.message.FileReport;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Epoch;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.tree.SharedStateCopy;
+import org.accrete.control.tree.TreeNode;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.routing.Router;
+import org.accrete.runtime.Engine;
+import org.accrete.storage.Storage;
+import org.accrete.storage.manifest.Manifest;
+import org.accrete.storage.manifest.ReplicaReport;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Passes the shared state to this node's engine and storage, and reports what storage holds.
+ *
+ * <p>They are told nothing until a version names this very process as a member. So they never see a
+ * state from before it started, whatever was on its disk and whoever sends it one.
+ */
+final class StateDispatcher {
+  private static final int FEW_NODES = 8;
+
+  private final NodeIdentity self;
+  private final TreeNode treeNode;
+  private final Engine engine;
+  private final Storage storage;
+  private final Router router;
+  private OrdersBuilder ordersBuilder = new OrdersBuilder(new Catalogue().view());
+  private ClusterView view = ordersBuilder.view();
+  private volatile Manifest manifest = Manifest.UNKNOWN;
+  private volatile List<Long> running = List.of();
+  private volatile boolean crowded;
+  private List<ReplicaSet> replicaSet = List.of();
+  private volatile Consumer<NodeId> departed = _ -> {};
+  private boolean admitted;
+  private long dispatchedVersion;
+  private long reportFromVersion;
+  private @Nullable FileReport reported;
+
+  StateDispatcher(
+      NodeIdentity self, TreeNode treeNode, Engine engine, Storage storage, Router router) {
+    this.self = self;
+    this.treeNode = treeNode;
+    this.engine = engine;
+    this.storage = storage;
+    this.router = router;
+  }
+
+  /** Safe for any thread. */
+  void onDeparture(Consumer<NodeId> listener) {
+    departed = listener;
+  }
+
+  Epoch epoch() {
+    return view.epoch();
+  }
+
+  /** Safe for any thread. */
+  Manifest manifest() {
+    return manifest;
+  }
+
+  /** Whether the query had a stage running when this node last heard. Safe for any thread. */
+  boolean wasRunning(long query) {
+    return running.contains(query);
+  }
+
+  boolean isCrowded() {
+    return crowded;
+  }
+
+  /** Whether the leader may be waiting for this node's next report. */
+  boolean owesReport() {
+    return admitted
+        && (reported == null
+            || reported.reportVersion() != view.epoch().reportVersion()
+            || !reported.unavailable().containsAll(reported.lacking()));
+  }
+
+  void step() {
+    SharedStateCopy sharedState = treeNode.sharedState();
+    if (sharedState.version() != dispatchedVersion) {
+      dispatchedVersion = sharedState.version();
+      dispatch(sharedState.state());
+    }
+    ReplicaReport holdings = storage.report();
+    if (admitted && holdings.version() >= reportFromVersion) {
+      report(holdings);
+    }
+  }
+
+  private void dispatch(Catalogue state) {
+    ClusterView next = state.view();
+    admitted |= next.isLive(self.id(), self.incarnation());
+    if (!admitted) {
+      return;
+    }
+    if (next != view) {
+      if (next.epoch().reportVersion() != view.epoch().reportVersion()) {
+        reportFromVersion = dispatchedVersion;
+      }
+      view.live().stream()
+          .filter(member -> !next.isLive(member.id(), member.identity().incarnation()))
+          .map(Member::id)
+          .forEach(departed);
+      view = next;
+      ordersBuilder = new OrdersBuilder(next);
+      List<Member> all =
+          state.all(Member.class).stream().sorted(Comparator.comparing(Member::host)).toList();
+      int hosts = (int) all.stream().map(Member::host).distinct().count();
+      router.update(all.stream().map(Member::id).toList(), next.liveIds(), hosts);
+      replicaSet = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
+    }
+    running = state.all(RunningStage.class).stream().map(RunningStage::query).toList();
+    crowded = running.size() > 1 && next.live().size() > FEW_NODES;
+    manifest = ordersBuilder.manifest(state, dispatchedVersion);
+    storage.update(manifest);
+    if (!next.placement().isEmpty()) {
+      engine.update(ordersBuilder.orders(state));
+    }
+  }
+
+  private void report(ReplicaReport holdings) {
+    Set<Integer> partial = new TreeSet<>();
+    Set<Integer> uncheckpointed = new TreeSet<>();
+    for (ReplicaSet held : replicaSet) {
+      if (!holdings.completePartitions().contains(held.partition())) {
+        partial.add(held.partition());
+      }
+      if (held.backups().contains(self.id()) && !engine.holdsCheckpoints(held.partition())) {
+        uncheckpointed.add(held.partition());
+      }
+    }
+    Set<Long> unavailable = new TreeSet<>();
+    holdings.unavailable().forEach(part -> unavailable.add(part.table()));
+    long serial = reported == null ? 0 : reported.serial();
+    FileReport report =
+        new FileReport(
+            self.id(),
+            view.epoch().reportVersion(),
+            serial,
+            partial,
+            new TreeSet<>(holdings.incompleteTables()),
+            unavailable,
+            uncheckpointed,
+            holdings.diskFault());
+    if (!report.equals(reported)) {
+      reported = report.numbered(serial + 1);
+      treeNode.report(reported);
+    }
+  }
+}

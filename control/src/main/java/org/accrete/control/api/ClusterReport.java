@@ -1,0 +1,48 @@
+package org.accrete.control.api;
+
+import java.util.List;
+import org.accrete.core.env.NodeId;
+
+/**
+ * The cluster as its leader sees it.
+ *
+ * @param partitions 0 until the first table is made
+ * @param underReplicated partitions whose parts are not all verified on two live hosts (on one, if
+ *     the cluster is not redundant)
+ * @param redundant false if the cluster has only ever had one host
+ * @param moving partitions that are being handed to another node, to even out the load
+ */
+public record ClusterReport(
+    long epoch,
+    int partitions,
+    int underReplicated,
+    int moving,
+    boolean redundant,
+    List<NodeStatus> nodes) {
+
+  /**
+   * One node.
+   *
+   * @param owned the partitions that it owns
+   * @param held how many it keeps files of; a draining node may be stopped when this is 0
+   */
+  public record NodeStatus(
+      NodeId id,
+      String host,
+      long pid,
+      String dataDirectory,
+      int workers,
+      State state,
+      boolean coordinator,
+      boolean leader,
+      boolean draining,
+      List<Integer> owned,
+      int held) {}
+
+  /** A node is joining from when it is heard until it has checked its files. */
+  public enum State {
+    UP,
+    JOINING,
+    DOWN
+  }
+}

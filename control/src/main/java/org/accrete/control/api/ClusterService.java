@@ -1,0 +1,86 @@
+package org.accrete.control.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+import org.accrete.storage.download.PartLease;
+
+/**
+ * What any node offers to clients. Safe for any thread, and never blocks.
+ *
+ * <p>Every future ends, at worst with a {@link Refusal}, and rides out a short change of leader. It
+ * completes on the node's control thread, so whatever depends on it must be brief or move
+ * elsewhere. Every call may be repeated, on any node, and takes effect once.
+ */
+public interface ClusterService {
+  CompletableFuture<ClusterReport> cluster();
+
+  /** Moves a node's partitions to the others, or stops doing so. For the operator. */
+  CompletableFuture<Void> drain(Caller caller, NodeId node, boolean draining);
+
+  /** Returns the load's id. Nothing of it is visible before {@link #commitLoad}. */
+  CompletableFuture<Long> beginLoad(Caller caller, LoadRequest request);
+
+  /**
+   * Stores some rows on two hosts. Each block becomes one part, so 100,000 to a million rows suit
+   * it. Blocks are best sent to all nodes in turn, a few at a time to each.
+   *
+   * @param block not negative, and the block's own within its relation; gaps are allowed
+   */
+  CompletableFuture<Void> putBlock(
+      Caller caller, long load, String relation, int block, BlockOrigin origin, RowBlock rows);
+
+  /**
+   * Makes the whole load visible. Success is the acknowledgement.
+   *
+   * @param blocks how many different blocks were put, in all relations together
+   */
+  CompletableFuture<DatasetStatus> commitLoad(Caller caller, long load, long blocks);
+
+  CompletableFuture<Void> abortLoad(Caller caller, long load);
+
+  CompletableFuture<List<DatasetStatus>> datasets();
+
+  /** Queries that already use the data set go on. */
+  CompletableFuture<Void> drop(Caller caller, String requestId, String dataset);
+
+  CompletableFuture<QueryReport> submit(Caller caller, QueryRequest request);
+
+  /** The plan as text, given the data set's statistics and the indexes kept so far. */
+  CompletableFuture<String> explain(QueryRequest request);
+
+  CompletableFuture<QueryReport> status(long query);
+
+  /** Answers as soon as the query has ended, or else after {@code patience} (a minute at most). */
+  CompletableFuture<QueryReport> await(long query, Duration patience);
+
+  /** A query's text, whatever its state. */
+  CompletableFuture<String> program(long query);
+
+  /** Oldest first, without the details of their stages. */
+  CompletableFuture<List<QueryReport>> queries();
+
+  /** A query that has already ended stays as it is. */
+  CompletableFuture<QueryReport> cancel(Caller caller, long query);
+
+  /** Deletes a query that has ended, with its result. Deleting one that is gone succeeds. */
+  CompletableFuture<Void> forget(Caller caller, long query);
+
+  /** The outputs so far, or the final ones if the query is complete. */
+  CompletableFuture<QueryResult> snapshot(long query);
+
+  /** A snapshot that was taken in the last two minutes, or the final one. */
+  CompletableFuture<QueryResult> snapshot(long query, long sequence);
+
+  /** The final outputs. Refused as {@code FAILED} unless the query is complete. */
+  CompletableFuture<QueryResult> result(long query);
+
+  /** One part of an {@link QueryResult}, as a table file. Close it after use. */
+  CompletableFuture<PartLease> read(Part part);
+
+  /** The live nodes at which {@link #read} needs no copying, as far as this node knows. */
+  List<NodeId> holders(Part part);
+}

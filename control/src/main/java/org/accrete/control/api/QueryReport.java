@@ -1,0 +1,67 @@
+package org.accrete.control.api;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.LoadStats;
+import org.accrete.runtime.port.StageProgress;
+
+/**
+ * A query as the leader sees it. Times are in seconds since its submission.
+ *
+ * @param submittedAtMillis the leader's wall clock at submission
+ * @param reason why it is queued, recovering, stalled, failed or cancelled; otherwise empty
+ * @param tuplesJoined with work done twice; it and {@code bytesSent} leave out a lost node's last
+ *     few tenths of a second
+ * @param outputs empty unless it is complete
+ * @param stages those that have sealed, then the one that is running
+ */
+public record QueryReport(
+    long id,
+    String analyst,
+    String programName,
+    Optional<String> dataset,
+    long submittedAtMillis,
+    QueryState state,
+    String reason,
+    double seconds,
+    long tuplesJoined,
+    long bytesSent,
+    List<Recovery> recoveries,
+    List<Output> outputs,
+    List<Stage> stages) {
+
+  /**
+   * One fault that the query met.
+   *
+   * @param lostSeconds from the fault until everything lost was redone, or until now
+   */
+  public record Recovery(String cause, double atSeconds, double lostSeconds) {}
+
+  /**
+   * One relation of the answer.
+   *
+   * @param digest to be shown with {@code Digest.format}
+   */
+  public record Output(String relation, long rows, long digest) {}
+
+  /**
+   * One stage.
+   *
+   * @param hubs how many keys it slices
+   * @param progress the last wave's view, while the stage runs
+   */
+  public record Stage(
+      String title,
+      double atSeconds,
+      double seconds,
+      boolean sealed,
+      int hubs,
+      List<Count> joinedByRule,
+      List<Count> rowsByRelation,
+      LoadStats loadStats,
+      Optional<StageProgress> progress) {}
+
+  /** A number that belongs to a rule's text or a relation's name. */
+  public record Count(String name, long count) {}
+}

@@ -1,0 +1,19 @@
+package org.accrete.control.api;
+
+import java.util.List;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.table.Part;
+
+/**
+ * A query's output relations, final or so far. Each row is in exactly one part.
+ *
+ * @param complete false while the query is in progress
+ * @param sequence an answer with a higher one shows at least as much
+ * @param program the query's text, whose directives say how each output is to be written
+ */
+public record QueryResult(
+    long query, boolean complete, long sequence, String program, List<Relation> relations) {
+
+  /** One output relation, with no parts if it has no rows yet. */
+  public record Relation(Heading heading, long rows, long digest, List<Part> parts) {}
+}

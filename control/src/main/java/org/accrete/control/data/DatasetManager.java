@@ -1,0 +1,152 @@
+package org.accrete.control.data;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.ToLongFunction;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.RequestReceipt;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.table.Part;
+
+/** Data sets. One changes only by gaining whole tables, in one commit, or by being dropped. */
+public final class DatasetManager {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+
+  public DatasetManager(WorkingState workingState) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+  }
+
+  public DatasetEntry named(String name) {
+    return state.find(DatasetEntry.class, name).orElseThrow(() -> unknown(name));
+  }
+
+  /** Refuses unless the caller could add these relations, or append to them. */
+  public void checkAddition(Caller caller, String name, List<Heading> relations, boolean append) {
+    if (!NAME.matcher(name).matches()) {
+      throw Refusal.badRequest(
+          "'" + name + "' cannot name a data set; use up to 128 letters, digits, '_', '.' and '-'");
+    }
+    if (!append && state.find(DatasetEntry.class, name).isEmpty()) {
+      return;
+    }
+    DatasetEntry dataset = named(name);
+    caller.mustOwn(dataset.owner(), "data set " + name);
+    for (Heading heading : relations) {
+      Optional<DatasetEntry.StoredRelation> stored = dataset.find(heading.relation());
+      if (stored.isPresent() && !append) {
+        throw Refusal.badRequest(
+            "data set %s already has %s; choose another name, drop it first, or load with --append"
+                .formatted(name, heading.relation()));
+      }
+      stored.ifPresent(relation -> checkSchema(name, relation.heading(), heading));
+    }
+  }
+
+  /** Refuses unless a relation that is declared this way can be read from the stored one. */
+  public static void checkSchema(String dataset, Heading stored, Heading declared) {
+    if (!stored.types().equals(declared.types())) {
+      throw Refusal.badRequest(
+          "schema mismatch: data set %s has %s, but the program declares %s; make the types agree"
+              .formatted(dataset, declaration(stored), declaration(declared)));
+    }
+  }
+
+  /** A relation as a program would declare it. */
+  public static String declaration(Heading heading) {
+    return IntStream.range(0, heading.arity())
+        .mapToObj(i ->
+            heading.columns().get(i)
+                + ": "
+                + heading.types().get(i).name().toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining(", ", heading.relation() + "(", ")"));
+  }
+
+  /** Adds one table to each relation. It has passed {@link #checkAddition}. */
+  public void add(Caller caller, String name, List<Heading> relations, List<Long> tables) {
+    DatasetEntry dataset =
+        state
+            .find(DatasetEntry.class, name)
+            .orElse(new DatasetEntry(name, caller.analyst(), List.of()));
+    Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
+    dataset.relations().forEach(stored -> byName.put(stored.heading().relation(), stored));
+    for (int i = 0; i < relations.size(); i++) {
+      Heading heading = relations.get(i);
+      DatasetEntry.StoredRelation old =
+          byName.getOrDefault(
+              heading.relation(), new DatasetEntry.StoredRelation(heading, List.of()));
+      keptFrom(old.tables()).forEach(workingState::remove);
+      List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
+      byName.put(heading.relation(), new DatasetEntry.StoredRelation(old.heading(), more));
+    }
+    workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
+    workingState.put(new DatasetEntry(name, dataset.owner(), List.copyOf(byName.values())));
+  }
+
+  /** Its tables live on for as long as a running query uses them. */
+  public void drop(Caller caller, String requestId, String name) {
+    String request = RequestReceipt.name("drop", caller, requestId);
+    if (state.find(RequestReceipt.class, request).isEmpty()) {
+      DatasetEntry dataset = named(name);
+      caller.mustOwn(dataset.owner(), "data set " + name);
+      workingState.logAfterCommit(caller.analyst() + " dropped data set " + name);
+      workingState.remove(dataset);
+      workingState.put(new RequestReceipt(request, 0, workingState.millis()));
+    }
+  }
+
+  public List<DatasetStatus> statuses() {
+    return state.all(DatasetEntry.class).stream().map(this::status).toList();
+  }
+
+  DatasetStatus status(DatasetEntry dataset) {
+    List<Long> kept = keptFrom(dataset.tables()).stream().map(CachedIndex::table).toList();
+    List<DatasetStatus.Relation> relations =
+        dataset.relations().stream()
+            .map(stored ->
+                new DatasetStatus.Relation(
+                    stored.heading(),
+                    total(stored.tables(), Part::rows),
+                    total(stored.tables(), Part::bytes)))
+            .toList();
+    return new DatasetStatus(
+        dataset.name(), dataset.owner(), relations, kept.size(), total(kept, Part::bytes));
+  }
+
+  private List<CachedIndex> keptFrom(List<Long> tables) {
+    return state.all(CachedIndex.class).stream()
+        .filter(cachedIndex -> !Collections.disjoint(cachedIndex.sources(), tables))
+        .toList();
+  }
+
+  private long total(List<Long> tables, ToLongFunction<Part> measure) {
+    return tables.stream().flatMap(table -> state.parts(table).stream()).mapToLong(measure).sum();
+  }
+
+  private Refusal unknown(String name) {
+    List<String> known =
+        state.all(DatasetEntry.class).stream().map(DatasetEntry::name).limit(20).toList();
+    return Refusal.notFound(
+        "unknown data set '%s'; %s"
+            .formatted(
+                name,
+                known.isEmpty() ? "load one first" : "there are " + String.join(", ", known)));
+  }
+}

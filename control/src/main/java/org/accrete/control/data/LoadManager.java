@@ -1,0 +1,276 @@
+package org.accrete.control.data;
+
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.DeferredReply;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.membership.Rebalancer;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.columns.Type;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.table.Part;
+
+/**
+ * Loads.
+ *
+ * <p>A block is named by its relation and number, and only the first record of it counts, so a
+ * client may send it any number of times, to any nodes. Records are committed as they come, so no
+ * fault sends a load back to its start. A load is acknowledged only after its tables are committed
+ * and, in a later audit, two live hosts have vouched for each part.
+ */
+public final class LoadManager {
+  private static final long ABANDONED_AFTER_MILLIS = 15 * 60_000;
+  private static final long PATIENCE_MILLIS = 20_000;
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final Rebalancer rebalancer;
+  private final DatasetManager datasets;
+  private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
+  private final Map<Long, Long> touchedAtMillis = new TreeMap<>();
+  private long listedForAudit;
+
+  public LoadManager(
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      Rebalancer rebalancer,
+      DatasetManager datasets) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+    this.rebalancer = rebalancer;
+    this.datasets = datasets;
+    state
+        .all(LoadEntry.class)
+        .forEach(load -> touchedAtMillis.put(load.id(), workingState.millis()));
+  }
+
+  public DeferredReply begin(Caller caller, LoadRequest request) {
+    List<Heading> relations = request.relations();
+    if (relations.isEmpty()
+        || relations.stream().map(Heading::relation).distinct().count() < relations.size()) {
+      throw Refusal.badRequest("a load needs at least one relation, and each only once");
+    }
+    DeferredReply begun =
+        () -> rebalancer.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
+    return begun.within(
+        workingState, PATIENCE_MILLIS, () -> unavailable("the cluster is still forming"));
+  }
+
+  private LeaderReply open(Caller caller, LoadRequest request) {
+    String name = RequestReceipt.name("load", caller, request.requestId());
+    Optional<RequestReceipt> earlier = state.find(RequestReceipt.class, name);
+    if (earlier.isPresent()) {
+      return new LeaderReply.Begun(earlier.get().id());
+    }
+    datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
+    long id = workingState.issueTables(request.relations().size());
+    workingState.put(new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN));
+    workingState.put(new RequestReceipt(name, id, workingState.millis()));
+    touchedAtMillis.put(id, workingState.millis());
+    return new LeaderReply.Begun(id);
+  }
+
+  public LeaderReply place(NodeId gateway, LeaderRequest.PlaceBlock request) {
+    LoadEntry load = owned(request.caller(), request.load());
+    List<Heading> relations = load.request().relations();
+    int index = relations.stream().map(Heading::relation).toList().indexOf(request.relation());
+    if (index < 0 || !relations.get(index).types().equals(request.types()) || request.block() < 0) {
+      throw Refusal.badRequest(
+          "block %d of %s, with columns %s, is none of this load's: %s"
+              .formatted(
+                  request.block(),
+                  request.relation(),
+                  request.types(),
+                  relations.stream().map(DatasetManager::declaration).toList()));
+    }
+    long table = load.id() + index;
+    return has(load, table, request.block())
+        ? new LeaderReply.Done()
+        : loadingTable(table).slot(request, gateway, state.view());
+  }
+
+  public void record(LeaderRequest.RecordBlock request) {
+    Part part = request.block().part();
+    if (!has(find(request.load()), part.table(), part.ordinal())) {
+      workingState.put(loadingTable(part.table()).add(request.block()));
+      // A holder that has restarted since may have come back without the block.
+      if (!state.view().isWherePlaced(part, request.holders())
+          || state.view().holdersVersion(part.partition()) != request.holdersVersion()) {
+        workingState.put(state.epoch().nextReportVersion());
+      }
+    }
+  }
+
+  public DeferredReply commit(Caller caller, long id, long blocks) {
+    LoadEntry load = owned(caller, id);
+    if (load.phase() == LoadEntry.Phase.OPEN) {
+      close(load, blocks);
+    }
+    DeferredReply safe = () -> acknowledge(find(id));
+    return safe.within(workingState, PATIENCE_MILLIS, () -> whyUnsafe(find(id)));
+  }
+
+  public void abort(Caller caller, long id) {
+    Optional<LoadEntry> load = state.find(LoadEntry.class, id);
+    load.ifPresent(found -> caller.mustOwn(found.caller().analyst(), "load " + id));
+    load.filter(found -> found.phase() != LoadEntry.Phase.COMMITTED).ifPresent(this::discard);
+  }
+
+  /** Must be called after whatever may start an audit, and before that is committed. */
+  public void step() {
+    if (listedForAudit != state.epoch().reportVersion()) {
+      listedForAudit = state.epoch().reportVersion();
+      listBlocks();
+    }
+    forgetAbandoned();
+  }
+
+  /**
+   * Lists the blocks so far as their tables' parts, so that copies that were just lost or moved are
+   * made again. Listing each block as it came would have every node hear of every one.
+   */
+  private void listBlocks() {
+    for (LoadEntry load : state.all(LoadEntry.class)) {
+      if (load.phase() == LoadEntry.Phase.OPEN) {
+        load.tables().stream()
+            .map(table -> new TableParts(table, loadingTable(table).parts()))
+            .filter(now -> !state.find(TableParts.class, now.table()).equals(Optional.of(now)))
+            .forEach(workingState::put);
+      }
+    }
+  }
+
+  private void forgetAbandoned() {
+    List.copyOf(touchedAtMillis.entrySet()).stream()
+        .filter(touched -> workingState.millis() - touched.getValue() > ABANDONED_AFTER_MILLIS)
+        .map(touched -> state.get(LoadEntry.class, touched.getKey()))
+        .toList()
+        .forEach(this::discard);
+  }
+
+  private void close(LoadEntry load, long expected) {
+    long stored =
+        load.tables().stream().mapToLong(table -> loadingTable(table).parts().size()).sum();
+    if (stored != expected) {
+      throw Refusal.badRequest(
+          "load %d has %d blocks, not %d; send the rest, or abort it"
+              .formatted(load.id(), stored, expected));
+    }
+    for (long table : load.tables()) {
+      LoadingTable loadingTable = loadingTable(table);
+      List<Type> types = load.request().relations().get((int) (table - load.id())).types();
+      workingState.putTable(
+          new Table(table, types, new Route.Anywhere(), List.of(), loadingTable.statistics()),
+          loadingTable.parts());
+    }
+    forgetBlocks(load);
+    workingState.put(load.in(LoadEntry.Phase.CLOSING));
+    workingState.put(state.epoch().nextReportVersion());
+  }
+
+  private Optional<LeaderReply> acknowledge(LoadEntry load) {
+    LoadRequest request = load.request();
+    if (load.phase() == LoadEntry.Phase.CLOSING) {
+      if (!load.tables().stream().allMatch(replicaTracker::isSafe)) {
+        return Optional.empty();
+      }
+      datasets.checkAddition(
+          load.caller(), request.dataset(), request.relations(), request.append());
+      datasets.add(load.caller(), request.dataset(), request.relations(), load.tables());
+      workingState.put(load.in(LoadEntry.Phase.COMMITTED));
+    }
+    DatasetEntry dataset =
+        state
+            .find(DatasetEntry.class, request.dataset())
+            .orElse(new DatasetEntry(request.dataset(), load.caller().analyst(), List.of()));
+    return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset))));
+  }
+
+  /** Nothing has been promised yet, so a load that lost both copies of a block is given up. */
+  private LeaderReply whyUnsafe(LoadEntry load) {
+    Optional<String> failure =
+        Collections.disjoint(load.tables(), replicaTracker.unavailable())
+            ? replicaTracker.diskFault()
+            : Optional.of(
+                "both copies of a block were lost (" + replicaTracker.describeDownNodes() + ")");
+    if (failure.isEmpty()) {
+      return unavailable(
+          "the load is not on two hosts yet (" + replicaTracker.describeDownNodes() + ")");
+    }
+    discard(load);
+    return new LeaderReply.Refused(Refusal.Kind.FAILED, failure.get() + "; nothing was loaded");
+  }
+
+  /** Whether the block is part of the load already. Refuses if it no longer can become so. */
+  private boolean has(LoadEntry load, long table, int block) {
+    if (load.phase() == LoadEntry.Phase.OPEN) {
+      return loadingTable(table).has(block);
+    }
+    if (state.hasTable(table) && state.parts(table).stream().anyMatch(p -> p.ordinal() == block)) {
+      return true;
+    }
+    throw Refusal.failed("load " + load.id() + " is being committed, and takes no more blocks");
+  }
+
+  private void discard(LoadEntry load) {
+    forgetBlocks(load);
+    touchedAtMillis.remove(load.id());
+    workingState.remove(load);
+  }
+
+  private void forgetBlocks(LoadEntry load) {
+    for (long table : load.tables()) {
+      loadingTables.remove(table);
+      state.all(LoadedBlock.class, table).forEach(workingState::remove);
+    }
+  }
+
+  private LoadingTable loadingTable(long table) {
+    return loadingTables.computeIfAbsent(
+        table,
+        _ ->
+            new LoadingTable(
+                table, state.view().placement().size(), state.all(LoadedBlock.class, table)));
+  }
+
+  private LoadEntry owned(Caller caller, long id) {
+    LoadEntry load = find(id);
+    caller.mustOwn(load.caller().analyst(), "load " + id);
+    return load;
+  }
+
+  private LoadEntry find(long id) {
+    LoadEntry load =
+        state
+            .find(LoadEntry.class, id)
+            .orElseThrow(() ->
+                Refusal.notFound(
+                    "load " + id + " has failed, or was aborted or left idle; start it again"));
+    touchedAtMillis.put(id, workingState.millis());
+    return load;
+  }
+
+  private static LeaderReply unavailable(String reason) {
+    return new LeaderReply.Refused(Refusal.Kind.UNAVAILABLE, reason);
+  }
+}

@@ -1,0 +1,74 @@
+package org.accrete.control.gateway;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.LoadedBlock;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.TableImage;
+import org.accrete.core.table.TableWriter;
+
+/** Turns a client's block into a durable part of a load. The rows never pass through the leader. */
+public final class BlockUploader {
+  private static final Duration PATIENCE = Duration.ofSeconds(30);
+
+  /** More blocks than this in memory at once are refused as unavailable. */
+  private static final int MOST_BLOCKS = 256;
+
+  private final LeaderClient leaderClient;
+  private final Scheduler scheduler;
+  private final Memory memory;
+  private final PartStorage parts;
+  private final AtomicInteger blocks = new AtomicInteger();
+
+  public BlockUploader(
+      LeaderClient leaderClient, Scheduler scheduler, Memory memory, PartStorage parts) {
+    this.leaderClient = leaderClient;
+    this.scheduler = scheduler;
+    this.memory = memory;
+    this.parts = parts;
+  }
+
+  CompletableFuture<LeaderReply> put(LeaderRequest.PlaceBlock request, RowBlock rows) {
+    return leaderClient
+        .ask(request)
+        .thenCompose(reply ->
+            reply instanceof LeaderReply.BlockPlacement placement
+                ? store(request, placement, rows).thenCompose(leaderClient::ask)
+                : CompletableFuture.completedFuture(reply));
+  }
+
+  private CompletableFuture<LeaderRequest> store(
+      LeaderRequest.PlaceBlock request, LeaderReply.BlockPlacement placement, RowBlock rows) {
+    if (blocks.incrementAndGet() > MOST_BLOCKS) {
+      blocks.decrementAndGet();
+      throw Refusal.unavailable("this node is storing too many blocks; send fewer at a time");
+    }
+    CompletableFuture<LeaderRequest> stored =
+        CompletableFuture.supplyAsync(() -> TableWriter.segment(rows, memory), scheduler::compute)
+            .thenCompose(image -> publish(request, placement, image))
+            .whenComplete((_, _) -> blocks.decrementAndGet());
+    return leaderClient.within(
+        PATIENCE, "a block could not be written to two hosts in time", stored.copy());
+  }
+
+  private CompletableFuture<LeaderRequest> publish(
+      LeaderRequest.PlaceBlock request, LeaderReply.BlockPlacement placement, TableImage image) {
+    LoadedBlock block =
+        new LoadedBlock(
+            image.part(placement.table(), placement.partition(), request.block()),
+            image.statistics().upTo(placement.highestTicket()));
+    return parts
+        .publish(block.part(), image.bytes())
+        .whenComplete((_, _) -> image.close())
+        .thenApply(durable ->
+            new LeaderRequest.RecordBlock(
+                request.load(), block, durable.holders(), placement.holdersVersion()));
+  }
+}

@@ -1,0 +1,152 @@
+package org.accrete.control.gateway;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.wire.Codec;
+
+/**
+ * Requests on their way to the leader. Each is sent again until it is answered: to the leader that
+ * this node knows of, and to every coordinator once that one has been quiet.
+ */
+public final class LeaderClient {
+  private static final long RESEND_NANOS = 250_000_000;
+  private static final long RESEND_NANOS_PER_BYTE = 100;
+
+  /** A large cluster repeats itself less often, or a slow leader would be made slower. */
+  private static final int MEMBERS_PER_RESEND = 100;
+
+  /** With no sign of any leader for this long, a request is refused. */
+  private static final long PATIENCE_NANOS = 12_000_000_000L;
+
+  /** More are refused as unavailable. */
+  private static final int MOST_CALLS = 4_096;
+
+  private static final class Call {
+    final byte[] frame;
+    final CompletableFuture<LeaderReply> reply;
+    long sentAt;
+    long heardAt;
+
+    Call(byte[] frame, CompletableFuture<LeaderReply> reply, long now) {
+      this.frame = frame;
+      this.reply = reply;
+      this.heardAt = now;
+    }
+  }
+
+  private record Deadline(long at, CompletableFuture<?> future, String reason) {}
+
+  private final List<NodeId> coordinators;
+  private final Scheduler clock;
+  private final Network network;
+  private final Executor controlThread;
+  private final AtomicLong nextId;
+  private final Map<Long, Call> calls = new LinkedHashMap<>();
+  private final List<Deadline> deadlines = new ArrayList<>();
+  private long resendNanos = RESEND_NANOS;
+  private Optional<NodeId> leader = Optional.empty();
+
+  /** Ids start from {@code firstId}, so that no answer to an earlier process is mistaken. */
+  public LeaderClient(
+      long firstId,
+      List<NodeId> coordinators,
+      Scheduler clock,
+      Network network,
+      Executor controlThread) {
+    this.nextId = new AtomicLong(firstId);
+    this.coordinators = coordinators;
+    this.clock = clock;
+    this.network = network;
+    this.controlThread = controlThread;
+  }
+
+  /** Safe for any thread. */
+  CompletableFuture<LeaderReply> ask(LeaderRequest request) {
+    long id = nextId.getAndIncrement();
+    byte[] frame = Codec.encode(ControlMessage.class, new ControlMessage.Call(id, request));
+    CompletableFuture<LeaderReply> reply = new CompletableFuture<>();
+    controlThread.execute(() -> {
+      if (calls.size() >= MOST_CALLS) {
+        reply.completeExceptionally(Refusal.unavailable("this node is overloaded; try again"));
+      } else {
+        Call call = new Call(frame, reply, clock.nanos());
+        calls.put(id, call);
+        send(call, leader.map(List::of).orElse(coordinators));
+      }
+    });
+    return reply;
+  }
+
+  /** Refuses the future as unavailable unless it ends in time. Safe for any thread. */
+  <T> CompletableFuture<T> within(Duration time, String reason, CompletableFuture<T> future) {
+    Deadline deadline = new Deadline(clock.nanos() + time.toNanos(), future, reason);
+    controlThread.execute(() -> deadlines.add(deadline));
+    return future;
+  }
+
+  public void onReply(NodeId from, ControlMessage.CallReply callReply) {
+    Call call = calls.get(callReply.id());
+    if (call == null) {
+      return;
+    }
+    leader = Optional.of(from);
+    call.heardAt = clock.nanos();
+    if (callReply.reply() instanceof LeaderReply.Refused(Refusal.Kind kind, String message)) {
+      calls.remove(callReply.id());
+      call.reply.completeExceptionally(new Refusal(kind, message));
+    } else if (!(callReply.reply() instanceof LeaderReply.Working)) {
+      calls.remove(callReply.id());
+      call.reply.complete(callReply.reply());
+    }
+  }
+
+  /** Takes note of who leads, and sends a new leader everything at once. */
+  public void follow(NodeId next, int members) {
+    resendNanos = RESEND_NANOS * Math.clamp(members / MEMBERS_PER_RESEND, 1, 8);
+    if (!leader.equals(Optional.of(next))) {
+      leader = Optional.of(next);
+      calls.values().forEach(call -> send(call, List.of(next)));
+    }
+  }
+
+  public void step() {
+    long now = clock.nanos();
+    for (Map.Entry<Long, Call> entry : List.copyOf(calls.entrySet())) {
+      Call call = entry.getValue();
+      if (now - call.heardAt > PATIENCE_NANOS) {
+        calls.remove(entry.getKey());
+        call.reply.completeExceptionally(
+            Refusal.unavailable(
+                "no leader answers: most of the coordinators "
+                    + coordinators
+                    + " must be up and connected"));
+      } else if (now - call.sentAt > resendNanos + RESEND_NANOS_PER_BYTE * call.frame.length) {
+        boolean answered = call.heardAt > call.sentAt;
+        send(call, leader.filter(_ -> answered).map(List::of).orElse(coordinators));
+      }
+    }
+    deadlines.removeIf(deadline ->
+        deadline.future.isDone()
+            || (now > deadline.at
+                && deadline.future.completeExceptionally(Refusal.unavailable(deadline.reason))));
+  }
+
+  private void send(Call call, List<NodeId> to) {
+    call.sentAt = clock.nanos();
+    to.forEach(node -> network.send(node, Network.Traffic.CONTROL, call.frame));
+  }
+}

@@ -1,0 +1,162 @@
+package org.accrete.control.leadership;
+
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Predicate;
+import org.accrete.control.message.FileReport;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+
+/**
+ * What the leader knows of where parts are. Only reports of the current audit count, so nothing is
+ * called safe on the word of a node that has since been lost, restarted or given other partitions.
+ */
+public final class ReplicaTracker {
+  private final Catalogue state;
+  private final Map<NodeId, FileReport> reports = new TreeMap<>();
+  private final Map<NodeId, Set<Long>> unavailableByNode = new TreeMap<>();
+  private final Map<NodeId, String> full = new TreeMap<>();
+  private long reportVersion;
+
+  public ReplicaTracker(Catalogue state) {
+    this.state = state;
+  }
+
+  public void record(FileReport report) {
+    reports.put(report.node(), report);
+    report
+        .diskFault()
+        .ifPresentOrElse(why -> full.put(report.node(), why), () -> full.remove(report.node()));
+    if (!isCurrent(report) || report.unavailable().isEmpty()) {
+      unavailableByNode.remove(report.node());
+    } else {
+      unavailableByNode.put(report.node(), report.unavailable());
+    }
+  }
+
+  /** Forgets a node whose disk may no longer be what it reported. */
+  public void forget(NodeId node) {
+    reports.remove(node);
+    full.remove(node);
+  }
+
+  /** The nodes whose disks were full when they last reported, and what each said. */
+  public Map<NodeId, String> full() {
+    return Collections.unmodifiableMap(full);
+  }
+
+  /** Whether the node has reported at all since it was admitted. */
+  public boolean knows(NodeId node) {
+    return reports.containsKey(node);
+  }
+
+  /** Whether the node had the whole partition when it last reported, however long ago. */
+  public boolean hadAllParts(NodeId node, int partition) {
+    FileReport report = reports.get(node);
+    return report != null && !report.partial().contains(partition);
+  }
+
+  /** Whether the node has all of the partition that can be had, and its checkpoints too. */
+  public boolean couldTakeOver(NodeId node, int partition) {
+    return hasReported(
+        node,
+        report ->
+            !report.uncheckpointed().contains(partition)
+                && (!report.partial().contains(partition)
+                    || report.unavailable().containsAll(report.lacking())));
+  }
+
+  /** Whether every part of the table would survive the loss of a host. */
+  public boolean isSafe(long table) {
+    return isOnHosts(table, state.view().copies());
+  }
+
+  /** Whether every part of the table is with one of its partition's holders. */
+  public boolean isAvailable(long table) {
+    return isOnHosts(table, 1);
+  }
+
+  public int underReplicated() {
+    return (int)
+        state.view().placement().stream()
+            .filter(replicaSet ->
+                hostsReporting(replicaSet, r -> !r.partial().contains(replicaSet.partition()))
+                    < state.view().copies())
+            .count();
+  }
+
+  /** The tables of which some part is on no live node. */
+  public Set<Long> unavailable() {
+    followReportVersion();
+    Set<Long> tables = new TreeSet<>();
+    unavailableByNode.values().forEach(tables::addAll);
+    return tables;
+  }
+
+  /** Why some node cannot store the copies that it should have, if that is so. */
+  public Optional<String> diskFault() {
+    return reports.values().stream()
+        .filter(report -> isCurrent(report) && !report.partial().isEmpty())
+        .flatMap(report ->
+            report
+                .diskFault()
+                .map(fault -> "node " + report.node() + " cannot store its copies: " + fault)
+                .stream())
+        .findFirst();
+  }
+
+  /** What is missing, for a user who is waiting for a table to be safe or available. */
+  public String describeDownNodes() {
+    List<String> down =
+        state.all(Member.class).stream()
+            .filter(member -> !member.live())
+            .map(member -> member.id().address())
+            .toList();
+    String named = String.join(", ", down.subList(0, Math.min(down.size(), 8)));
+    return down.isEmpty() ? "no node is down" : "down: " + named + (down.size() > 8 ? ", ..." : "");
+  }
+
+  private boolean isOnHosts(long table, int hosts) {
+    List<ReplicaSet> placement = state.view().placement();
+    return state.parts(table).stream()
+        .map(Part::partition)
+        .distinct()
+        .allMatch(partition ->
+            hostsReporting(
+                    placement.get(partition),
+                    report ->
+                        !report.lacking().contains(table) || !report.partial().contains(partition))
+                >= hosts);
+  }
+
+  private long hostsReporting(ReplicaSet replicaSet, Predicate<FileReport> claim) {
+    return state
+        .view()
+        .hosts(replicaSet.holders().stream().filter(node -> hasReported(node, claim)));
+  }
+
+  private boolean hasReported(NodeId node, Predicate<FileReport> claim) {
+    FileReport report = reports.get(node);
+    return report != null && isCurrent(report) && claim.test(report);
+  }
+
+  private boolean isCurrent(FileReport report) {
+    followReportVersion();
+    return report.reportVersion() == reportVersion;
+  }
+
+  private void followReportVersion() {
+    if (reportVersion != state.epoch().reportVersion()) {
+      reportVersion = state.epoch().reportVersion();
+      unavailableByNode.clear();
+    }
+  }
+}

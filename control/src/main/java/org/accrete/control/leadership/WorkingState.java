@@ -1,0 +1,218 @@
+package org.accrete.control.leadership;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Consumer;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.Consensus;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CatalogueEntry;
+import org.accrete.control.state.CommittedState;
+import org.accrete.control.state.Edits;
+import org.accrete.control.state.EntryKey;
+import org.accrete.control.state.IdCounters;
+import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.TableDescription;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Part;
+import org.accrete.core.wire.Codec;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's working state: everything committed, and then its own edits on their way there.
+ *
+ * <p>Edits are committed in order and in batches, each atomically. The leader decides from the
+ * working state at once, but nothing leaves it, to a worker or a client, before the edits that it
+ * rests on are committed. If a batch fails, the reign is over and the working state is thrown away.
+ */
+public final class WorkingState {
+  private static final long COMMIT_PATIENCE_NANOS = 20_000_000_000L;
+  private static final long READ_PATIENCE_NANOS = 20_000_000;
+  private static final long SLOW_COMMIT_MILLIS = 2_000;
+
+  /** One trip to a quorum, which settles the first so many of the waiting actions. */
+  private record QuorumRound(boolean commits, long began, Edits shared, int actions) {}
+
+  private final CommittedState committedState;
+  private final Consensus consensus;
+  private final Scheduler clock;
+  private final Executor controlThread;
+  private final Consumer<ControlMessage.Update> publisher;
+  private final Consumer<String> log;
+  private final long author;
+  private final Catalogue state = new Catalogue();
+  private final long inheritedMillis;
+  private final ClusterClock time;
+  private final Map<EntryKey, Optional<CatalogueEntry>> unsent = new LinkedHashMap<>();
+  private final Queue<Runnable> waiting = new ArrayDeque<>();
+  private long version;
+  private long published = ControlMessage.Update.ANY;
+  private long editCount;
+  private @Nullable QuorumRound round;
+  private boolean failed;
+
+  /** Starts from what is committed now. Committed updates go to {@code publisher}. */
+  public WorkingState(
+      LeaderContext context, long author, Consumer<ControlMessage.Update> publisher) {
+    this.committedState = context.committedState();
+    this.consensus = context.consensus();
+    this.clock = context.scheduler();
+    this.controlThread = context.controlThread();
+    this.publisher = publisher;
+    this.log = context.log();
+    this.author = author;
+    LogEntry whole = committedState.asLogEntry();
+    state.apply(whole.edits());
+    version = whole.version();
+    inheritedMillis = whole.time().millis();
+    boolean restarted = !state.view().isLive(context.self().id(), context.self().incarnation());
+    time = new ClusterClock(context, whole.time(), restarted);
+  }
+
+  /** To be read only. */
+  public Catalogue state() {
+    return state;
+  }
+
+  /** The {@link ClusterClock}'s time. */
+  public long millis() {
+    return time.millis();
+  }
+
+  /** Time that the clock skipped when this reign began, and that may not really have passed. */
+  public long guessedMillis() {
+    return time.guessedMillis();
+  }
+
+  /** When an earlier reign last committed anything. */
+  public long inheritedMillis() {
+    return inheritedMillis;
+  }
+
+  /** Rises with every edit, to tell whether there is anything new to look at. */
+  public long editCount() {
+    return editCount;
+  }
+
+  public void put(CatalogueEntry entry) {
+    state.put(entry);
+    unsent.put(entry.key(), Optional.of(entry));
+    editCount++;
+  }
+
+  public void remove(CatalogueEntry entry) {
+    state.remove(entry.key());
+    unsent.put(entry.key(), Optional.empty());
+    editCount++;
+  }
+
+  /** Issues consecutive table ids, at least one, and returns the first. */
+  public long issueTables(int count) {
+    IdCounters counters = state.counters();
+    put(new IdCounters(counters.nextTable() + Math.max(1, count), counters.nextQuery()));
+    return counters.nextTable();
+  }
+
+  public long issueQuery() {
+    IdCounters counters = state.counters();
+    put(new IdCounters(counters.nextTable(), counters.nextQuery() + 1));
+    return counters.nextQuery();
+  }
+
+  public void putTable(Table table, List<Part> parts) {
+    put(new TableParts(table.id(), parts));
+    put(new TableDescription(table));
+  }
+
+  public void removeTable(long table) {
+    state.find(TableParts.class, table).ifPresent(this::remove);
+    state.find(TableDescription.class, table).ifPresent(this::remove);
+  }
+
+  /**
+   * Runs the action once the present working state is committed, and a quorum has shown, after this
+   * call, that no other leader has changed it. Never, if the reign ends first.
+   */
+  public void afterCommit(Runnable action) {
+    waiting.add(action);
+  }
+
+  /** Writes a line in the operator's log, once what it tells of is committed. */
+  public void logAfterCommit(String news) {
+    afterCommit(() -> log.accept(news));
+  }
+
+  /** Whether the reign is over. */
+  public boolean failed() {
+    return failed || (round != null && clock.nanos() - round.began > COMMIT_PATIENCE_NANOS);
+  }
+
+  /**
+   * Starts the next round, unless a commit is on its way. A round that only reads needs no disk,
+   * but nothing waits behind it: an edit, or a little delay, has it overtaken by a commit.
+   */
+  public void flush() {
+    if (failed || (round != null && round.commits)) {
+      return;
+    }
+    if (!unsent.isEmpty() || (round != null && clock.nanos() - round.began > READ_PATIENCE_NANOS)) {
+      Edits edits = takeUnsent();
+      Edits shared = (published == ControlMessage.Update.ANY ? state.everything() : edits).shared();
+      LogEntry logEntry = new LogEntry(++version, author, time.now(), edits);
+      begin(true, shared, consensus.propose(Codec.encode(LogEntry.class, logEntry)));
+    } else if (round == null && !waiting.isEmpty()) {
+      begin(false, Edits.NONE, consensus.confirm());
+    }
+  }
+
+  private void begin(boolean commits, Edits shared, CompletableFuture<Void> outcome) {
+    QuorumRound next = new QuorumRound(commits, clock.nanos(), shared, waiting.size());
+    round = next;
+    var _ =
+        outcome.whenComplete(
+            (_, failure) -> controlThread.execute(() -> finish(next, failure == null)));
+  }
+
+  private Edits takeUnsent() {
+    List<CatalogueEntry> puts = new ArrayList<>();
+    List<EntryKey> removals = new ArrayList<>();
+    unsent.forEach((key, entry) -> entry.ifPresentOrElse(puts::add, () -> removals.add(key)));
+    unsent.clear();
+    return new Edits(puts, removals);
+  }
+
+  private void finish(QuorumRound finished, boolean completed) {
+    if (!finished.equals(round)) {
+      return;
+    }
+    round = null;
+    if (!completed || !committedState.isAt(version, author)) {
+      failed = true;
+      return;
+    }
+    long tookMillis = (clock.nanos() - finished.began) / 1_000_000;
+    if (tookMillis >= SLOW_COMMIT_MILLIS) {
+      log.accept(
+          "a commit took "
+              + tookMillis
+              + " ms, and held up every decision; look at the coordinators' disks, this one's"
+              + " first");
+    }
+    if (!finished.shared.isEmpty()) {
+      publisher.accept(new ControlMessage.Update(published, version, finished.shared));
+      published = version;
+    }
+    for (int action = 0; action < finished.actions; action++) {
+      waiting.remove().run();
+    }
+  }
+}

@@ -1,0 +1,307 @@
+package org.accrete.control.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Epoch;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.port.StageProgress;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Starts epochs. Any fault is handled one way: the members are changed, the seats of the lost are
+ * filled, and the epoch rises, all in one commit.
+ *
+ * <p>A process is a member only from an epoch that began after it started, since admitting it is
+ * what starts that epoch. So no node ever acts on orders that its earlier incarnation had.
+ */
+public final class MembershipManager {
+  /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
+  private static final int TIMEOUTS_TO_AWAIT_MEMBERS = 4;
+
+  private static final long LONGEST_WAIT_FOR_REDO_MILLIS = 20_000;
+
+  /** Is told of each fault that may have cost work. */
+  public interface FaultListener {
+    void occurred(String cause, long atMillis);
+  }
+
+  private record BrokenLink(NodeId from, NodeId to, long epoch, long atMillis) {}
+
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final Rebalancer rebalancer;
+  private final FaultListener faults;
+  private final FailureDetector detector;
+  private final FastFailureDetector fastDetector;
+  private final JoinRequests joinRequests;
+  private final EpochBackoff backoff = new EpochBackoff();
+  private final NodeId predecessor;
+  private final long takeoverFaultMillis;
+  private final long awaitMembersUntilMillis;
+  private boolean awaitingMembers = true;
+  private long admitAtMillis;
+  private long redoUntilMillis;
+  private @Nullable BrokenLink brokenLink;
+
+  /** Takes over. */
+  public MembershipManager(
+      LeaderContext context,
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      Rebalancer rebalancer,
+      FaultListener faults,
+      Takeover takeover) {
+    this.context = context;
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+    this.rebalancer = rebalancer;
+    this.faults = faults;
+    this.detector =
+        new FailureDetector(state::view, context.timings(), context.scheduler(), context.sender());
+    this.fastDetector =
+        new FastFailureDetector(
+            state::view,
+            () -> replicaTracker.underReplicated() == 0,
+            context.timings(),
+            context.scheduler(),
+            context.sender(),
+            takeover.rollLimitNanos());
+    this.joinRequests = new JoinRequests(context.sender(), context.timings());
+    Epoch last = state.epoch();
+    predecessor = last.leader();
+    workingState.put(
+        new Epoch(last.number(), context.self().id(), last.reportVersion(), last.redundant()));
+    OptionalLong leaderSilentNanos = takeover.silentNanos();
+    long silentNanos = predecessor.equals(context.self().id()) ? 0 : leaderSilentNanos.orElse(0);
+    boolean restarted = !isMember(context.self());
+    takeoverFaultMillis =
+        leaderSilentNanos.isPresent()
+            ? workingState.millis() - silentNanos / 1_000_000
+            : workingState.inheritedMillis();
+    awaitMembersUntilMillis =
+        workingState.millis()
+            + (restarted
+                ? TIMEOUTS_TO_AWAIT_MEMBERS * context.timings().silenceNanos() / 1_000_000
+                : 0);
+    detector.accuse(predecessor, silentNanos);
+    if (takeover.rollLimitNanos().isPresent() && silentNanos > 0) {
+      fastDetector.succeed(predecessor, silentNanos);
+    }
+    if (restarted) {
+      detector.probeAll();
+    }
+  }
+
+  /** Whether this leader has started its first epoch. Until then it must commit nothing. */
+  public boolean hasStartedEpoch() {
+    return !awaitingMembers;
+  }
+
+  public void joinRequested(NodeIdentity identity) {
+    if (!isMember(identity) && !identity.id().equals(context.self().id())) {
+      joinRequests.request(identity);
+    }
+  }
+
+  public void probeAnswered(NodeId from, long incarnation) {
+    if (state.view().isLive(from, incarnation)) {
+      detector.heard(from);
+      fastDetector.heard(from);
+    } else {
+      detector.replaced(from);
+      fastDetector.heardTooLate();
+      joinRequests.probeAnswered(from, incarnation, workingState.millis());
+    }
+  }
+
+  public void suspicion(NodeId from, ControlMessage.Suspicion suspicion) {
+    long epoch = state.epoch().number();
+    if (suspicion.symptom() == ControlMessage.Symptom.SILENT || suspicion.epoch() == epoch) {
+      detector.suspicion(from, suspicion);
+      if (suspicion.symptom() != ControlMessage.Symptom.SILENT
+          && (brokenLink == null || brokenLink.epoch != epoch)) {
+        brokenLink = new BrokenLink(from, suspicion.peer(), epoch, workingState.millis());
+      }
+    }
+  }
+
+  /** This node's own connection to the peer was refused. */
+  public void refused(NodeId peer) {
+    if (!awaitingMembers) {
+      detector.refused(peer);
+    }
+  }
+
+  /** Starts an epoch with the same members. */
+  public void startEpoch(String cause, long faultMillis) {
+    fault(cause, faultMillis);
+    workingState.put(state.epoch().next());
+  }
+
+  public boolean isJoining(NodeId node) {
+    return state.view().isLive(node) ? !replicaTracker.knows(node) : joinRequests.isWaiting(node);
+  }
+
+  public void step() {
+    List<FailureDetector.Failure> overdue = fastDetector.step(oldestQueryNanos());
+    List<FailureDetector.Failure> judged = detector.findFailures();
+    List<FailureDetector.Failure> losses = judged.isEmpty() ? overdue : judged;
+    if (awaitingMembers) {
+      startFirstEpoch(losses);
+      return;
+    }
+    List<NodeIdentity> joiners = List.of();
+    if (!losses.isEmpty() || (workingState.millis() >= admitAtMillis && !canJoinersWait())) {
+      joiners = joinRequests.takeReady(workingState.millis());
+    }
+    if (!losses.isEmpty() || !joiners.isEmpty()) {
+      change(losses, joiners);
+    } else if (brokenLink != null
+        && isAllThatIsWrong(brokenLink)
+        && backoff.allows(brokenLink.atMillis, workingState.millis())) {
+      String cause = "the link from " + brokenLink.from + " to " + brokenLink.to + " broke";
+      startEpoch(cause, brokenLink.atMillis);
+    }
+    rebalancer.followDisks().ifPresent(cause -> startEpoch(cause, workingState.millis()));
+  }
+
+  /**
+   * Admitting a node rewinds every stage, so it waits a little for those that are making up for a
+   * fault. Not if a stage may need its files, if it may have to lead, if its last process still
+   * counts as a member, or if its eviction was a mistake to learn from.
+   */
+  private boolean canJoinersWait() {
+    long now = workingState.millis();
+    if (now >= redoUntilMillis
+        || !rebalancer.canSpareANode()
+        || !replicaTracker.unavailable().isEmpty()) {
+      return false;
+    }
+    List<StageProgress> stages =
+        state.all(RunningStage.class).stream()
+            .flatMap(stage -> context.progress().apply(stage.id()).stream())
+            .toList();
+    return stages.stream().anyMatch(StageProgress::redoing)
+        && stages.stream().noneMatch(stage -> stage.phase() == StageProgress.Phase.RECOVERING)
+        && !joinRequests.anyMatch(node ->
+            context.coordinators().contains(node)
+                || state.view().isLive(node)
+                || joinRequests.briefAbsenceNanos(node, now).isPresent());
+  }
+
+  /**
+   * A leader that has itself just started waits for the others, which are probably starting too.
+   * Evicting them one by one would give their partitions to nodes that hold none of the files.
+   */
+  private void startFirstEpoch(List<FailureDetector.Failure> losses) {
+    if (workingState.millis() < awaitMembersUntilMillis
+        && state.view().liveIds().stream()
+            .anyMatch(node -> detector.isSuspected(node) && !joinRequests.isWaiting(node))) {
+      return;
+    }
+    if (state.epoch().number() > 0) {
+      fault("leader " + predecessor + " was replaced", takeoverFaultMillis);
+    }
+    List<NodeIdentity> joiners = new ArrayList<>(joinRequests.takeReady(workingState.millis()));
+    if (!isMember(context.self())) {
+      joiners.add(context.self());
+    }
+    change(losses, joiners);
+    awaitingMembers = false;
+  }
+
+  private void change(List<FailureDetector.Failure> losses, List<NodeIdentity> joiners) {
+    ClusterView before = state.view();
+    Set<NodeId> restarted = new TreeSet<>();
+    for (NodeIdentity joiner : joiners) {
+      if (before.isLive(joiner.id())) {
+        restarted.add(joiner.id());
+        long heardMillis = workingState.millis() - detector.silence(joiner.id()) / 1_000_000;
+        fault(
+            "node " + joiner.id() + " restarted",
+            awaitingMembers ? takeoverFaultMillis : heardMillis);
+      }
+      admit(joiner);
+    }
+    losses.stream().filter(failure -> !restarted.contains(failure.node())).forEach(this::evict);
+    ClusterView after = state.view();
+    Epoch next = after.epoch().next();
+    boolean redundant = next.redundant() || after.hosts(after.liveIds().stream()) > 1;
+    workingState.put(new Epoch(next.number(), next.leader(), next.reportVersion(), redundant));
+    rebalancer.membersChanged(restarted, !joiners.isEmpty());
+    workingState.logAfterCommit(
+        "epoch " + next.number() + " has " + after.live().size() + " nodes");
+  }
+
+  private void admit(NodeIdentity joiner) {
+    Optional<Member> earlier = state.find(Member.class, joiner.id().address());
+    if (earlier.map(Member::identity).equals(Optional.of(joiner))) {
+      joinRequests
+          .briefAbsenceNanos(joiner.id(), workingState.millis())
+          .ifPresent(nanos -> detector.evictedWrongly(joiner.id(), nanos));
+    }
+    workingState.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
+    workingState.logAfterCommit("node " + joiner.id() + " joined");
+    detector.forget(joiner.id());
+    fastDetector.forget(joiner.id());
+    replicaTracker.forget(joiner.id());
+    admitAtMillis = workingState.millis() + context.timings().admissionNanos() / 1_000_000;
+  }
+
+  private void evict(FailureDetector.Failure failure) {
+    Member member = state.find(Member.class, failure.node().address()).orElseThrow();
+    if (member.draining() && !rebalancer.holdsAnyPartition(member.id())) {
+      workingState.remove(member);
+    } else {
+      workingState.put(new Member(member.identity(), false, member.draining()));
+    }
+    detector.forget(failure.node());
+    fastDetector.forget(failure.node());
+    replicaTracker.forget(failure.node());
+    joinRequests.evicted(failure, workingState.millis());
+    fault(failure.cause(), workingState.millis() - failure.agoNanos() / 1_000_000);
+  }
+
+  private OptionalLong oldestQueryNanos() {
+    return state.all(SealedWork.class).stream()
+        .mapToLong(work -> state.get(SubmissionEntry.class, work.query()).atMillis())
+        .map(atMillis -> (workingState.millis() - atMillis) * 1_000_000)
+        .max();
+  }
+
+  private void fault(String cause, long atMillis) {
+    workingState.logAfterCommit(cause);
+    faults.occurred(cause, atMillis);
+    redoUntilMillis = workingState.millis() + LONGEST_WAIT_FOR_REDO_MILLIS;
+  }
+
+  /** If either end has died instead, its eviction will start the epoch. */
+  private boolean isAllThatIsWrong(BrokenLink link) {
+    return link.epoch == state.epoch().number()
+        && Stream.of(link.from, link.to)
+            .allMatch(end -> state.view().isLive(end) && !detector.isSuspected(end));
+  }
+
+  private boolean isMember(NodeIdentity identity) {
+    return state.view().isLive(identity.id(), identity.incarnation());
+  }
+}

@@ -1,0 +1,332 @@
+package org.accrete.control.membership;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Stream;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.placement.NodeSpeeds;
+import org.accrete.control.placement.Placement;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.port.StageProgress;
+
+/**
+ * Keeps the placement whole and even.
+ *
+ * <p>Lost seats are filled at once. Evening out is never urgent: the nodes that should hold a
+ * partition first become its followers, and once they have its parts and checkpoints, the handovers
+ * are made together, when that disturbs running stages least.
+ */
+public final class Rebalancer {
+  /**
+   * Work that has gone on for this long will probably go on long enough to gain from more workers.
+   */
+  private static final long LONG_STAGE_MILLIS = 10_000;
+
+  /** On a cluster that is never idle, handovers wait no longer than this. */
+  private static final long LONGEST_DELAY_MILLIS = 60_000;
+
+  private static final int FEW_NODES = 8;
+
+  private final NodeSpeeds speeds = new NodeSpeeds();
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final FullDisks fullDisks;
+  private List<ReplicaSet> target = List.of();
+  private List<ReplicaSet> moving = List.of();
+  private boolean targetsAreBackups;
+  private boolean worthAnEpoch;
+  private boolean awaitsSeal;
+  private long targetChosenAtMillis;
+  private long waitingSinceMillis;
+  private List<Member> placedFor = List.of();
+
+  public Rebalancer(
+      LeaderContext context, WorkingState workingState, ReplicaTracker replicaTracker) {
+    this.context = context;
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+    fullDisks = new FullDisks(workingState, replicaTracker);
+  }
+
+  /**
+   * Whether tables can be made. While there are none, the partitions are counted and placed afresh
+   * for the members of the moment, so a cluster need not be told how large it will be.
+   */
+  public boolean prepare() {
+    ClusterView view = state.view();
+    if (view.placement().isEmpty()
+        && 2 * view.live().stream().filter(node -> node.identity().coordinator()).count()
+            <= context.coordinators().size()) {
+      return false;
+    }
+    if (holdsNothing() && !placedFor.equals(fullDisks.eligible())) {
+      placedFor = fullDisks.eligible();
+      int partitions =
+          context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(view.live());
+      view.placement().stream().skip(partitions).forEach(workingState::remove);
+      moving = List.of();
+      commitPlacement(Placement.fresh(partitions, placedFor), true);
+    }
+    return true;
+  }
+
+  /** How many partitions there are, or would be if a table were made now. */
+  public int partitions() {
+    ClusterView view = state.view();
+    return view.placement().isEmpty()
+        ? Placement.partitionsFor(view.live())
+        : view.placement().size();
+  }
+
+  public int moving() {
+    return moving.size();
+  }
+
+  public void drain(Caller caller, NodeId node, boolean draining) {
+    caller.mustOwn(Caller.OPERATOR.analyst(), "node " + node);
+    Member member =
+        state
+            .find(Member.class, node.address())
+            .orElseThrow(
+                () -> Refusal.notFound("there is no node " + node + "; see cluster status"));
+    ClusterView view = state.view();
+    Stream<NodeId> staying =
+        view.live().stream().filter(m -> !m.draining() && !m.equals(member)).map(Member::id);
+    if (draining && view.hosts(staying) < view.copies()) {
+      throw Refusal.failed(
+          "draining " + node + " would leave too few hosts for the data; add a node first");
+    }
+    if (member.draining() != draining) {
+      workingState.put(new Member(member.identity(), member.live(), draining));
+      workingState.put(state.epoch().nextReportVersion());
+      membersChanged(Set.of(), true);
+    }
+  }
+
+  public void step() {
+    adjustForSpeeds();
+    if (moving.isEmpty()) {
+      return;
+    }
+    if (!targetsAreBackups) {
+      if (state.count(SealedWork.class) == 0
+          || workingState.millis() - targetChosenAtMillis >= LONG_STAGE_MILLIS) {
+        addTargetsAsBackups(state.view().placement());
+      }
+    } else if (state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing)) {
+      awaitsSeal = true;
+    } else if (awaitsSeal) {
+      // Those that said they were ready have yet to fetch the new tables.
+      awaitsSeal = false;
+      workingState.put(state.epoch().nextReportVersion());
+    } else {
+      handOverIfDue();
+    }
+  }
+
+  /**
+   * All handovers share an epoch if they can. But faults may keep adding to them, so those that are
+   * ready do not wait long for the rest.
+   */
+  private void handOverIfDue() {
+    long waitedMillis = workingState.millis() - waitingSinceMillis;
+    if (waitedMillis < LONGEST_DELAY_MILLIS
+        && canSpareANode()
+        && state.all(RunningStage.class).stream().anyMatch(this::isRedoing)) {
+      return;
+    }
+    if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
+      handOver(moving);
+    } else if (waitedMillis >= (worthAnEpoch ? LONG_STAGE_MILLIS : LONGEST_DELAY_MILLIS)) {
+      List<ReplicaSet> ready = moving.stream().filter(this::isReady).toList();
+      if (2 * ready.size() >= moving.size()
+          || (!ready.isEmpty() && waitedMillis >= LONGEST_DELAY_MILLIS)) {
+        handOver(ready);
+      }
+    }
+  }
+
+  private void handOver(List<ReplicaSet> ready) {
+    List<ReplicaSet> now = state.view().placement();
+    boolean ownersChange =
+        ready.stream()
+            .anyMatch(
+                replicaSet -> !replicaSet.owner().equals(now.get(replicaSet.partition()).owner()));
+    workingState.logAfterCommit(ready.size() + " partitions moved, to even out the load");
+    List<ReplicaSet> next =
+        ready.stream().map(aim -> towards(aim, now.get(aim.partition()))).toList();
+    Set<ReplicaSet> moved = Set.copyOf(next);
+    moving = moving.stream().filter(replicaSet -> !moved.contains(replicaSet)).toList();
+    waitingSinceMillis = workingState.millis();
+    commitPlacement(moving.isEmpty() ? target : next, ownersChange);
+  }
+
+  /**
+   * An owner has no recent checkpoint of its own partition, so it cannot go straight to being the
+   * backup of a long stage. A follower that has one stays the backup until the old owner has too.
+   */
+  private ReplicaSet towards(ReplicaSet aim, ReplicaSet now) {
+    if (!aim.backups().contains(now.owner()) || !hasLongStage()) {
+      return aim;
+    }
+    List<NodeId> holders = aim.holders();
+    now.backups().stream()
+        .filter(
+            node -> !holders.contains(node) && replicaTracker.couldTakeOver(node, aim.partition()))
+        .findFirst()
+        .ifPresent(backup -> holders.add(1, backup));
+    return ReplicaSet.of(aim.partition(), holders, aim.formerHolders());
+  }
+
+  /**
+   * Fills lost seats, and aims at an even placement.
+   *
+   * @param atOnce whether to start copying towards it now. A node that returns must be given its
+   *     seats before it deletes its files; after a loss, the recovery needs the network more.
+   */
+  void membersChanged(Set<NodeId> restarted, boolean atOnce) {
+    List<Member> live = fullDisks.eligible();
+    List<ReplicaSet> repaired =
+        Placement.repaired(state.view().placement(), live, restarted, replicaTracker::hadAllParts);
+    target = Placement.balanced(repaired, live);
+    if (moving.isEmpty()) {
+      waitingSinceMillis = workingState.millis();
+    }
+    moving =
+        target.stream()
+            .filter(replicaSet ->
+                !replicaSet.holders().equals(repaired.get(replicaSet.partition()).holders()))
+            .toList();
+    worthAnEpoch =
+        Placement.isWorthAnEpoch(repaired, target, live)
+            || live.stream().anyMatch(Member::draining);
+    targetChosenAtMillis = workingState.millis();
+    targetsAreBackups = false;
+    if (atOnce) {
+      addTargetsAsBackups(repaired);
+    } else {
+      commitPlacement(repaired, false);
+    }
+  }
+
+  /**
+   * Takes a full node's seats at once, as if it were lost, and says why if so: that needs an epoch.
+   * A node that has room again gets its share as a new one would.
+   */
+  Optional<String> followDisks() {
+    boolean returned = fullDisks.takeBack();
+    Optional<String> spared = fullDisks.spareAnother();
+    if (returned || spared.isPresent()) {
+      membersChanged(Set.of(), spared.isEmpty());
+    }
+    return spared;
+  }
+
+  /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
+  private void adjustForSpeeds() {
+    if (speeds.learn(state.all(RunningStage.class), context.progress(), state.view().live())
+        && moving.isEmpty()
+        && replicaTracker.underReplicated() == 0) {
+      speeds
+          .worthActingOn(state.view())
+          .ifPresent(rated -> {
+            rated.forEach(workingState::put);
+            membersChanged(Set.of(), false);
+          });
+    }
+  }
+
+  /** Whether the node holds any partition. */
+  boolean holdsAnyPartition(NodeId node) {
+    return state.view().placement().stream()
+        .anyMatch(replicaSet -> replicaSet.holders().contains(node));
+  }
+
+  /** Makes the nodes that partitions are moving to their followers. */
+  private void addTargetsAsBackups(List<ReplicaSet> placement) {
+    List<ReplicaSet> widened = new ArrayList<>();
+    for (ReplicaSet now : placement) {
+      Stream<NodeId> both =
+          Stream.concat(now.holders().stream(), target.get(now.partition()).holders().stream());
+      widened.add(ReplicaSet.of(now.partition(), both.distinct().toList(), now.formerHolders()));
+    }
+    targetsAreBackups = true;
+    commitPlacement(widened, false);
+  }
+
+  /** An owner and its only follower cannot change places in a long stage: see {@link #towards}. */
+  private boolean isReady(ReplicaSet aim) {
+    ReplicaSet now = state.view().placement().get(aim.partition());
+    boolean backupIsStale = towards(aim, now).backups().indexOf(now.owner()) == 0 && hasLongStage();
+    return !backupIsStale
+        && aim.holders().stream()
+            .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition()));
+  }
+
+  /** Among few nodes, redoing without one of them costs more than the epoch that brings it back. */
+  boolean canSpareANode() {
+    return state.view().live().size() > FEW_NODES;
+  }
+
+  /** A handover would rewind it again before it has made up for the last time. */
+  private boolean isRedoing(RunningStage stage) {
+    return context.progress().apply(stage.id()).filter(StageProgress::redoing).isPresent();
+  }
+
+  /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
+  private boolean isLongAndSealing(RunningStage stage) {
+    return isLong(stage)
+        && context
+            .progress()
+            .apply(stage.id())
+            .filter(seen -> seen.phase() == StageProgress.Phase.SEALING)
+            .isPresent();
+  }
+
+  private boolean hasLongStage() {
+    return state.all(RunningStage.class).stream().anyMatch(this::isLong);
+  }
+
+  private boolean isLong(RunningStage stage) {
+    return workingState.millis() - stage.startedAtMillis() >= LONG_STAGE_MILLIS;
+  }
+
+  private boolean isGoodTime() {
+    long now = workingState.millis();
+    return state.count(RunningStage.class) == 0
+        || now - targetChosenAtMillis >= LONGEST_DELAY_MILLIS
+        || (worthAnEpoch && (now - targetChosenAtMillis >= LONG_STAGE_MILLIS || hasLongStage()));
+  }
+
+  private boolean holdsNothing() {
+    return state.count(TableParts.class) + state.count(RunningStage.class) == 0
+        && state.all(LoadEntry.class).stream()
+            .allMatch(load -> load.phase() == LoadEntry.Phase.COMMITTED);
+  }
+
+  private void commitPlacement(List<ReplicaSet> placement, boolean newEpoch) {
+    for (ReplicaSet replicaSet : placement) {
+      if (!state.find(ReplicaSet.class, replicaSet.partition()).equals(Optional.of(replicaSet))) {
+        workingState.put(replicaSet);
+      }
+    }
+    workingState.put(newEpoch ? state.epoch().next() : state.epoch().nextReportVersion());
+  }
+}

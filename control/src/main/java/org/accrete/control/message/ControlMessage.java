@@ -1,0 +1,75 @@
+package org.accrete.control.message;
+
+import java.util.List;
+import org.accrete.control.state.Edits;
+import org.accrete.control.state.NodeIdentity;
+import org.accrete.core.env.NodeId;
+
+/** One frame of control traffic. */
+public sealed interface ControlMessage {
+  /**
+   * A parent's heartbeat to its child in the tree.
+   *
+   * @param acknowledged the highest {@link Pong#sequence} that it has had from the child in this
+   *     audit
+   */
+  record Ping(long version, long reportVersion, long acknowledged) implements ControlMessage {}
+
+  /**
+   * The child's heartbeat.
+   *
+   * @param behind whether the child has not reached the version that it was pinged with
+   * @param reports those from its subtree that the parent has not acknowledged
+   */
+  record Pong(
+      long incarnation,
+      long version,
+      boolean behind,
+      long reportVersion,
+      long sequence,
+      List<FileReport> reports)
+      implements ControlMessage {}
+
+  /** Committed edits that take the shared state from one version to a later one. */
+  record Update(long from, long to, Edits edits) implements ControlMessage {
+    /** The {@code from} of an update that replaces everything. */
+    public static final long ANY = -1;
+  }
+
+  /** To the coordinators, from a node that is not a member or has lost touch. */
+  record JoinRequest(NodeIdentity identity) implements ControlMessage {}
+
+  /** Asks for an {@link ProbeReply}. Only a round trip shows that a link works both ways. */
+  record Probe() implements ControlMessage {}
+
+  /**
+   * A {@link Probe} from a leader that is calling the roll.
+   *
+   * @param limitNanos the silence that it will bear from now on, and asks to be borne with
+   */
+  record FastProbe(long limitNanos) implements ControlMessage {}
+
+  /** The answer to a {@link Probe} or a {@link FastProbe}. */
+  record ProbeReply(long incarnation) implements ControlMessage {}
+
+  /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */
+  record Suspicion(NodeId peer, Symptom symptom, long epoch, long forNanos)
+      implements ControlMessage {}
+
+  /** The trouble that one node has with another. */
+  enum Symptom {
+    SILENT,
+    LINK_BROKEN,
+    REFUSED
+  }
+
+  /** A client's request, on its way to the leader. Repeated until it is answered. */
+  record Call(long id, LeaderRequest request) implements ControlMessage {}
+
+  /** The leader's answer to an {@link Call}. */
+  record CallReply(long id, LeaderReply reply) implements ControlMessage {}
+
+  /** Another message on its way through the tree, from the first node of its route to the last. */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Forwarded(List<NodeId> route, byte[] frame) implements ControlMessage {}
+}

@@ -1,0 +1,39 @@
+package org.accrete.control.message;
+
+import java.util.List;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Refusal;
+
+/** The leader's answer to a {@link LeaderRequest}. */
+public sealed interface LeaderReply {
+  /** The leader has the request, so keep waiting. */
+  record Working() implements LeaderReply {}
+
+  record Refused(Refusal.Kind kind, String message) implements LeaderReply {}
+
+  record Done() implements LeaderReply {}
+
+  record Cluster(ClusterReport status) implements LeaderReply {}
+
+  record Begun(long load) implements LeaderReply {}
+
+  /**
+   * Where a block goes.
+   *
+   * @param highestTicket sampled rows with higher tickets can no longer enter the table's sample
+   * @param holdersMark to be sent back with the block's record
+   */
+  record BlockPlacement(long table, int partition, long highestTicket, long holdersVersion)
+      implements LeaderReply {}
+
+  record Datasets(List<DatasetStatus> statuses) implements LeaderReply {}
+
+  record Queries(List<QueryReport> statuses) implements LeaderReply {}
+
+  record Text(String text) implements LeaderReply {}
+
+  record Outputs(QueryResult result) implements LeaderReply {}
+}

@@ -1,0 +1,65 @@
+package org.accrete.control.message;
+
+import java.util.List;
+import org.accrete.control.api.BlockOrigin;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.state.LoadedBlock;
+import org.accrete.core.columns.Type;
+import org.accrete.core.env.NodeId;
+
+/**
+ * What only the leader can answer. Each may be repeated; see {@link ClusterService} for meanings.
+ */
+public sealed interface LeaderRequest {
+  record DescribeCluster() implements LeaderRequest {}
+
+  record Drain(Caller caller, NodeId node, boolean draining) implements LeaderRequest {}
+
+  record BeginLoad(Caller caller, LoadRequest load) implements LeaderRequest {}
+
+  /** Asks in which partition a block is to be stored. */
+  record PlaceBlock(
+      Caller caller,
+      long load,
+      String relation,
+      int block,
+      BlockOrigin origin,
+      List<Type> types,
+      long rows)
+      implements LeaderRequest {}
+
+  /** Says that the block is on disk. */
+  record RecordBlock(long load, LoadedBlock block, List<NodeId> holders, long holdersVersion)
+      implements LeaderRequest {}
+
+  record CommitLoad(Caller caller, long load, long blocks) implements LeaderRequest {}
+
+  record AbortLoad(Caller caller, long load) implements LeaderRequest {}
+
+  record ListDatasets() implements LeaderRequest {}
+
+  record Drop(Caller caller, String requestId, String dataset) implements LeaderRequest {}
+
+  record Submit(Caller caller, QueryRequest query) implements LeaderRequest {}
+
+  record Explain(QueryRequest query) implements LeaderRequest {}
+
+  record Await(long query, long patienceNanos) implements LeaderRequest {}
+
+  record FindProgram(long query) implements LeaderRequest {}
+
+  record ListQueries() implements LeaderRequest {}
+
+  record Cancel(Caller caller, long query) implements LeaderRequest {}
+
+  record Forget(Caller caller, long query) implements LeaderRequest {}
+
+  record TakeSnapshot(long query) implements LeaderRequest {}
+
+  record FindSnapshot(long query, long sequence) implements LeaderRequest {}
+
+  record FindResult(long query) implements LeaderRequest {}
+}

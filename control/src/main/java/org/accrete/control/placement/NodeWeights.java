@@ -1,0 +1,37 @@
+package org.accrete.control.placement;
+
+import java.util.List;
+import org.accrete.control.state.Member;
+
+/**
+ * What each node's share of the seats is in proportion to: its workers, with one exception.
+ *
+ * <p>Among many nodes, leading takes most of a core, and every stage would wait for what is left of
+ * it. So a coordinator with a single worker gets a token share. Any of them may lead next.
+ */
+final class NodeWeights {
+  private static final int PER_WORKER = 6;
+  private static final int TOKEN = 1;
+
+  /** Among fewer, leading is light work and the coordinators' workers would be missed. */
+  private static final int MANY_NODES = 20;
+
+  private final boolean many;
+
+  NodeWeights(List<Member> live) {
+    many = live.size() >= MANY_NODES;
+  }
+
+  boolean isSpared(Member node) {
+    return many && node.identity().coordinator() && node.identity().workers() == 1;
+  }
+
+  int of(Member node) {
+    return isSpared(node) ? TOKEN : PER_WORKER * node.identity().workers();
+  }
+
+  /** Ownership goes by speed too. */
+  long capacity(Member node) {
+    return (long) of(node) * node.speed();
+  }
+}

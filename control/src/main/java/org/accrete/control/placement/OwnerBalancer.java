@@ -1,0 +1,78 @@
+package org.accrete.control.placement;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.NodeId;
+
+/**
+ * Evens out ownership with as few handovers as it can, and to nodes that have the files if it can.
+ */
+final class OwnerBalancer {
+  private final List<ReplicaSet> placement;
+  private final List<NodeId> owners;
+
+  /** How many partitions each node owns beyond its share; negative if it is short. */
+  private final Map<NodeId, Integer> surplus = new TreeMap<>();
+
+  OwnerBalancer(List<ReplicaSet> placement, List<Member> willing) {
+    this.placement = placement;
+    this.owners = new ArrayList<>(placement.stream().map(ReplicaSet::owner).toList());
+    owners.forEach(owner -> surplus.merge(owner, 1, Integer::sum));
+    NodeWeights weights = new NodeWeights(willing);
+    long capacity = willing.stream().mapToLong(weights::capacity).sum();
+    Map<NodeId, Double> loadWithOneMore = new HashMap<>();
+    int left = placement.size();
+    for (Member node : willing) {
+      int share = (int) (placement.size() * weights.capacity(node) / capacity);
+      // A node without any partition would never show that it had become faster.
+      loadWithOneMore.put(node.id(), share == 0 ? 0 : (share + 1.0) / weights.capacity(node));
+      surplus.merge(node.id(), -share, Integer::sum);
+      left -= share;
+    }
+    willing.stream()
+        .map(Member::id)
+        .sorted(
+            Comparator.<NodeId, Double>comparing(loadWithOneMore::get)
+                .thenComparingInt(node -> -surplus(node)))
+        .limit(left)
+        .toList()
+        .forEach(node -> surplus.merge(node, -1, Integer::sum));
+  }
+
+  /** By partition. */
+  List<NodeId> owners() {
+    handOver(replicaSet -> replicaSet.backups().stream());
+    handOver(replicaSet -> replicaSet.formerHolders().stream());
+    handOver(_ -> surplus.keySet().stream());
+    return owners;
+  }
+
+  private void handOver(Function<ReplicaSet, Stream<NodeId>> heirs) {
+    for (ReplicaSet replicaSet : placement) {
+      NodeId owner = owners.get(replicaSet.partition());
+      if (surplus(owner) > 0) {
+        heirs
+            .apply(replicaSet)
+            .filter(node -> surplus(node) < 0)
+            .min(Comparator.comparingInt(this::surplus))
+            .ifPresent(heir -> {
+              owners.set(replicaSet.partition(), heir);
+              surplus.merge(owner, -1, Integer::sum);
+              surplus.merge(heir, 1, Integer::sum);
+            });
+      }
+    }
+  }
+
+  private int surplus(NodeId node) {
+    return surplus.getOrDefault(node, 0);
+  }
+}

@@ -1,0 +1,74 @@
+package org.accrete.control.query;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.plan.Table;
+import org.jspecify.annotations.Nullable;
+
+/** What a leader remembers of an unfinished query. Its successor works all of it out again. */
+final class ActiveQuery {
+  /** What the planner was told, and its answer. */
+  record PendingPlan(PlanningContext context, CompletableFuture<NextAction> next) {}
+
+  /** A stage that had run for so long. */
+  record AbandonedStage(String title, long millis) {}
+
+  final SubmissionEntry submission;
+  final CompletableFuture<CompiledQuery> compiled;
+  @Nullable PendingPlan pendingPlan;
+
+  /** Why it has no stage, if it is waiting for something. */
+  String waitReason = "";
+
+  /** Whether it has been let in, to run stages that are small or of any size. */
+  boolean admitted;
+
+  boolean heavy;
+  long admittedAtMillis;
+
+  /** Whether it was let in as a small query, proved heavy, and had to give up its stage. */
+  boolean requeued;
+
+  /** Whether a sealed table was lost, so that it is behind until it next seals one. */
+  boolean rebuilding;
+
+  /** The stage that was given up with that table. The query is behind until it has caught up. */
+  Optional<AbandonedStage> abandonedStage = Optional.empty();
+
+  ActiveQuery(SubmissionEntry submission, CompletableFuture<CompiledQuery> compiled) {
+    this.submission = submission;
+    this.compiled = compiled;
+  }
+
+  long id() {
+    return submission.query();
+  }
+
+  String analyst() {
+    return submission.caller().analyst();
+  }
+
+  /** The tables that its next stage will read, or that are its answer, if that is planned. */
+  List<Long> plannedInputs() {
+    if (pendingPlan == null || pendingPlan.next().state() != Future.State.SUCCESS) {
+      return List.of();
+    }
+    return switch (pendingPlan.next().resultNow()) {
+      case NextAction.Run next -> next.stage().inputs().stream().map(Table::id).toList();
+      case NextAction.Done done -> done.answers().values().stream().map(Table::id).toList();
+      case NextAction.Fail _ -> List.of();
+    };
+  }
+
+  /** The text of a rule, by the number that a pipeline gives. */
+  Optional<String> rule(int number) {
+    return number >= 0 && compiled.isDone() && !compiled.isCompletedExceptionally()
+        ? Optional.of(compiled.resultNow().program().rules().get(number).text())
+        : Optional.empty();
+  }
+}

@@ -1,0 +1,144 @@
+package org.accrete.control.query;
+
+import java.util.Collection;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.PublishedSnapshot;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+
+/**
+ * Deals with tables of which some part is on no live node. One that can be derived again is dropped
+ * and not waited for. Loaded, saved and finished tables cannot be, so they are never dropped. Nor
+ * can a snapshot that was handed out: no query waits for it, but it is kept until it expires.
+ *
+ * <p>The nodes that held a derived part usually held some of its sources too. While those are away
+ * nothing can be derived again, and whoever brings them back will probably bring the part. So the
+ * table is kept until then, and the stage that reads it.
+ */
+final class LostTableHandler {
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final StageLifecycle stages;
+  private final HistoryRecorder historyRecorder;
+
+  LostTableHandler(
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      StageLifecycle stages,
+      HistoryRecorder historyRecorder) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+    this.stages = stages;
+    this.historyRecorder = historyRecorder;
+  }
+
+  void step(Collection<ActiveQuery> runs) {
+    Set<Long> lost = replicaTracker.unavailable();
+    lost.removeIf(table -> !state.hasTable(table));
+    if (lost.isEmpty()) {
+      return;
+    }
+    state.all(DatasetEntry.class).forEach(dataset -> dataset.tables().forEach(lost::remove));
+    state.all(LoadEntry.class).forEach(load -> load.tables().forEach(lost::remove));
+    state
+        .all(QueryOutcome.class)
+        .forEach(outcome -> outcome.answers().values().forEach(lost::remove));
+    runs.forEach(run -> run.submission.storedTables().forEach(lost::remove));
+    keepIfNotDerivable(runs, lost);
+    state.all(CachedIndex.class).stream()
+        .filter(k -> lost.contains(k.table()))
+        .forEach(workingState::remove);
+    runs.forEach(run -> replan(run, lost));
+    state
+        .all(PublishedSnapshot.class)
+        .forEach(published -> published.tables().values().forEach(lost::remove));
+    lost.forEach(workingState::removeTable);
+  }
+
+  private void keepIfNotDerivable(Collection<ActiveQuery> runs, Set<Long> lost) {
+    for (CachedIndex cachedIndex : state.all(CachedIndex.class)) {
+      if (lost.contains(cachedIndex.table()) && isAnyAway(cachedIndex.sources())) {
+        lost.remove(cachedIndex.table());
+      }
+    }
+    for (ActiveQuery run : runs) {
+      Collection<Long> derived = state.get(SealedWork.class, run.id()).tables().values();
+      if (!Collections.disjoint(derived, lost) && isAnyAway(run.submission.storedTables())) {
+        lost.removeAll(derived);
+      }
+    }
+  }
+
+  private boolean isAnyAway(List<Long> sources) {
+    return sources.stream()
+        .anyMatch(table -> state.hasTable(table) && !replicaTracker.isAvailable(table));
+  }
+
+  /** Why the query cannot go on until some node returns, if that is so. */
+  Optional<String> stallReason(ActiveQuery run) {
+    ClusterView view = state.view();
+    if (view.hosts(view.liveIds().stream()) < view.copies()) {
+      return Optional.of(
+          "only one host is up, so nothing can be stored twice ("
+              + replicaTracker.describeDownNodes()
+              + ")");
+    }
+    Set<Long> unavailable = replicaTracker.unavailable();
+    List<Long> needed =
+        state
+            .find(RunningStage.class, run.id())
+            .map(RunningStage::inputs)
+            .orElseGet(run::plannedInputs);
+    if (Collections.disjoint(needed, unavailable)) {
+      return Optional.empty();
+    }
+    return run.submission.stored().entrySet().stream()
+        .filter(relation -> !Collections.disjoint(relation.getValue(), unavailable))
+        .findFirst()
+        .map(relation ->
+            "part of %s in data set %s is on no live node (%s); the query goes on if a holder returns"
+                .formatted(
+                    relation.getKey(),
+                    run.submission.request().dataset().orElse(""),
+                    replicaTracker.describeDownNodes()));
+  }
+
+  private void replan(ActiveQuery run, Set<Long> lost) {
+    SealedWork work = state.get(SealedWork.class, run.id());
+    Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
+    boolean stageLost = stage.filter(s -> !Collections.disjoint(s.inputs(), lost)).isPresent();
+    if (stageLost) {
+      RunningStage ended = stage.orElseThrow();
+      ActiveQuery.AbandonedStage abandonedStage =
+          new ActiveQuery.AbandonedStage(
+              ended.plan().title(), workingState.millis() - ended.startedAtMillis());
+      run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandonedStage));
+      stages.end(run, ended, false);
+    } else if (stage
+        .flatMap(RunningStage::snapshot)
+        .filter(snapshot -> !Collections.disjoint(snapshot.previous().values(), lost))
+        .isPresent()) {
+      workingState.put(stage.orElseThrow().withSnapshot(Optional.empty()));
+    }
+    if (stageLost || !Collections.disjoint(work.tables().values(), lost)) {
+      workingState.put(work.without((_, table) -> lost.contains(table)));
+      run.pendingPlan = null;
+      run.rebuilding = true;
+      historyRecorder.recordRecovery(
+          run, "both copies of a derived table were lost", workingState.millis());
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.accrete.control.query;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.Map;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.runtime.port.StageProgress;
+
+/**
+ * Decides which queries run and which wait.
+ *
+ * <p>A query is heavy if it scans much, or has run for a while. Heavy ones share a few places.
+ * Others have places of their own, which they soon leave by ending or by turning heavy, so a lookup
+ * does not wait behind long work. Among those waiting, the analyst with the fewest running is
+ * first.
+ *
+ * <p>No plan tells a lookup from a recursion that will reach everything. One that proves heavy when
+ * there is no place for it gives up the little that it has done, and waits.
+ */
+final class QueryAdmission {
+  private static final int MOST_HEAVY = 8;
+
+  /** Only for analysts who have no other, so that nobody can take them all. */
+  private static final int SPARE_HEAVY = 4;
+
+  private static final int MOST_LIGHT = 12;
+  private static final int MOST_RUNNING = 32;
+  private static final long HEAVY_ROWS = 4_000_000;
+  private static final long HEAVY_AFTER_MILLIS = 3_000;
+
+  /** About what it takes to join a row and send it on. */
+  private static final long EFFORT_PER_ROW = 4;
+
+  /** A stage that is older than this has done too much to give up. */
+  private static final long YOUNG_MILLIS = 10_000;
+
+  private QueryAdmission() {}
+
+  /** The order in which to offer places. */
+  static Comparator<ActiveQuery> fairOrder(Collection<ActiveQuery> runs) {
+    Map<String, Integer> running = new HashMap<>();
+    runs.stream()
+        .filter(run -> run.admitted)
+        .forEach(r -> running.merge(r.analyst(), 1, Integer::sum));
+    return Comparator.comparingInt((ActiveQuery run) -> running.getOrDefault(run.analyst(), 0))
+        .thenComparingLong(ActiveQuery::id);
+  }
+
+  /** Gives the query a place for this stage, if there is one. */
+  static boolean admit(
+      ActiveQuery run, StagePlan stage, Collection<ActiveQuery> runs, long nowMillis) {
+    boolean heavyStage = run.requeued || scannedRows(stage) >= HEAVY_ROWS;
+    if (run.admitted && (!heavyStage || isHeavy(run, nowMillis))) {
+      run.heavy |= heavyStage;
+      return true;
+    }
+    int heavy = 0;
+    int light = 0;
+    for (ActiveQuery other : runs) {
+      if (other.admitted && other != run) {
+        heavy += isHeavy(other, nowMillis) ? 1 : 0;
+        light += isHeavy(other, nowMillis) ? 0 : 1;
+      }
+    }
+    run.admitted =
+        heavy + light < MOST_RUNNING
+            && (heavyStage ? heavy < heavyPlaces(run, runs) : light < MOST_LIGHT);
+    run.heavy = run.admitted && heavyStage;
+    run.admittedAtMillis = nowMillis;
+    return run.admitted;
+  }
+
+  /** In rows. Those that a stage only makes up, computes and drops weigh less, but they weigh. */
+  static long work(StageProgress progress) {
+    return Math.max(progress.loadStats().work(), progress.effort() / EFFORT_PER_ROW);
+  }
+
+  /** Gives a query whose stage has proved heavy a place, or says that the stage must end. */
+  static boolean mustRequeue(
+      ActiveQuery run, long work, long ageMillis, Collection<ActiveQuery> runs) {
+    if (run.heavy || work < HEAVY_ROWS) {
+      return false;
+    }
+    long heavy = runs.stream().filter(other -> other.admitted && other.heavy).count();
+    run.requeued = heavy >= heavyPlaces(run, runs) && ageMillis < YOUNG_MILLIS;
+    run.admitted = !run.requeued;
+    run.heavy = run.admitted;
+    return run.requeued;
+  }
+
+  private static int heavyPlaces(ActiveQuery run, Collection<ActiveQuery> runs) {
+    boolean hasOne =
+        runs.stream()
+            .anyMatch(
+                other -> other.admitted && other.heavy && other.analyst().equals(run.analyst()));
+    return MOST_HEAVY + (hasOne ? 0 : SPARE_HEAVY);
+  }
+
+  private static boolean isHeavy(ActiveQuery run, long nowMillis) {
+    return run.heavy || nowMillis - run.admittedAtMillis >= HEAVY_AFTER_MILLIS;
+  }
+
+  private static long scannedRows(StagePlan stage) {
+    return stage.inputs().stream()
+        .filter(table ->
+            stage.pipelines().stream()
+                .flatMap(pipeline -> pipeline.source().underlying().stream())
+                .anyMatch(source -> source instanceof Source.Scan s && s.table() == table.id()))
+        .mapToLong(table -> table.statistics().rows())
+        .sum();
+  }
+}

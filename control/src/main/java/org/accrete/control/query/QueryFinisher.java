@@ -1,0 +1,90 @@
+package org.accrete.control.query;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.data.DatasetManager;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.PublishedSnapshot;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SnapshotWatermark;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.control.state.TableDescription;
+import org.accrete.core.plan.Table;
+import org.accrete.core.query.QueryState;
+import org.accrete.core.rows.Heading;
+
+/** The edits with which a query ends. Whatever it alone named is then swept away. */
+final class QueryFinisher {
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final DatasetManager datasets;
+  private final StageLifecycle stages;
+  private final HistoryRecorder historyRecorder;
+
+  QueryFinisher(
+      WorkingState workingState,
+      DatasetManager datasets,
+      StageLifecycle stages,
+      HistoryRecorder historyRecorder) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.datasets = datasets;
+    this.stages = stages;
+    this.historyRecorder = historyRecorder;
+  }
+
+  /** Ends the query with no answer. */
+  void stop(ActiveQuery run, QueryState ending, String reason) {
+    state.find(RunningStage.class, run.id()).ifPresent(stage -> stages.end(run, stage, false));
+    state.all(PublishedSnapshot.class, run.id()).forEach(workingState::remove);
+    end(run, ending, reason, Map.of());
+  }
+
+  void complete(ActiveQuery run, Map<String, Table> answers) {
+    SubmissionEntry submission = run.submission;
+    Map<String, Long> tables = new TreeMap<>();
+    answers.forEach((relation, table) -> tables.put(relation, table.id()));
+    Optional<String> saveAs = submission.request().saveAs();
+    if (saveAs.isPresent()) {
+      try {
+        datasets.checkAddition(submission.caller(), saveAs.get(), submission.outputs(), false);
+      } catch (Refusal taken) {
+        stop(run, QueryState.FAILED, taken.getMessage());
+        return;
+      }
+      List<Long> saved =
+          submission.outputs().stream().map(Heading::relation).map(tables::get).toList();
+      datasets.add(submission.caller(), saveAs.get(), submission.outputs(), saved);
+    } else {
+      answers
+          .values()
+          .forEach(
+              table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
+    }
+    end(run, QueryState.COMPLETE, "", tables);
+  }
+
+  private void end(ActiveQuery run, QueryState ending, String reason, Map<String, Long> answers) {
+    historyRecorder.recovered(run);
+    SnapshotWatermark watermark = state.get(SnapshotWatermark.class, run.id());
+    workingState.logAfterCommit(
+        "query %d of %s ended after %d ms: %s"
+            .formatted(
+                run.id(),
+                run.analyst(),
+                workingState.millis() - run.submission.atMillis(),
+                reason.isEmpty() ? "complete" : reason));
+    workingState.remove(watermark);
+    workingState.remove(state.get(SealedWork.class, run.id()));
+    workingState.put(run.submission.ended());
+    workingState.put(
+        new QueryOutcome(
+            run.id(), ending, reason, workingState.millis(), answers, watermark.sequence() + 1));
+  }
+}

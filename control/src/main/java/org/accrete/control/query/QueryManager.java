@@ -1,0 +1,214 @@
+package org.accrete.control.query;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.data.DatasetManager;
+import org.accrete.control.leadership.DeferredReply;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.membership.Rebalancer;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.QueryHistoryEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.StageDecisions;
+
+/** What clients and the engine may ask of the leader about queries. */
+public final class QueryManager {
+  private static final int MOST_UNFINISHED = 1_000;
+  private static final long LONGEST_WAIT_MILLIS = 60_000;
+
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final DatasetManager datasets;
+  private final HistoryRecorder historyRecorder;
+  private final StageLifecycle stages;
+  private final QueryScheduler queryScheduler;
+  private final LostTableHandler lostTables;
+  private final SnapshotManager snapshots;
+  private final StatusReporter statusReporter;
+
+  public QueryManager(
+      LeaderContext context,
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      Rebalancer rebalancer,
+      DatasetManager datasets) {
+    this.context = context;
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.datasets = datasets;
+    historyRecorder = new HistoryRecorder(context, workingState);
+    stages = new StageLifecycle(workingState, historyRecorder);
+    QueryFinisher finisher = new QueryFinisher(workingState, datasets, stages, historyRecorder);
+    queryScheduler =
+        new QueryScheduler(
+            context, workingState, replicaTracker, rebalancer, stages, historyRecorder, finisher);
+    lostTables = new LostTableHandler(workingState, replicaTracker, stages, historyRecorder);
+    snapshots = new SnapshotManager(workingState, replicaTracker, stages);
+    statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
+  }
+
+  public void step() {
+    lostTables.step(queryScheduler.all());
+    queryScheduler.step();
+  }
+
+  /** Whether a stage is about to be started. */
+  public boolean arePlanning() {
+    return queryScheduler.arePlanning();
+  }
+
+  /** Tells each query that has begun about a fault. */
+  public void recordRecovery(String cause, long atMillis) {
+    for (ActiveQuery run : queryScheduler.all()) {
+      if (state.find(RunningStage.class, run.id()).isPresent()
+          || !state.get(QueryHistoryEntry.class, run.id()).stages().isEmpty()) {
+        historyRecorder.recordRecovery(run, cause, atMillis);
+      }
+    }
+  }
+
+  public DeferredReply submit(Caller caller, QueryRequest request) {
+    long atMillis = workingState.millis();
+    String name = RequestReceipt.name("submit", caller, request.requestId());
+    return DeferredReply.after(
+        context.plan(() -> CompiledQuery.of(request)),
+        compiled -> {
+          if (state.find(RequestReceipt.class, name).isEmpty()) {
+            workingState.put(
+                new RequestReceipt(name, accept(caller, request, compiled, atMillis), atMillis));
+          }
+          return status(state.find(RequestReceipt.class, name).orElseThrow().id());
+        });
+  }
+
+  public DeferredReply explain(QueryRequest request) {
+    return DeferredReply.after(
+        context
+            .plan(() -> CompiledQuery.of(request))
+            .thenCompose(compiled -> {
+              PlanningContext situation =
+                  queryScheduler.situation(
+                      compiled, inputsToExplain(request, compiled), SealedWork.none(0));
+              return context.plan(() -> Planner.explain(compiled.program(), situation));
+            }),
+        LeaderReply.Text::new);
+  }
+
+  public DeferredReply await(long query, long patienceNanos) {
+    DeferredReply ended =
+        () ->
+            queryScheduler.find(query).isPresent() ? Optional.empty() : Optional.of(status(query));
+    long millis = Math.min(LONGEST_WAIT_MILLIS, patienceNanos / 1_000_000);
+    return ended.within(workingState, millis, () -> status(query));
+  }
+
+  public LeaderReply list() {
+    return new LeaderReply.Queries(
+        state.all(SubmissionEntry.class).stream()
+            .map(query -> statusReporter.of(query, false))
+            .toList());
+  }
+
+  public LeaderReply cancel(Caller caller, long query) {
+    caller.mustOwn(submission(query).caller().analyst(), "query " + query);
+    queryScheduler
+        .find(query)
+        .ifPresent(run ->
+            queryScheduler.stop(run, QueryState.CANCELLED, "cancelled by " + caller.analyst()));
+    return status(query);
+  }
+
+  /** The query's ending, if the caller may delete it and it is not deleted yet. */
+  public Optional<QueryOutcome> toForget(Caller caller, long query) {
+    state
+        .find(SubmissionEntry.class, query)
+        .ifPresent(found -> caller.mustOwn(found.caller().analyst(), "query " + query));
+    if (queryScheduler.find(query).isPresent()) {
+      throw Refusal.failed("query " + query + " has not ended; cancel it first");
+    }
+    return state.find(QueryOutcome.class, query);
+  }
+
+  public LeaderReply program(long query) {
+    return new LeaderReply.Text(submission(query).request().program());
+  }
+
+  public DeferredReply snapshot(long query) {
+    return snapshots.take(
+        submission(query), () -> queryScheduler.find(query).flatMap(lostTables::stallReason));
+  }
+
+  public LeaderReply snapshot(long query, long sequence) {
+    return snapshots.earlier(submission(query), sequence);
+  }
+
+  public LeaderReply result(long query) {
+    return snapshots.result(submission(query));
+  }
+
+  /** The engine's decisions, for the control thread. A stuck stage is passed to {@code stuck}. */
+  public StageDecisions decisions(Consumer<RunningStage> stuck) {
+    return new StageDecisionHandler(stages, queryScheduler, snapshots, stuck);
+  }
+
+  private long accept(Caller caller, QueryRequest request, CompiledQuery compiled, long atMillis) {
+    if (queryScheduler.all().size() >= MOST_UNFINISHED) {
+      throw Refusal.unavailable(MOST_UNFINISHED + " queries are waiting already; try again later");
+    }
+    Map<String, List<Long>> stored = compiled.bind(request.dataset().map(datasets::named));
+    request
+        .saveAs()
+        .ifPresent(name -> datasets.checkAddition(caller, name, compiled.outputs(), false));
+    long query = workingState.issueQuery();
+    queryScheduler.add(
+        new SubmissionEntry(
+            query,
+            caller,
+            request,
+            atMillis,
+            context.wallClock().millis(),
+            stored,
+            compiled.outputs()),
+        compiled);
+    return query;
+  }
+
+  /** A program can be explained before the facts that it will be given are known. */
+  private Map<String, List<Long>> inputsToExplain(QueryRequest request, CompiledQuery compiled) {
+    var dataset = request.dataset().map(datasets::named);
+    Map<String, List<RowBlock>> given = new TreeMap<>(compiled.supplied());
+    compiled.program().inputs().stream()
+        .filter(input -> dataset.flatMap(found -> found.find(input.name())).isEmpty())
+        .forEach(input -> given.putIfAbsent(input.name(), List.of()));
+    return new CompiledQuery(compiled.program(), given).bind(dataset);
+  }
+
+  private LeaderReply status(long query) {
+    return new LeaderReply.Queries(List.of(statusReporter.of(submission(query), true)));
+  }
+
+  private SubmissionEntry submission(long query) {
+    return state
+        .find(SubmissionEntry.class, query)
+        .orElseThrow(() ->
+            Refusal.notFound("unknown query " + query + "; it may have expired, see queries"));
+  }
+}

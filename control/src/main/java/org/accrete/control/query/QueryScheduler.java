@@ -1,0 +1,269 @@
+package org.accrete.control.query;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.membership.Rebalancer;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.QueryHistoryEntry;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SnapshotWatermark;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
+import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.StageProgress;
+
+/**
+ * Takes unfinished queries from stage to stage.
+ *
+ * <p>A query has at most one stage. Whenever it has none, the planner is asked what to do given the
+ * tables that exist, so a lost table is simply planned again. A query is complete only when the
+ * planner says so and two live hosts have every part of its answer.
+ */
+final class QueryScheduler {
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final Rebalancer rebalancer;
+  private final StageLifecycle stages;
+  private final HistoryRecorder historyRecorder;
+  private final QueryFinisher finisher;
+  private final NavigableMap<Long, ActiveQuery> runs = new TreeMap<>();
+
+  QueryScheduler(
+      LeaderContext context,
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      Rebalancer rebalancer,
+      StageLifecycle stages,
+      HistoryRecorder historyRecorder,
+      QueryFinisher finisher) {
+    this.context = context;
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+    this.rebalancer = rebalancer;
+    this.stages = stages;
+    this.historyRecorder = historyRecorder;
+    this.finisher = finisher;
+    for (SealedWork work : state.all(SealedWork.class)) {
+      SubmissionEntry submission = state.get(SubmissionEntry.class, work.query());
+      ActiveQuery run =
+          new ActiveQuery(submission, context.plan(() -> CompiledQuery.of(submission.request())));
+      run.admitted = state.find(RunningStage.class, run.id()).isPresent();
+      runs.put(run.id(), run);
+    }
+  }
+
+  Optional<ActiveQuery> find(long query) {
+    return Optional.ofNullable(runs.get(query));
+  }
+
+  Collection<ActiveQuery> all() {
+    return runs.values();
+  }
+
+  void add(SubmissionEntry submission, CompiledQuery compiled) {
+    long query = submission.query();
+    workingState.logAfterCommit(
+        "query " + query + " of " + submission.caller().analyst() + " was submitted");
+    workingState.put(submission);
+    workingState.put(SealedWork.none(query));
+    workingState.put(QueryHistoryEntry.empty(query));
+    workingState.put(SnapshotWatermark.nothing(query));
+    runs.put(query, new ActiveQuery(submission, CompletableFuture.completedFuture(compiled)));
+  }
+
+  void stop(ActiveQuery run, QueryState ending, String reason) {
+    finisher.stop(run, ending, reason);
+    runs.remove(run.id());
+  }
+
+  /** Whether the planner is about to answer, so that its stage could share a commit. */
+  boolean arePlanning() {
+    return runs.values().stream()
+        .anyMatch(r -> r.pendingPlan != null && !r.pendingPlan.next().isDone());
+  }
+
+  void step() {
+    List<ActiveQuery> queue = new ArrayList<>();
+    for (ActiveQuery run : List.copyOf(runs.values())) {
+      Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
+      long limitMillis = run.submission.request().timeLimitMillis();
+      if (limitMillis > 0 && workingState.millis() - run.submission.atMillis() > limitMillis) {
+        String where = stage.map(running -> " in " + running.plan().title()).orElse("");
+        stop(
+            run,
+            QueryState.FAILED,
+            "the time limit of "
+                + limitMillis / 1e3
+                + " s passed"
+                + where
+                + "; raise it, or narrow the query");
+      } else if (stage.isPresent()) {
+        historyRecorder.observe(run, stage.get());
+        if (!requeueIfHeavy(run, stage.get())) {
+          replanIfSkewed(run, stage.get());
+        }
+      } else if (run.admitted) {
+        advance(run);
+      } else {
+        queue.add(run);
+      }
+    }
+    admitQueued(queue);
+  }
+
+  /** What the planner needs to know about a query with these inputs and tables of its own. */
+  PlanningContext situation(
+      CompiledQuery compiled, Map<String, List<Long>> inputs, SealedWork work) {
+    Map<String, List<Table>> stored = new TreeMap<>();
+    inputs.forEach((name, ids) -> stored.put(name, ids.stream().map(state::table).toList()));
+    Map<String, Table> sealed = new TreeMap<>();
+    state
+        .all(CachedIndex.class)
+        .forEach(cachedIndex -> sealed.put(cachedIndex.name(), state.table(cachedIndex.table())));
+    work.tables().forEach((name, table) -> sealed.put(name, state.table(table)));
+    return new PlanningContext(
+        rebalancer.partitions(),
+        state.view().live().size(),
+        stored,
+        compiled.supplied(),
+        sealed,
+        work.errors(),
+        work.hubs(),
+        context.thresholds());
+  }
+
+  /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
+  private boolean requeueIfHeavy(ActiveQuery run, RunningStage stage) {
+    long work = context.progress().apply(stage.id()).map(QueryAdmission::work).orElse(0L);
+    boolean untouched = !stages.isShown(stage) && stage.rewinds().size() == 1;
+    long ageMillis = untouched ? workingState.millis() - stage.startedAtMillis() : Long.MAX_VALUE;
+    boolean turnsBack = QueryAdmission.mustRequeue(run, work, ageMillis, runs.values());
+    if (turnsBack) {
+      stages.end(run, stage, false);
+    }
+    return turnsBack;
+  }
+
+  private void replanIfSkewed(ActiveQuery run, RunningStage stage) {
+    Optional<StageProgress> progress = context.progress().apply(stage.id());
+    if (progress.isEmpty() || progress.get().hubs().isEmpty() || stages.isShown(stage)) {
+      return;
+    }
+    SealedWork work = state.get(SealedWork.class, run.id());
+    int workers = state.view().live().stream().mapToInt(each -> each.identity().workers()).sum();
+    long ageMillis = workingState.millis() - stage.startedAtMillis();
+    List<Hub> hubs =
+        new SkewPolicy(progress.get(), workers, ageMillis)
+            .worthSlicing(work.hubs(), context.thresholds());
+    if (!hubs.isEmpty()) {
+      workingState.logAfterCommit(
+          "query "
+              + run.id()
+              + " met a hub in "
+              + hubs.getFirst().relation()
+              + ", and plans that stage again");
+      workingState.put(work.withHubs(hubs));
+      stages.end(run, stage, false);
+    }
+  }
+
+  /** Comes last in a step, so that a place that is freed goes to the first in line. */
+  private void admitQueued(List<ActiveQuery> queue) {
+    queue.sort(QueryAdmission.fairOrder(runs.values()).reversed());
+    while (!queue.isEmpty()) {
+      ActiveQuery next = queue.removeLast();
+      advance(next);
+      if (next.admitted) {
+        queue.sort(QueryAdmission.fairOrder(runs.values()).reversed());
+      }
+    }
+  }
+
+  private void advance(ActiveQuery run) {
+    ActiveQuery.PendingPlan pendingPlan = run.pendingPlan;
+    CompletableFuture<?> awaited = pendingPlan == null ? run.compiled : pendingPlan.next();
+    if (awaited.isCompletedExceptionally()) {
+      String problem = Refusal.of(awaited.exceptionNow()).getMessage();
+      stop(run, QueryState.FAILED, "the query could not be planned: " + problem);
+    } else if (!rebalancer.prepare()) {
+      run.waitReason = "the cluster is still forming";
+    } else if (awaited.isDone() && (pendingPlan == null || isStale(pendingPlan))) {
+      CompiledQuery compiled = run.compiled.resultNow();
+      PlanningContext situation =
+          situation(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()));
+      run.pendingPlan =
+          new ActiveQuery.PendingPlan(
+              situation, context.plan(() -> Planner.next(compiled.program(), situation)));
+    } else if (awaited.isDone() && pendingPlan != null) {
+      switch (pendingPlan.next().resultNow()) {
+        case NextAction.Run next -> start(run, next);
+        case NextAction.Done(Map<String, Table> answers) -> complete(run, answers);
+        case NextAction.Fail(String reason) -> stop(run, QueryState.FAILED, reason);
+      }
+    }
+  }
+
+  /** Whether a table that the plan reads has gone, or one that it would build has appeared. */
+  private boolean isStale(ActiveQuery.PendingPlan pendingPlan) {
+    PlanningContext then = pendingPlan.context();
+    return then.partitions() != rebalancer.partitions()
+        || switch (pendingPlan.next().resultNow()) {
+          case NextAction.Run(StagePlan plan, _) ->
+              !exist(plan.inputs())
+                  || StageLifecycle.keptNames(plan).stream()
+                      .filter(name -> !then.sealed().containsKey(name))
+                      .anyMatch(name -> state.find(CachedIndex.class, name).isPresent());
+          case NextAction.Done(Map<String, Table> answers) -> !exist(answers.values());
+          case NextAction.Fail _ -> false;
+        };
+  }
+
+  private boolean exist(Collection<Table> tables) {
+    return tables.stream().allMatch(table -> state.hasTable(table.id()));
+  }
+
+  private void start(ActiveQuery run, NextAction.Run next) {
+    Optional<RunningStage> builder = stages.building(next.stage());
+    if (builder.isPresent()) {
+      run.admitted = false;
+      run.waitReason =
+          "query " + builder.get().query() + " is building an index that this one needs";
+    } else if (!QueryAdmission.admit(run, next.stage(), runs.values(), workingState.millis())) {
+      run.waitReason = "the cluster is running as many queries of this size as it can";
+    } else {
+      run.waitReason = "";
+      run.pendingPlan = null;
+      stages.start(run, next);
+    }
+  }
+
+  private void complete(ActiveQuery run, Map<String, Table> answers) {
+    if (answers.values().stream().allMatch(table -> replicaTracker.isSafe(table.id()))) {
+      finisher.complete(run, answers);
+      runs.remove(run.id());
+    } else {
+      run.waitReason =
+          replicaTracker.diskFault().orElse("the answer is being copied to a second host");
+    }
+  }
+}

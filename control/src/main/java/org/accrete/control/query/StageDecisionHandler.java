@@ -1,0 +1,60 @@
+package org.accrete.control.query;
+
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.accrete.control.state.RunningStage;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.query.QueryState;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageDecisions;
+
+/**
+ * Commits what the engine has decided. The epoch is checked against the working state, which no
+ * commit can overtake, so a decision from before a fault never takes effect after it.
+ */
+record StageDecisionHandler(
+    StageLifecycle stages,
+    QueryScheduler queryScheduler,
+    SnapshotManager snapshots,
+    Consumer<RunningStage> onStuck)
+    implements StageDecisions {
+
+  @Override
+  public void rewind(long id, Rewind rewind) {
+    stages.current(id, rewind.epoch()).ifPresent(stage -> stages.rewind(stage, rewind));
+  }
+
+  @Override
+  public void sealed(
+      long id, long epoch, Map<Integer, WrittenTable> stores, Set<EvaluationError> errors) {
+    stages.current(id, epoch).ifPresent(stage -> stages.seal(run(stage), stage, stores, errors));
+  }
+
+  @Override
+  public void snapshotTaken(
+      long id, long epoch, long firstTable, Map<Integer, WrittenTable> stores) {
+    stages.current(id, epoch).ifPresent(stage -> snapshots.taken(stage, firstTable, stores));
+  }
+
+  @Override
+  public void snapshotRefused(long id, long epoch, long firstTable, String reason) {
+    stages.current(id, epoch).ifPresent(stage -> snapshots.refused(stage, firstTable, reason));
+  }
+
+  @Override
+  public void failed(long id, long epoch, String reason) {
+    stages
+        .current(id, epoch)
+        .ifPresent(stage -> queryScheduler.stop(run(stage), QueryState.FAILED, reason));
+  }
+
+  @Override
+  public void stuck(long id, long epoch) {
+    stages.current(id, epoch).ifPresent(onStuck);
+  }
+
+  private ActiveQuery run(RunningStage stage) {
+    return queryScheduler.find(stage.query()).orElseThrow();
+  }
+}

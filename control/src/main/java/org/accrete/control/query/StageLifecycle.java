@@ -1,0 +1,168 @@
+package org.accrete.control.query;
+
+import java.util.Collections;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SnapshotWatermark;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Statistics;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageDecisions;
+
+/** The edits with which a stage starts and ends. */
+final class StageLifecycle {
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final HistoryRecorder historyRecorder;
+
+  StageLifecycle(WorkingState workingState, HistoryRecorder historyRecorder) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.historyRecorder = historyRecorder;
+  }
+
+  /** The stage, if it is running and the epoch in which something was decided about it still is. */
+  Optional<RunningStage> current(long id, long epoch) {
+    return state.all(RunningStage.class).stream()
+        .filter(stage -> stage.id() == id && epoch == state.epoch().number())
+        .findAny();
+  }
+
+  /**
+   * A running stage that will keep a table that this plan would keep too. A recursion may never
+   * end, so it is not one to wait for.
+   */
+  Optional<RunningStage> building(StagePlan plan) {
+    List<String> wanted = keptNames(plan);
+    return state.all(RunningStage.class).stream()
+        .filter(stage -> !stage.plan().recursive())
+        .filter(stage -> !Collections.disjoint(keptNames(stage.plan()), wanted))
+        .findFirst();
+  }
+
+  static List<String> keptNames(StagePlan plan) {
+    return plan.stores().stream()
+        .flatMap(store -> store.seal().stream())
+        .filter(seal -> seal.role() instanceof Seal.Cached)
+        .map(Seal::name)
+        .toList();
+  }
+
+  /** Whether a snapshot shows its rows, or is about to. A successor could not build on that. */
+  boolean isShown(RunningStage stage) {
+    return stage.snapshot().isPresent()
+        || state.get(SnapshotWatermark.class, stage.query()).latest().values().stream()
+            .anyMatch(latest -> latest.stage() == stage.id());
+  }
+
+  void start(ActiveQuery run, NextAction.Run next) {
+    workingState.put(
+        state
+            .get(SealedWork.class, run.id())
+            .without((name, _) -> next.unneededTables().contains(name)));
+    StagePlan plan = next.stage();
+    long askedBytes = run.submission.request().quotaBytes();
+    long quotaBytes =
+        askedBytes > 0 ? askedBytes : StageQuota.defaultBytes(plan, state.all(Member.class));
+    List<Table> inputs = plan.inputs().stream().map(StageLifecycle::withoutSample).toList();
+    workingState.put(
+        new RunningStage(
+            run.id(),
+            workingState.issueTables(plan.stores().size()),
+            run.analyst(),
+            new StagePlan(plan.title(), inputs, plan.stores(), plan.pipelines()),
+            quotaBytes,
+            workingState.millis(),
+            List.of(Rewind.start(state.epoch().number())),
+            Optional.empty()));
+  }
+
+  void rewind(RunningStage stage, Rewind rewind) {
+    if (stage.rewinds().getLast().epoch() < rewind.epoch()) {
+      workingState.put(stage.withRewind(rewind));
+    }
+  }
+
+  void seal(
+      ActiveQuery run,
+      RunningStage stage,
+      Map<Integer, StageDecisions.WrittenTable> written,
+      Set<EvaluationError> errors) {
+    SealedWork work = state.get(SealedWork.class, run.id());
+    Map<String, Long> tables = new TreeMap<>(work.tables());
+    for (int index = 0; index < stage.plan().stores().size(); index++) {
+      Optional<Seal> seal = stage.plan().stores().get(index).seal();
+      if (seal.isEmpty()) {
+        continue;
+      }
+      long table = stage.id() + index;
+      commit(stage, index, table, Objects.requireNonNull(written.get(index)));
+      if (seal.get().role() instanceof Seal.Cached cached) {
+        workingState.put(new CachedIndex(seal.get().name(), table, cached.sources()));
+      } else {
+        tables.put(seal.get().name(), table);
+      }
+    }
+    Set<EvaluationError> all = new LinkedHashSet<>(work.errors());
+    all.addAll(errors);
+    workingState.put(new SealedWork(run.id(), tables, all, work.hubs()));
+    end(run, stage, true);
+  }
+
+  /**
+   * Commits a store's table, as its latest showing if it is an output's. If a part's holders have
+   * changed since it was written, every node is asked again what it has.
+   */
+  void commit(RunningStage stage, int index, long table, StageDecisions.WrittenTable written) {
+    Store store = stage.plan().stores().get(index);
+    Seal seal = store.seal().orElseThrow();
+
+    boolean isGathered = store.mayBeGathered() && written.parts().size() == 1;
+    Route route = isGathered ? new Route.Anywhere() : store.route();
+    workingState.putTable(
+        new Table(table, store.sealedTypes(), route, seal.key(), written.statistics()),
+        written.parts().stream().map(DurablePart::part).toList());
+    SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
+    // A sealed preview was not merged with its snapshots, and may be behind them.
+    boolean isSealedPreview = seal.role() instanceof Seal.Preview && table == stage.id() + index;
+    if (seal.role() instanceof Seal.Visible visible
+        && !(isSealedPreview && watermark.latest().containsKey(visible.relation()))) {
+      workingState.put(
+          watermark.with(visible.relation(), new SnapshotWatermark.Latest(table, stage.id())));
+    }
+    if (!written.parts().stream()
+        .allMatch(durable -> state.view().isWherePlaced(durable.part(), durable.holders()))) {
+      workingState.put(state.epoch().nextReportVersion());
+    }
+  }
+
+  void end(ActiveQuery run, RunningStage stage, boolean sealed) {
+    historyRecorder.stageEnded(run, stage, sealed);
+    workingState.remove(stage);
+  }
+
+  /** The table as those need it who do not plan: they are spared up to a megabyte. */
+  static Table withoutSample(Table table) {
+    Statistics full = table.statistics();
+    Statistics brief = new Statistics(full.rows(), full.digest(), List.of(), List.of());
+    return new Table(table.id(), table.types(), table.route(), table.key(), brief);
+  }
+}

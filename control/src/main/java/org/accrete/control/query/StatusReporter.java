@@ -1,0 +1,106 @@
+package org.accrete.control.query;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.QueryHistoryEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.query.QueryState;
+import org.accrete.core.table.Statistics;
+
+/** Describes queries to clients. */
+final class StatusReporter {
+  private record Condition(QueryState state, String reason) {}
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final QueryScheduler queryScheduler;
+  private final HistoryRecorder historyRecorder;
+  private final LostTableHandler lostTables;
+
+  StatusReporter(
+      WorkingState workingState,
+      QueryScheduler queryScheduler,
+      HistoryRecorder historyRecorder,
+      LostTableHandler lostTables) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.queryScheduler = queryScheduler;
+    this.historyRecorder = historyRecorder;
+    this.lostTables = lostTables;
+  }
+
+  /** Only a detailed status has the stages, and the relations that are just counted. */
+  QueryReport of(SubmissionEntry submission, boolean detailed) {
+    long query = submission.query();
+    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
+    QueryHistoryEntry history =
+        state
+            .find(RunningStage.class, query)
+            .map(stage ->
+                historyRecorder.including(
+                    queryScheduler.find(query).orElseThrow(), stage, false, true))
+            .orElseGet(() -> state.get(QueryHistoryEntry.class, query));
+    Condition condition =
+        outcome
+            .map(end -> new Condition(end.state(), end.reason()))
+            .orElseGet(() -> condition(queryScheduler.find(query).orElseThrow(), history));
+    long nowMillis = outcome.map(QueryOutcome::atMillis).orElse(workingState.millis());
+    return new QueryReport(
+        query,
+        submission.caller().analyst(),
+        submission.request().programName(),
+        submission.request().dataset(),
+        submission.wallMillis(),
+        condition.state,
+        condition.reason,
+        (nowMillis - submission.atMillis()) / 1e3,
+        history.joined(),
+        history.bytesSent(),
+        history.recoveries().stream()
+            .map(recovery ->
+                new QueryReport.Recovery(
+                    recovery.cause(),
+                    (recovery.atMillis() - submission.atMillis()) / 1e3,
+                    (recovery.redoneAtMillis().orElse(nowMillis) - recovery.atMillis()) / 1e3))
+            .toList(),
+        outcome.map(this::outputs).orElse(List.of()).stream()
+            .filter(output -> detailed || isOutput(submission, output.relation()))
+            .toList(),
+        detailed ? history.stages() : List.of());
+  }
+
+  private Condition condition(ActiveQuery run, QueryHistoryEntry history) {
+    Optional<String> stall = lostTables.stallReason(run);
+    if (stall.isPresent()) {
+      return new Condition(QueryState.STALLED, stall.get());
+    }
+    if (history.stages().isEmpty() || (run.requeued && !run.admitted)) {
+      return new Condition(QueryState.QUEUED, run.waitReason);
+    }
+    return history
+        .openSetback()
+        .map(recovery -> new Condition(QueryState.RECOVERING, recovery.cause()))
+        .orElse(new Condition(QueryState.RUNNING, run.waitReason));
+  }
+
+  private static boolean isOutput(SubmissionEntry submission, String relation) {
+    return submission.outputs().stream().anyMatch(heading -> heading.relation().equals(relation));
+  }
+
+  private List<QueryReport.Output> outputs(QueryOutcome outcome) {
+    List<QueryReport.Output> outputs = new ArrayList<>();
+    outcome
+        .answers()
+        .forEach((relation, table) -> {
+          Statistics statistics = state.table(table).statistics();
+          outputs.add(new QueryReport.Output(relation, statistics.rows(), statistics.digest()));
+        });
+    return outputs;
+  }
+}

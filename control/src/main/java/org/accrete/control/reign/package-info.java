@@ -1,6 +1,0 @@
-/**
- * A reign is one coordinator's unbroken time as leader, and spans any number of epochs. This is
- * what all its duties share: its working state, its clocks, and what nodes reported. Start at
- * {@link Journal}.
- */
-package org.accrete.control.reign;

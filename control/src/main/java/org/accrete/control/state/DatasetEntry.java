@@ -1,0 +1,27 @@
+package org.accrete.control.state;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.core.rows.Heading;
+
+/** Named relations, loaded or saved from queries. */
+public record DatasetEntry(String name, String owner, List<StoredRelation> relations)
+    implements CatalogueEntry {
+  /** A relation, with one table for its first load and one for each append. */
+  public record StoredRelation(Heading heading, List<Long> tables) {}
+
+  public Optional<StoredRelation> find(String relation) {
+    return relations.stream()
+        .filter(stored -> stored.heading.relation().equals(relation))
+        .findAny();
+  }
+
+  public List<Long> tables() {
+    return relations.stream().flatMap(stored -> stored.tables.stream()).toList();
+  }
+
+  @Override
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.DATASET, name);
+  }
+}

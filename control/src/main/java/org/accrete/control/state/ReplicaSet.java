@@ -1,0 +1,39 @@
+package org.accrete.control.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.core.env.NodeId;
+
+/**
+ * Who holds a partition.
+ *
+ * @param followers the backup first, then any nodes that the partition is moving to
+ * @param formers holders that were lost, latest first; they are preferred when they return, since
+ *     they may still have the files
+ */
+public record ReplicaSet(
+    int partition, NodeId owner, List<NodeId> backups, List<NodeId> formerHolders)
+    implements CatalogueEntry {
+
+  /** Seats of which the first is the owner's. */
+  public static ReplicaSet of(int partition, List<NodeId> holders, List<NodeId> formers) {
+    return new ReplicaSet(
+        partition,
+        holders.getFirst(),
+        List.copyOf(holders.subList(1, holders.size())),
+        formers.stream().filter(former -> !holders.contains(former)).distinct().limit(2).toList());
+  }
+
+  /** The owner, then the followers. */
+  public List<NodeId> holders() {
+    List<NodeId> holders = new ArrayList<>(backups.size() + 1);
+    holders.add(owner);
+    holders.addAll(backups);
+    return holders;
+  }
+
+  @Override
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.SEATS, partition);
+  }
+}

@@ -1,0 +1,41 @@
+package org.accrete.control.state;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.function.BiPredicate;
+import java.util.stream.Stream;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Hub;
+
+/**
+ * What an unfinished query has sealed so far.
+ *
+ * @param tables by the names that the planner gave them
+ * @param hubs those for which one of its stages was given up
+ */
+public record SealedWork(
+    long query, Map<String, Long> tables, Set<EvaluationError> errors, List<Hub> hubs)
+    implements CatalogueEntry {
+  public static SealedWork none(long query) {
+    return new SealedWork(query, Map.of(), Set.of(), List.of());
+  }
+
+  /** Without the tables whose names and ids pass the test. */
+  public SealedWork without(BiPredicate<String, Long> unwanted) {
+    Map<String, Long> rest = new TreeMap<>(tables);
+    rest.entrySet().removeIf(table -> unwanted.test(table.getKey(), table.getValue()));
+    return new SealedWork(query, rest, errors, hubs);
+  }
+
+  public SealedWork withHubs(List<Hub> more) {
+    return new SealedWork(
+        query, tables, errors, Stream.concat(hubs.stream(), more.stream()).toList());
+  }
+
+  @Override
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.WORK, query);
+  }
+}

@@ -1,0 +1,37 @@
+package org.accrete.control.state;
+
+import java.util.Map;
+import java.util.TreeMap;
+
+/**
+ * The most that an unfinished query is known to have derived. No snapshot may show less.
+ *
+ * @param sequence of the last snapshot that was served
+ * @param latest by output relation; the table may since have been lost
+ */
+public record SnapshotWatermark(long query, long sequence, Map<String, Latest> latest)
+    implements CatalogueEntry {
+  /** A table, and the stage that wrote it: as a snapshot, or when it sealed. */
+  public record Latest(long table, long stage) {}
+
+  public static SnapshotWatermark nothing(long query) {
+    return new SnapshotWatermark(query, 0, Map.of());
+  }
+
+  public SnapshotWatermark with(String relation, Latest table) {
+    Map<String, Latest> more = new TreeMap<>(latest);
+    more.put(relation, table);
+    return new SnapshotWatermark(query, sequence, more);
+  }
+
+  public Map<String, Long> tables() {
+    Map<String, Long> tables = new TreeMap<>();
+    latest.forEach((relation, table) -> tables.put(relation, table.table));
+    return tables;
+  }
+
+  @Override
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.SHOWING, query);
+  }
+}

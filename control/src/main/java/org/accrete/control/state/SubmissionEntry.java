@@ -1,0 +1,40 @@
+package org.accrete.control.state;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.core.rows.Heading;
+
+/**
+ * A query as it was accepted. It has either {@link SealedWork} or an {@link QueryOutcome}.
+ *
+ * @param wallMillis the date, to show to users
+ * @param stored by relation, the data set's tables at that moment
+ * @param outputs the relations with an {@code .output} directive
+ */
+public record SubmissionEntry(
+    long query,
+    Caller caller,
+    QueryRequest request,
+    long atMillis,
+    long wallMillis,
+    Map<String, List<Long>> stored,
+    List<Heading> outputs)
+    implements CatalogueEntry {
+
+  public List<Long> storedTables() {
+    return stored.values().stream().flatMap(List::stream).toList();
+  }
+
+  /** Without what only a running query needs. */
+  public SubmissionEntry ended() {
+    return new SubmissionEntry(
+        query, caller, request.withoutFacts(), atMillis, wallMillis, Map.of(), outputs);
+  }
+
+  @Override
+  public EntryKey key() {
+    return EntryKey.of(EntryKind.SUBMISSION, query);
+  }
+}

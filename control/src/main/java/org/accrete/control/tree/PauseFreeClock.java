@@ -1,0 +1,34 @@
+package org.accrete.control.tree;
+
+import org.accrete.control.port.Timings;
+import org.accrete.core.env.Scheduler;
+
+/**
+ * Counts only the time for which this node was running. A node that was paused, or starved of
+ * processors, heard nothing through its own fault, and must not hold that against others.
+ */
+public final class PauseFreeClock {
+  private final Scheduler scheduler;
+  private final long longestStepNanos;
+  private long readAt;
+  private long awakeNanos;
+
+  /** Makes a clock that must be read at least once a heartbeat. */
+  public PauseFreeClock(Scheduler scheduler, Timings timings) {
+    this(scheduler, timings.heartbeatNanos());
+  }
+
+  /** Makes a clock that counts only so much of the time between two readings. */
+  public PauseFreeClock(Scheduler scheduler, long longestStepNanos) {
+    this.scheduler = scheduler;
+    this.longestStepNanos = longestStepNanos;
+    this.readAt = scheduler.nanos();
+  }
+
+  public long nanos() {
+    long now = scheduler.nanos();
+    awakeNanos += Math.min(now - readAt, longestStepNanos);
+    readAt = now;
+    return awakeNanos;
+  }
+}

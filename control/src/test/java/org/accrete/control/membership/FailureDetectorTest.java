@@ -1,0 +1,123 @@
+package org.accrete.control.membership;
+
+import static org.accrete.control.state.Members.ids;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.accrete.control.leadership.ManualClock;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.message.ControlSender;
+import org.accrete.control.port.Timings;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Members;
+import org.accrete.core.env.NodeId;
+import org.junit.jupiter.api.Test;
+
+/** Nine nodes, three to a host, in made-up time. Node 0 leads. */
+class FailureDetectorTest {
+  private final ManualClock clock = new ManualClock();
+  private final ClusterView view = Members.view(Members.of(9, 3, 1));
+  private final Set<NodeId> silent = new HashSet<>();
+  private final List<NodeId> probed = new ArrayList<>();
+  private final FailureDetector detector =
+      new FailureDetector(
+          () -> view, Timings.DEFAULT, clock, new ControlSender((to, _, _) -> probed.add(to)));
+
+  @Test
+  void aRefusedConnectionNeedsNoWaitOnceTheRestOfTheHostHasAnswered() {
+    silent.add(Members.id(4));
+    detector.refused(Members.id(4));
+    assertEquals(List.of(), detector.findFailures());
+    assertEquals(ids(4), run(10, () -> {}));
+  }
+
+  @Test
+  void aSilentHostIsLostAllAtOnce() {
+    silent.addAll(ids(3, 4, 5));
+    accuse(1, 4);
+    assertEquals(ids(), run(1_000, () -> {}));
+    assertEquals(ids(3, 4, 5), run(200, () -> {}));
+  }
+
+  @Test
+  void theLastLeadersHostIsNotWaitedForAllOverAgain() {
+    silent.addAll(ids(3, 4));
+    detector.accuse(Members.id(3), 1_300_000_000);
+    assertEquals(ids(3), run(210, () -> {}));
+    detector.forget(Members.id(3));
+    assertEquals(ids(4), run(200, () -> {}));
+  }
+
+  @Test
+  void aNodeThatAnswersTheLeaderIsNotLostOnOneComplaint() {
+    accuse(1, 4);
+    assertEquals(ids(), run(10_000, () -> {}));
+  }
+
+  @Test
+  void aLeaderThatWasPausedBlamesNobody() {
+    accuse(1, 4);
+    clock.advance(60_000);
+    assertEquals(List.of(), detector.findFailures());
+  }
+
+  @Test
+  void anAccuserThatHearsNothingIsTheOneLost() {
+    silent.add(Members.id(7));
+    assertEquals(ids(7), run(2_000, () -> List.of(1, 4).forEach(peer -> accuse(7, peer))));
+  }
+
+  @Test
+  void ofNodesThatCannotTalkTheOneInMostDisputesIsLost() {
+    assertEquals(ids(7), run(2_000, () -> List.of(1, 4).forEach(peer -> accuse(7, peer))));
+  }
+
+  @Test
+  void theLeaderNeverEvictsItself() {
+    assertEquals(ids(), run(5_000, () -> detector.refused(Members.id(0))));
+    assertEquals(ids(7), run(2_000, () -> accuse(7, 0)));
+  }
+
+  @Test
+  void lateAnswersBuyPatienceForAWhile() {
+    silent.add(Members.id(4));
+    accuse(1, 4);
+    assertEquals(ids(), run(1_000, () -> {}));
+    detector.heard(Members.id(4));
+    accuse(1, 4);
+    assertEquals(ids(), run(1_700, () -> {}));
+    assertEquals(ids(4), run(500, () -> {}));
+  }
+
+  @Test
+  void aDisputeThatEndsByItselfBuysTheNextOneTime() {
+    assertEquals(ids(), run(1_000, () -> accuse(1, 4)));
+    assertEquals(ids(), run(2_500, () -> accuse(7, 5)));
+    assertEquals(ids(5), run(1_000, () -> accuse(7, 5)));
+  }
+
+  private void accuse(int accuser, int accused) {
+    detector.suspicion(
+        Members.id(accuser),
+        new ControlMessage.Suspicion(
+            Members.id(accused), ControlMessage.Symptom.SILENT, 1, 400_000_000));
+  }
+
+  /** Lets time pass until some nodes are lost, and returns them. */
+  private List<NodeId> run(long millis, Runnable eachStep) {
+    for (long passed = 0; passed < millis; passed += 10) {
+      clock.advance(10);
+      eachStep.run();
+      probed.stream().filter(node -> !silent.contains(node)).forEach(detector::heard);
+      probed.clear();
+      List<FailureDetector.Failure> losses = detector.findFailures();
+      if (!losses.isEmpty()) {
+        return losses.stream().map(FailureDetector.Failure::node).toList();
+      }
+    }
+    return List.of();
+  }
+}

@@ -1,0 +1,40 @@
+package org.accrete.control.membership;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.control.port.Timings;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Members;
+import org.accrete.core.env.NodeId;
+import org.junit.jupiter.api.Test;
+
+/** Node 25 accuses node 50, of another host, while others of its own host are late. */
+class PartialPartitionsTest {
+  private static final Timings TIMINGS = Timings.DEFAULT;
+
+  @Test
+  void aSlowHostsDisputeIsBorneLongerAndThenLostByItsOwnNode() {
+    assertEquals(Optional.empty(), loser(25, 4));
+    assertEquals(Optional.of(Members.id(25)), loser(25, 6));
+  }
+
+  @Test
+  void aHostOfFewNodesIsNeverSlow() {
+    assertEquals(Optional.of(Members.id(50)), loser(5, 2));
+  }
+
+  private static Optional<NodeId> loser(int nodesPerHost, int silences) {
+    ClusterView view = Members.view(Members.of(75, nodesPerHost, 1));
+    long end = silences * TIMINGS.silenceNanos();
+    SlowHosts hosts = new SlowHosts(() -> view, TIMINGS, Map.of(Members.id(26), end));
+    hosts.late(Members.id(27), Members.id(0), end);
+    PartialPartitions partialPartitions = new PartialPartitions(TIMINGS, hosts);
+    partialPartitions.note(Members.id(25), Members.id(50), 0, 0);
+    partialPartitions.note(Members.id(25), Members.id(50), end, end);
+    return partialPartitions
+        .settle(view, end, TIMINGS.silenceNanos(), _ -> true)
+        .map(FailureDetector.Failure::node);
+  }
+}

@@ -1,0 +1,59 @@
+package org.accrete.control.tree;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.accrete.control.leadership.ManualClock;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.Timings;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Codec;
+import org.junit.jupiter.api.Test;
+
+class TreeRouterTest {
+  private static final NodeId LEADER = new NodeId("leader");
+  private static final NodeId RELAY = new NodeId("relay");
+
+  private final ManualClock clock = new ManualClock();
+  private final List<NodeId> passed = new ArrayList<>();
+  private final TreeRouter relay =
+      new TreeRouter(
+          RELAY,
+          Timings.DEFAULT,
+          clock,
+          (_, _, frame) ->
+              passed.add(
+                  ((ControlMessage.Forwarded) Codec.decode(ControlMessage.class, frame))
+                      .route()
+                      .getFirst()),
+          List::of,
+          (_, _) -> {});
+
+  @Test
+  void aRelayPassesOnTheSameFewSuspicionsUntilTheyAreDropped() {
+    accuse(0, 30);
+    accuse(2, 30);
+    assertEquals(children(0, 1, 2, 3, 2, 3), passed);
+    passed.clear();
+    clock.advance(1_000);
+    accuse(20, 30);
+    assertEquals(children(20, 21, 22, 23), passed);
+  }
+
+  private void accuse(int from, int to) {
+    ControlMessage suspicion =
+        new ControlMessage.Suspicion(new NodeId("lost"), ControlMessage.Symptom.SILENT, 1, 0);
+    for (NodeId child : children(IntStream.range(from, to).toArray())) {
+      List<NodeId> route = List.of(child, RELAY, LEADER);
+      relay.receive(
+          child,
+          new ControlMessage.Forwarded(route, Codec.encode(ControlMessage.class, suspicion)));
+    }
+  }
+
+  private static List<NodeId> children(int... numbers) {
+    return IntStream.of(numbers).mapToObj(number -> new NodeId("child" + number)).toList();
+  }
+}

@@ -1,0 +1,131 @@
+package org.accrete.core.columns;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+
+/**
+ * One column of values as bytes, for sockets and checkpoints. Everything is little-endian.
+ *
+ * <p>A numeric column is a width (one byte, 0 to 8), a base (eight bytes), and each value less the
+ * base in that many bytes. A symbol column is each value's length (four bytes) and its bytes.
+ */
+public final class ColumnCodec {
+  static final VarHandle LONGS =
+      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  private ColumnCodec() {}
+
+  /** How many bytes hold every unsigned value up to {@code range}. */
+  public static int width(long range) {
+    return (Long.SIZE + 7 - Long.numberOfLeadingZeros(range)) / 8;
+  }
+
+  /** The bits that a value of this many bytes may have set. */
+  public static long mask(int width) {
+    return width == Long.BYTES ? -1L : (1L << (width * 8)) - 1;
+  }
+
+  /** Appends {@code values[0..rows)}. */
+  public static void write(
+      ByteSink out, Type type, long[] values, int rows, SymbolDictionary symbols) {
+    if (type == Type.SYMBOL) {
+      symbols.write(values, rows, out);
+      return;
+    }
+    if (rows > 0 && width(Math.abs(values[rows - 1] - values[0])) == Long.BYTES) {
+      out.putByte(Long.BYTES).putLong(0).putLongs(values, rows);
+    } else {
+      writeNarrowed(out, values, rows);
+    }
+  }
+
+  private static void writeNarrowed(ByteSink out, long[] values, int rows) {
+    // Two bounds on the range, each far cheaper than finding the least and the greatest: the bits
+    // in which values differ from the first, and how far from it they lie.
+    long first = rows == 0 ? 0 : values[0];
+    long differing = 0;
+    long distance = 0;
+    for (int row = 0; row < rows; row++) {
+      long offset = values[row] - first;
+      differing |= values[row] ^ first;
+      distance |= (offset << 1) ^ (offset >> 63);
+    }
+    int width = Math.min(width(differing), width(distance));
+    long base = width == width(differing) ? first & ~mask(width) : first - (mask(width) >>> 1) - 1;
+    out.putByte(width).putLong(base);
+    int at = out.claim(rows * width);
+    byte[] bytes = out.array();
+    for (int row = 0; row < rows; row++, at += width) {
+      LONGS.set(bytes, at, values[row] - base);
+    }
+  }
+
+  /** Reads into {@code values[0..rows)} from a little-endian buffer that wraps a whole array. */
+  public static void read(
+      ByteBuffer in, Type type, long[] values, int rows, SymbolDictionary symbols) {
+    if (type == Type.SYMBOL) {
+      readSymbols(in, values, rows, symbols);
+      return;
+    }
+    int width = in.get();
+    long base = in.getLong();
+    if (width < 0 || width > Long.BYTES) {
+      throw new IllegalArgumentException("a column cannot be " + width + " bytes wide");
+    }
+    int at = skip(in, Math.multiplyExact(rows, width));
+    if (width == Long.BYTES && base == 0) {
+      in.slice(at, rows * width).order(in.order()).asLongBuffer().get(values, 0, rows);
+    } else {
+      readNarrowed(in.array(), at, width, base, values, rows);
+    }
+  }
+
+  private static void readNarrowed(
+      byte[] bytes, int start, int width, long base, long[] values, int rows) {
+    int at = start;
+    long mask = mask(width);
+    int room = bytes.length - Long.BYTES - at;
+    int wholeWords = room < 0 || width == 0 ? 0 : Math.min(rows, room / width + 1);
+    for (int row = 0; row < wholeWords; row++, at += width) {
+      values[row] = base + ((long) LONGS.get(bytes, at) & mask);
+    }
+    for (int row = wholeWords; row < rows; row++, at += width) {
+      long value = 0;
+      for (int i = width - 1; i >= 0; i--) {
+        value = value << 8 | (bytes[at + i] & 0xFF);
+      }
+      values[row] = base + value;
+    }
+  }
+
+  private static void readSymbols(
+      ByteBuffer in, long[] values, int rows, SymbolDictionary symbols) {
+    int first = in.position();
+    for (int row = 0; row < rows; row++) {
+      int start = skip(in, in.getInt());
+      values[row] = Hashing.bytes(in.array(), start, in.position());
+    }
+    symbols.prepareFor(values, rows);
+    in.position(first);
+    for (int row = 0; row < rows; row++) {
+      int start = skip(in, in.getInt());
+      values[row] = symbols.intern(values[row], in.array(), start, in.position());
+    }
+  }
+
+  /** A buffer over the array that {@link #read} accepts. */
+  public static ByteBuffer reader(byte[] bytes) {
+    return ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static int skip(ByteBuffer in, int length) {
+    if (length < 0 || length > in.remaining()) {
+      throw new IllegalArgumentException("a column runs past the end of its block");
+    }
+    int start = in.position();
+    in.position(start + length);
+    return start;
+  }
+}

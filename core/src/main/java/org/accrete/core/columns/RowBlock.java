@@ -1,0 +1,72 @@
+package org.accrete.core.columns;
+
+import java.nio.BufferUnderflowException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * Some rows, column by column: what readers and generators produce, and what clients exchange with
+ * a cluster. {@code columns[c][0..rows)} are column c's values, with symbols as ids in {@code
+ * symbols}.
+ *
+ * <p>Encoded, it is the row and column counts (four bytes each), each column's {@link Type} ordinal
+ * (one byte each), and then each column as {@link ColumnCodec} writes it.
+ */
+@SuppressWarnings("ArrayRecordComponent")
+public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDictionary symbols) {
+  /** The most rows that an encoded block may hold. */
+  public static final int MAX_ROWS = 1 << 22;
+
+  /** The most values that an encoded block may hold, which bounds what decoding allocates. */
+  public static final int MAX_VALUES = 1 << 23;
+
+  public byte[] encode() {
+    ByteSink out = new ByteSink().putInt(rows).putInt(types.size());
+    types.forEach(type -> out.putByte(type.ordinal()));
+    for (int column = 0; column < columns.length; column++) {
+      ColumnCodec.write(out, types.get(column), columns[column], rows, symbols);
+    }
+    return out.take();
+  }
+
+  /** As {@link #decode}, and also refuses NaN, which no relation may hold. */
+  public static RowBlock decodeInput(byte[] bytes, SymbolDictionary symbols) {
+    RowBlock block = decode(bytes, symbols);
+    for (int column = 0; column < block.columns.length; column++) {
+      if (block.types.get(column) == Type.FLOAT
+          && Arrays.stream(block.columns[column])
+              .mapToDouble(Double::longBitsToDouble)
+              .anyMatch(Double::isNaN)) {
+        throw new IllegalArgumentException(
+            "column " + (column + 1) + " of a block holds NaN; leave those rows out");
+      }
+    }
+    return block;
+  }
+
+  /** Reads untrusted bytes; throws {@link IllegalArgumentException} if they are not a block. */
+  public static RowBlock decode(byte[] bytes, SymbolDictionary symbols) {
+    try {
+      ByteBuffer in = ColumnCodec.reader(bytes);
+      int rows = in.getInt();
+      int arity = in.getInt();
+      if (rows < 0 || rows > MAX_ROWS || arity < 0 || (rows + 1L) * arity > MAX_VALUES + arity) {
+        throw new IllegalArgumentException(
+            "a block cannot have " + rows + " rows of " + arity + " columns");
+      }
+      List<Type> types = new ArrayList<>();
+      for (int column = 0; column < arity; column++) {
+        types.add(Type.values()[in.get()]);
+      }
+      long[][] columns = new long[arity][rows];
+      for (int column = 0; column < arity; column++) {
+        ColumnCodec.read(in, types.get(column), columns[column], rows, symbols);
+      }
+      return new RowBlock(List.copyOf(types), columns, rows, symbols);
+    } catch (BufferUnderflowException | IndexOutOfBoundsException e) {
+      throw new IllegalArgumentException("a block of rows is cut short or garbled", e);
+    }
+  }
+}

@@ -1,0 +1,188 @@
+package org.accrete.core.columns;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.Arrays;
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/**
+ * A dictionary that lets symbols travel through primitive columns. Safe for any thread.
+ *
+ * <p>An id means nothing outside its dictionary: whatever leaves the node or reaches a disk carries
+ * the bytes. The id's high half is a hash of the bytes, so that routing needs no look-up; its low
+ * half is their address, so that a hash is never taken for an identity.
+ */
+public final class SymbolDictionary {
+  static final long CONTENT_BITS = 0xFFFFFFFF00000000L;
+  private static final long NONE = 0;
+
+  private final SymbolPages pages = new SymbolPages();
+
+  /** Open addressing, at most half full. Read without the lock: a slot is only ever filled. */
+  private volatile AtomicLongArray ids = new AtomicLongArray(16);
+
+  private int size;
+
+  /** Holds the result of reads that are made only to warm the cache. */
+  @SuppressWarnings("unused")
+  private long touched;
+
+  public long intern(byte[] bytes) {
+    return intern(Hashing.bytes(bytes), bytes, 0, bytes.length);
+  }
+
+  public long intern(String text) {
+    return intern(text.getBytes(UTF_8));
+  }
+
+  /** Returns the id of {@code source[from..to)}, whose {@link Hashing#bytes} is the hash. */
+  long intern(long hash, byte[] source, int from, int to) {
+    long known = find(hash, source, from, to);
+    return known != NONE ? known : add(hash, source, from, to);
+  }
+
+  /** Overlaps the cache misses that interning these would otherwise meet one after another. */
+  void prepareFor(long[] hashes, int count) {
+    AtomicLongArray table = ids;
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += table.getPlain(home(hashes[i], table));
+    }
+    for (int i = 0; i < count; i++) {
+      int slot = home(hashes[i], table);
+      long first = table.getAcquire(slot);
+      long second = table.getAcquire(next(slot, table));
+      int address = (int) (((first ^ hashes[i]) & CONTENT_BITS) == 0 ? first : second);
+      sum += pages.end(address);
+    }
+    touched = sum;
+  }
+
+  /** A copy of the symbol's bytes. */
+  public byte[] bytes(long id) {
+    int address = (int) id;
+    return Arrays.copyOfRange(pages.page(address), SymbolPages.start(address), pages.end(address));
+  }
+
+  /** In bytes. */
+  public int length(long id) {
+    return pages.end((int) id) - SymbolPages.start((int) id);
+  }
+
+  /** Extends each hash by {@link Hashing#bytes} of a symbol's bytes. */
+  void extendAll(long[] hashes, long[] symbols, int count) {
+    touched = lengthOf(symbols, count);
+    for (int i = 0; i < count; i++) {
+      int address = (int) symbols[i];
+      long hash =
+          Hashing.bytes(pages.page(address), SymbolPages.start(address), pages.end(address));
+      hashes[i] = Hashing.extend(hashes[i], hash);
+    }
+  }
+
+  /** Appends each symbol's length and bytes, which is how they lie in their pages. */
+  void write(long[] symbols, int count, ByteSink out) {
+    int at = out.claim(Math.toIntExact(lengthOf(symbols, count) + (long) count * Integer.BYTES));
+    for (int i = 0; i < count; i++) {
+      int address = (int) symbols[i];
+      int from = SymbolPages.start(address) - Integer.BYTES;
+      int length = pages.end(address) - from;
+      System.arraycopy(pages.page(address), from, out.array(), at, length);
+      at += length;
+    }
+  }
+
+  /** In bytes, together. It brings them all into the processor's cache at once, too. */
+  private long lengthOf(long[] symbols, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += length(symbols[i]);
+    }
+    return sum;
+  }
+
+  public String text(long id) {
+    return new String(bytes(id), UTF_8);
+  }
+
+  /** The first eight bytes, as an unsigned number that never falls where the symbols rise. */
+  public long prefix(long id) {
+    int address = (int) id;
+    byte[] page = pages.page(address);
+    int start = SymbolPages.start(address);
+    int length = Math.min(Long.BYTES, pages.end(address) - start);
+    long prefix = 0;
+    for (int at = 0; at < length; at++) {
+      prefix |= (page[start + at] & 0xFFL) << (Byte.SIZE * (Long.BYTES - 1 - at));
+    }
+    return prefix;
+  }
+
+  /** Orders two symbols by their bytes. */
+  public int compare(long left, long right) {
+    int first = (int) left;
+    int second = (int) right;
+    return Arrays.compareUnsigned(
+        pages.page(first),
+        SymbolPages.start(first),
+        pages.end(first),
+        pages.page(second),
+        SymbolPages.start(second),
+        pages.end(second));
+  }
+
+  /** Roughly how much heap the dictionary holds. */
+  public synchronized long heapBytes() {
+    return pages.heapBytes() + (long) ids.length() * Long.BYTES;
+  }
+
+  private long find(long hash, byte[] source, int from, int to) {
+    AtomicLongArray table = ids;
+    for (int slot = home(hash, table); ; slot = next(slot, table)) {
+      long id = table.getAcquire(slot);
+      if (id == NONE
+          || (((id ^ hash) & CONTENT_BITS) == 0 && pages.holds((int) id, source, from, to))) {
+        return id;
+      }
+    }
+  }
+
+  private synchronized long add(long hash, byte[] source, int from, int to) {
+    long id = find(hash, source, from, to);
+    if (id == NONE) {
+      id = (hash & CONTENT_BITS) | Integer.toUnsignedLong(pages.add(source, from, to));
+      if (++size > ids.length() / 2) {
+        grow();
+      }
+      place(id, ids);
+    }
+    return id;
+  }
+
+  private void grow() {
+    AtomicLongArray old = ids;
+    AtomicLongArray grown = new AtomicLongArray(old.length() * 2);
+    for (int slot = 0; slot < old.length(); slot++) {
+      if (old.getPlain(slot) != NONE) {
+        place(old.getPlain(slot), grown);
+      }
+    }
+    ids = grown;
+  }
+
+  private static void place(long id, AtomicLongArray table) {
+    int slot = home(id, table);
+    while (table.getPlain(slot) != NONE) {
+      slot = next(slot, table);
+    }
+    table.setRelease(slot, id);
+  }
+
+  private static int home(long hashOrId, AtomicLongArray table) {
+    return (int) (hashOrId >>> Integer.SIZE) & (table.length() - 1);
+  }
+
+  private static int next(int slot, AtomicLongArray table) {
+    return (slot + 1) & (table.length() - 1);
+  }
+}

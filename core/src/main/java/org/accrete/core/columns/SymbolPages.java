@@ -1,0 +1,74 @@
+package org.accrete.core.columns;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.Arrays;
+import org.accrete.core.memory.MemoryExhausted;
+
+/**
+ * Strings of bytes laid end to end, each after its length, so that millions of them are a few
+ * objects to the collector. One thread at a time adds; any thread reads at an address it was given.
+ */
+final class SymbolPages {
+  private static final VarHandle LENGTHS =
+      MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** An address is a page's number and then an offset of this many bits. */
+  private static final int OFFSET_BITS = 18;
+
+  private static final int PAGE_BYTES = 1 << OFFSET_BITS;
+  private static final int MOST_PAGES = 1 << (Integer.SIZE - OFFSET_BITS);
+
+  /** The first page is never added to, so no string's address is 0. */
+  private volatile byte[][] pages = {new byte[Integer.BYTES]};
+
+  private int last;
+  private int used = Integer.BYTES;
+  private long heapBytes;
+
+  /** Copies {@code source[from..to)}, and returns its address. */
+  int add(byte[] source, int from, int to) {
+    int needed = Integer.BYTES + to - from;
+    if (needed > pages[last].length - used) {
+      addPage(needed);
+    }
+    LENGTHS.set(pages[last], used, to - from);
+    System.arraycopy(source, from, pages[last], used + Integer.BYTES, to - from);
+    used += needed;
+    return last << OFFSET_BITS | (used - needed);
+  }
+
+  /** The array in which the string lies. Not to be changed. */
+  byte[] page(int address) {
+    return pages[address >>> OFFSET_BITS];
+  }
+
+  static int start(int address) {
+    return (address & (PAGE_BYTES - 1)) + Integer.BYTES;
+  }
+
+  int end(int address) {
+    return start(address) + (int) LENGTHS.get(page(address), start(address) - Integer.BYTES);
+  }
+
+  boolean holds(int address, byte[] source, int from, int to) {
+    return Arrays.equals(page(address), start(address), end(address), source, from, to);
+  }
+
+  long heapBytes() {
+    return heapBytes;
+  }
+
+  /** Pages start small, since most dictionaries are. A longer string has one to itself. */
+  private void addPage(int needed) {
+    if (last + 1 == MOST_PAGES) {
+      throw new MemoryExhausted("its symbols take more than 4 GiB on one node");
+    }
+    byte[][] grown = last + 1 < pages.length ? pages : Arrays.copyOf(pages, pages.length * 2);
+    grown[last + 1] = new byte[Math.max(needed, Math.clamp(2 * heapBytes, 256, PAGE_BYTES))];
+    pages = grown;
+    heapBytes += grown[++last].length;
+    used = 0;
+  }
+}

@@ -1,0 +1,29 @@
+package org.accrete.core.columns;
+
+/**
+ * What a column holds. Every value is one {@code long}: floats as their raw bits, symbols as ids in
+ * a {@link SymbolDictionary} dictionary. Two values are equal exactly when their longs are.
+ */
+public enum Type {
+  NUMBER,
+  UNSIGNED,
+  FLOAT,
+  SYMBOL;
+
+  /**
+   * Maps a value to a long whose signed order is the type's order; applied twice it gives the value
+   * back. Symbols have no such form: compare them with {@link SymbolDictionary#compare}.
+   */
+  public long sortable(long value) {
+    return switch (this) {
+      case NUMBER, SYMBOL -> value;
+      case UNSIGNED -> value ^ Long.MIN_VALUE;
+      case FLOAT -> value ^ ((value >> 63) >>> 1);
+    };
+  }
+
+  /** The bits of a value that are the same on every node, and so may be hashed for routing. */
+  public long portableBits() {
+    return this == SYMBOL ? SymbolDictionary.CONTENT_BITS : -1L;
+  }
+}

@@ -1,0 +1,82 @@
+package org.accrete.core.columns;
+
+import java.math.BigDecimal;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/**
+ * Values as text. Any number that {@link #print} writes, {@link #parseNumeric} reads back to the
+ * same bits.
+ */
+public final class Values {
+  private static final Pattern DECIMAL =
+      Pattern.compile("[+-]?+(?:\\d++\\.?+\\d*+|\\.\\d++)(?:[eE][+-]?+\\d++)?+");
+  private static final Pattern INFINITY = Pattern.compile("(?i)[+-]?inf(?:inity)?");
+
+  private Values() {}
+
+  public static String print(Type type, long value, SymbolDictionary symbols) {
+    return switch (type) {
+      case NUMBER -> Long.toString(value);
+      case UNSIGNED -> Long.toUnsignedString(value);
+      case FLOAT -> printFloat(Double.longBitsToDouble(value));
+      case SYMBOL -> symbols.text(value);
+    };
+  }
+
+  /** Throws {@link NumberFormatException}, with a message fit for users, if it is not a value. */
+  public static long parseNumeric(Type type, String text) {
+    return type == Type.FLOAT
+        ? Double.doubleToRawLongBits(parseFloat(text))
+        : parseInteger(type, text);
+  }
+
+  /** The fewest digits that read back the same, laid out as C's {@code %.17g} would. */
+  private static String printFloat(double value) {
+    String sign = Double.doubleToRawLongBits(value) < 0 ? "-" : "";
+    if (value == 0 || !Double.isFinite(value)) {
+      return Double.isNaN(value) ? "nan" : sign + (value == 0 ? "0" : "inf");
+    }
+    BigDecimal decimal = BigDecimal.valueOf(Math.abs(value)).stripTrailingZeros();
+    int exponent = decimal.precision() - decimal.scale() - 1;
+    if (exponent >= -4 && exponent < 17) {
+      return sign + decimal.toPlainString();
+    }
+    String digits = decimal.movePointLeft(exponent).stripTrailingZeros().toPlainString();
+    return sign + digits + String.format(Locale.ROOT, "e%+03d", exponent);
+  }
+
+  private static double parseFloat(String text) {
+    if (DECIMAL.matcher(text).matches()) {
+      double value = Double.parseDouble(text);
+      if (Double.isInfinite(value)) {
+        throw new NumberFormatException("'" + text + "' is too large for a float");
+      }
+      return value;
+    }
+    if (INFINITY.matcher(text).matches()) {
+      return text.startsWith("-") ? Double.NEGATIVE_INFINITY : Double.POSITIVE_INFINITY;
+    }
+    throw new NumberFormatException("'" + text + "' is not a float");
+  }
+
+  private static long parseInteger(Type type, String text) {
+    boolean negative = text.startsWith("-");
+    int start = negative || text.startsWith("+") ? 1 : 0;
+    int radix = text.startsWith("0x", start) ? 16 : text.startsWith("0b", start) ? 2 : 10;
+    String digits = text.substring(radix == 10 ? start : start + 2);
+    String noun = type == Type.NUMBER ? "a number" : "an unsigned";
+    if (digits.isEmpty()
+        || !digits.chars().allMatch(c -> c < 128 && Character.digit(c, radix) >= 0)) {
+      throw new NumberFormatException("'" + text + "' is not " + noun);
+    }
+    String signed = negative ? "-" + digits : digits;
+    try {
+      return type == Type.NUMBER
+          ? Long.parseLong(signed, radix)
+          : Long.parseUnsignedLong(signed, radix);
+    } catch (NumberFormatException _) {
+      throw new NumberFormatException("'" + text + "' is out of range for " + noun);
+    }
+  }
+}

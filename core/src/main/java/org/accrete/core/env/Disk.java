@@ -1,0 +1,42 @@
+package org.accrete.core.env;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+
+/**
+ * The seam to one node's files, named {@code folder/file}. Safe for any thread; calls may block.
+ *
+ * <p>A power cut may undo, in whole or in part, whatever was done to a file since its last {@link
+ * #sync}: its creation, any write, its deletion.
+ */
+public interface Disk {
+  /** Creates the file and its folder if need be. Bytes that were skipped read as zeros. */
+  void write(String name, long position, MemorySegment bytes) throws IOException;
+
+  /** Makes the file's name and contents survive a power cut. */
+  void sync(String name) throws IOException;
+
+  /** Fills the whole of {@code into}, or throws. */
+  void read(String name, long position, MemorySegment into) throws IOException;
+
+  /**
+   * The whole file, which must not be written again, as native memory. That stays valid while it is
+   * reachable, even if the file is deleted.
+   */
+  MemorySegment map(String name) throws IOException;
+
+  long size(String name) throws IOException;
+
+  /** How much more may be written. It never waits for the disk. */
+  long freeBytes() throws IOException;
+
+  /** A number that changes when any program writes to the file. It never waits for the disk. */
+  long revision(String name) throws IOException;
+
+  /** Does nothing if there is no such file. */
+  void delete(String name) throws IOException;
+
+  /** The full names of a folder's files, sorted; none if there is no such folder. */
+  List<String> list(String folder) throws IOException;
+}

@@ -1,0 +1,14 @@
+package org.accrete.core.env;
+
+/** A node's name: the {@code HOST:PORT} that it advertises. It outlives restarts and disks. */
+public record NodeId(String address) implements Comparable<NodeId> {
+  @Override
+  public int compareTo(NodeId other) {
+    return address.compareTo(other.address);
+  }
+
+  @Override
+  public String toString() {
+    return address;
+  }
+}

@@ -1,0 +1,67 @@
+package org.accrete.core.memory;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteOrder;
+
+/**
+ * Little-endian access by address. Going through one constant segment lets the compiler reduce each
+ * access to a single instruction; callers check their own bounds and keep their memory alive.
+ */
+public final class NativeAccess {
+  @SuppressWarnings("restricted")
+  private static final MemorySegment ALL = MemorySegment.NULL.reinterpret(Long.MAX_VALUE);
+
+  private static final ValueLayout.OfLong LONG =
+      ValueLayout.JAVA_LONG_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+  private static final ValueLayout.OfInt INT =
+      ValueLayout.JAVA_INT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private static final ValueLayout.OfShort SHORT =
+      ValueLayout.JAVA_SHORT_UNALIGNED.withOrder(ByteOrder.LITTLE_ENDIAN);
+
+  private static final int CACHE_LINE_BYTES = 64;
+
+  private NativeAccess() {}
+
+  public static long getLong(long address) {
+    return ALL.get(LONG, address);
+  }
+
+  public static void putLong(long address, long value) {
+    ALL.set(LONG, address, value);
+  }
+
+  public static void getLongs(long address, long[] values, int from, int count) {
+    MemorySegment.copy(ALL, LONG, address, values, from, count);
+  }
+
+  public static void putLongs(long address, long[] values, int from, int count) {
+    MemorySegment.copy(values, from, ALL, LONG, address, count);
+  }
+
+  /** Reads a word in each cache line of a stretch. The caller must keep the result. */
+  public static long touch(long address, long bytes) {
+    long sum = 0;
+    for (long at = address; at < address + bytes; at += CACHE_LINE_BYTES) {
+      sum += getLong(at);
+    }
+    return sum;
+  }
+
+  public static int getInt(long address) {
+    return ALL.get(INT, address);
+  }
+
+  public static void putInt(long address, int value) {
+    ALL.set(INT, address, value);
+  }
+
+  public static void putShort(long address, short value) {
+    ALL.set(SHORT, address, value);
+  }
+
+  public static void putByte(long address, byte value) {
+    ALL.set(ValueLayout.JAVA_BYTE, address, value);
+  }
+}

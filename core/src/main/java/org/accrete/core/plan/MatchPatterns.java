@@ -1,0 +1,51 @@
+package org.accrete.core.plan;
+
+import com.google.re2j.Pattern;
+import com.google.re2j.PatternSyntaxException;
+
+/**
+ * The regular expressions of {@link ScalarOperator#MATCH}. RE2 matches in linear time, and bounding
+ * the automaton here bounds its memory and its stack, so no pattern can hang or kill a worker.
+ */
+public final class MatchPatterns {
+  private static final int MOST_STATES = 2_000;
+  private static final java.util.regex.Pattern REPEAT =
+      java.util.regex.Pattern.compile("\\{(\\d{1,4})(?:,(\\d{1,4})?)?}");
+
+  private MatchPatterns() {}
+
+  /** Throws {@link IllegalArgumentException}, saying why, if the text is not a usable pattern. */
+  public static Pattern compile(String text) {
+    if (text.length() > MOST_STATES || states(text) > MOST_STATES) {
+      throw new IllegalArgumentException("it is too long, or repeats too often");
+    }
+    try {
+      return Pattern.compile(text);
+    } catch (PatternSyntaxException e) {
+      throw new IllegalArgumentException(e.getDescription(), e);
+    }
+  }
+
+  /**
+   * At least as many as the automaton has, where {@code x{n}} becomes n copies of x. A repeated
+   * group is taken to be all that comes before it, so the pattern need not be parsed.
+   */
+  private static long states(String text) {
+    java.util.regex.Matcher repeat = REPEAT.matcher(text);
+    long states = 0;
+    boolean afterGroup = false;
+    for (int at = 0; at < text.length() && states <= MOST_STATES; at++) {
+      if (repeat.region(at, text.length()).lookingAt()) {
+        long copies = Math.max(1, Long.parseLong(repeat.group(repeat.group(2) == null ? 1 : 2)));
+        states = afterGroup ? states * copies : states + copies;
+        at = repeat.end() - 1;
+        afterGroup = true;
+      } else {
+        states++;
+        // RE2 also lets a repeat follow another, or follow a group across an empty quotation.
+        afterGroup = ")*+?E".indexOf(text.charAt(at)) >= 0;
+      }
+    }
+    return states;
+  }
+}

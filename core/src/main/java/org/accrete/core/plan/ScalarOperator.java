@@ -1,0 +1,52 @@
+package org.accrete.core.plan;
+
+/**
+ * What expressions and tests are made of; docs/language.md gives each one's exact meaning. Unless
+ * noted, an operator has two operands, and they and its result are all of one type.
+ */
+public enum ScalarOperator {
+  ADD,
+  SUBTRACT,
+  MULTIPLY,
+  DIVIDE,
+  /** Integers only, as are the bitwise, shift and logical operators. */
+  MODULO,
+  POWER,
+  /** One number or float. */
+  NEGATE,
+  BIT_AND,
+  BIT_OR,
+  BIT_XOR,
+  /** One operand. */
+  BIT_NOT,
+  SHIFT_LEFT,
+  SHIFT_RIGHT,
+  SHIFT_RIGHT_UNSIGNED,
+  LOGICAL_AND,
+  LOGICAL_OR,
+  LOGICAL_XOR,
+  /** One operand. */
+  LOGICAL_NOT,
+  MIN,
+  MAX,
+  /** One operand of any type, as for the other conversions. */
+  TO_NUMBER,
+  TO_UNSIGNED,
+  TO_FLOAT,
+  TO_STRING,
+  CAT,
+  /** A symbol to a number. */
+  STRLEN,
+  /** A symbol, a number (the start) and a number (the length) to a symbol. */
+  SUBSTR,
+  /** A part and a whole. This and the rest are tests, which yield the number 1 or 0. */
+  CONTAINS,
+  /** A pattern and a text. */
+  MATCH,
+  EQUAL,
+  NOT_EQUAL,
+  LESS,
+  LESS_OR_EQUAL,
+  GREATER,
+  GREATER_OR_EQUAL
+}

@@ -1,0 +1,42 @@
+package org.accrete.core.plan;
+
+import java.util.List;
+import java.util.Optional;
+
+/**
+ * How a finished store becomes a {@link Table}, partition by partition.
+ *
+ * @param name by which the planner will find the table again
+ * @param key the columns by which the table can be probed
+ * @param role how long the table lives
+ * @param reduction if present, the table holds one of these for each distinct {@code key}, which
+ *     must then be the store's leading columns
+ */
+public record Seal(String name, List<Integer> key, Role role, Optional<Reduction> reduction) {
+  /** What the table is for. */
+  public sealed interface Role {}
+
+  /** A role whose rows snapshots show. */
+  public sealed interface Visible extends Role {
+    String relation();
+  }
+
+  /** Lives as long as its query, and has full statistics. */
+  public record Temporary() implements Role {}
+
+  /**
+   * As {@link Temporary}, and its rows so far are an output relation's, so snapshots show them.
+   *
+   * @param isLast no later stratum reads it, so its rows may lie anywhere
+   */
+  public record Output(String relation, boolean isLast) implements Visible {}
+
+  /**
+   * As {@link Temporary}, and each value that a key ever has is one that the output relation will
+   * better or keep. Snapshots show these until the relation is sealed.
+   */
+  public record Preview(String relation, Store.Merge merge) implements Visible {}
+
+  /** Derived from data set tables alone: kept for all queries until one of those is dropped. */
+  public record Cached(List<Long> sources) implements Role {}
+}

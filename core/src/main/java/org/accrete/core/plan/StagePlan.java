@@ -1,0 +1,35 @@
+package org.accrete.core.plan;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The unit that the engine runs to a fixpoint, recovers and seals: a stratum, an index build, or a
+ * phase of an aggregate. A query is a series of stages, each planned when the one before has sealed
+ * and its statistics are known.
+ *
+ * @param title for progress displays
+ * @param inputs every table that a pipeline reads
+ */
+public record StagePlan(
+    String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
+
+  public boolean recursive() {
+    return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
+  }
+
+  /** How many keys its stores and exchanges treat as hubs. */
+  public int hubs() {
+    Stream<Route> exchanges =
+        pipelines.stream()
+            .flatMap(pipeline -> pipeline.steps().stream())
+            .flatMap(step ->
+                step instanceof Step.Exchange(Route route) ? Stream.of(route) : Stream.empty());
+    return (int)
+        Stream.concat(stores.stream().map(Store::route), exchanges)
+            .flatMap(route ->
+                route instanceof Route.Sliced sliced ? sliced.hubs().stream() : Stream.empty())
+            .distinct()
+            .count();
+  }
+}

@@ -1,0 +1,53 @@
+package org.accrete.core.plan;
+
+import java.util.List;
+
+/**
+ * One thing that a {@link Pipeline} does to its rows. Probes see only the partition that the row is
+ * in, so the planner puts an {@link Exchange} before those that need another.
+ */
+public sealed interface Step {
+  /** One row for each row of the table whose key equals the registers. An empty key matches all. */
+  record Probe(long table, List<Integer> key, List<Binding> bindings) implements Step {}
+
+  /** As {@link Probe}, against what a store holds now, by one of its lookups. */
+  record ProbeStore(int store, int lookup, List<Integer> key, List<Binding> bindings)
+      implements Step {}
+
+  /**
+   * As {@link Probe}, for only those of the key's rows whose column equals the register. Finding
+   * them costs a pass over all of the key's rows, which consecutive rows with the same key share.
+   */
+  record Seek(long table, List<Integer> key, Binding equal, List<Binding> bindings)
+      implements Step {}
+
+  /** Keeps the rows for which a {@link Seek} would find nothing. */
+  record AntiSeek(long table, List<Integer> key, Binding equal) implements Step {}
+
+  /** Sets the register to the number 1 if the table has the key, and to 0 if not. */
+  record Exists(long table, List<Integer> key, int register) implements Step {}
+
+  /** Sets the register. A row that faults is dropped, and the {@link EvaluationError} recorded. */
+  record Compute(int register, Expression value) implements Step {}
+
+  /** Sets the register to the number of the partition that the row is in. */
+  record PartitionNumber(int register) implements Step {}
+
+  /** Keeps the rows where the test is not 0. Faults are treated as by {@link Compute}. */
+  record Filter(Expression test) implements Step {}
+
+  /**
+   * One row for each of {@code from}, {@code from + step}, ... short of {@code to}, all registers
+   * of one numeric type. A {@code step} of {@link #TOWARDS} counts up or down by one. A step whose
+   * value is zero yields {@code from} alone, unless that equals {@code to}.
+   */
+  record Range(int register, int from, int to, int step) implements Step {
+    public static final int TOWARDS = -1;
+  }
+
+  /** Moves the row, with the registers that later steps read, to other partitions. */
+  record Exchange(Route route) implements Step {}
+
+  /** Sends these registers as a row to a store, along the store's route. The row also goes on. */
+  record Emit(int store, List<Integer> registers) implements Step {}
+}

@@ -1,0 +1,85 @@
+package org.accrete.core.plan;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.core.columns.Type;
+
+/**
+ * A relation that grows while its stage runs. A relation that is needed under two routes is two
+ * stores, and each derived row is emitted to both.
+ *
+ * @param name what errors and progress call it
+ * @param types of the rows emitted to it; a {@link Merge#COUNT} store's last column is read and
+ *     sealed as a number
+ * @param route never by a last column that is merged
+ * @param lookups the column lists by which {@link Step.ProbeStore} may search it; never a merged
+ *     column
+ * @param seal what becomes of it when the stage ends; if absent it is dropped
+ */
+public record Store(
+    String name,
+    List<Type> types,
+    Merge merge,
+    Route route,
+    List<List<Integer>> lookups,
+    Optional<Seal> seal) {
+
+  /** What happens when a row arrives. */
+  public enum Merge {
+    /** It is kept if it is new. New rows fire in order of arrival. */
+    SET,
+    /** Its last column replaces a greater one with the same key. The least fire first. */
+    MIN,
+    /** Its last column replaces a lesser one with the same key. The greatest fire first. */
+    MAX,
+    /** Its last column is a witness, and the key's value is how many distinct ones it has. */
+    COUNT,
+    /**
+     * Its last two columns are a slice and how far that has counted. The key's value is the sum of
+     * each slice's greatest count.
+     */
+    TOTAL,
+    /**
+     * It links two vertices. A key keeps the value that comes first in an order that looks random.
+     * The store does not fire those facts, but each pair of values that met under one key, the
+     * later one first. So what it holds and what it fires connect all that its rows did.
+     */
+    LINK,
+    /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */
+    COLLECT;
+
+    /** How the facts that such a store holds merge with older ones. */
+    public Merge ofFacts() {
+      return this == COUNT || this == TOTAL ? MAX : this;
+    }
+  }
+
+  /** Whether its table may be one part instead of following the route, if the rows are few. */
+  public boolean mayBeGathered() {
+    return route instanceof Route.Hashed
+        && !readTypes().contains(Type.SYMBOL)
+        && seal.filter(each -> each.reduction().isEmpty())
+            .filter(each -> each.role() instanceof Seal.Output output && output.isLast())
+            .isPresent();
+  }
+
+  /** The types of the table that it becomes. */
+  public List<Type> sealedTypes() {
+    return seal.flatMap(each ->
+            each.reduction()
+                .map(reduction -> reduction.reducedTypes(types.subList(0, each.key().size()))))
+        .orElse(readTypes());
+  }
+
+  /** The types of the rows that firing, probing and sealing read. */
+  public List<Type> readTypes() {
+    if (merge == Merge.TOTAL) {
+      return types.subList(0, types.size() - 1);
+    } else if (merge != Merge.COUNT) {
+      return types;
+    }
+    Type[] read = types.toArray(Type[]::new);
+    read[read.length - 1] = Type.NUMBER;
+    return List.of(read);
+  }
+}

@@ -1,0 +1,2 @@
+/** What the leader and its clients both say of a query. */
+package org.accrete.core.query;

@@ -1,0 +1,24 @@
+package org.accrete.core.rows;
+
+import java.util.Collections;
+import java.util.List;
+import org.accrete.core.columns.Type;
+
+/** A relation's name, and the names and types of its columns. */
+public record Heading(String relation, List<String> columns, List<Type> types) {
+  public Heading {
+    if (columns.size() != types.size()) {
+      throw new IllegalArgumentException(relation + " needs one type for each of " + columns);
+    }
+  }
+
+  /** A relation whose columns all hold numbers. */
+  public static Heading ofNumbers(String relation, String... columns) {
+    return new Heading(
+        relation, List.of(columns), Collections.nCopies(columns.length, Type.NUMBER));
+  }
+
+  public int arity() {
+    return types.size();
+  }
+}

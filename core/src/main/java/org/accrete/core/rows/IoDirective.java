@@ -1,0 +1,11 @@
+package org.accrete.core.rows;
+
+import java.util.Map;
+
+/**
+ * Where and how an {@code .input} or {@code .output} relation is read or written.
+ *
+ * @param filename as given, or else {@code NAME.facts} or {@code NAME.csv}
+ * @param parameters every parameter as written, in order, such as {@code IO} and {@code rfc4180}
+ */
+public record IoDirective(String filename, Map<String, String> parameters) {}

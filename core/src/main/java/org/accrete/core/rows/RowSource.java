@@ -1,0 +1,43 @@
+package org.accrete.core.rows;
+
+import java.util.function.Consumer;
+import org.accrete.core.columns.RowBlock;
+
+/**
+ * One relation's rows, cut into numbered splits. Splits share no state, and a split yields the same
+ * blocks every time it is read, so any thread or machine can take any split, or redo one that was
+ * lost. Rows may repeat.
+ */
+public interface RowSource {
+  Heading heading();
+
+  int splits();
+
+  /**
+   * Hands over one split's rows, in no blocks, one or several. No block is empty or larger than
+   * {@link #blockRows}, and each belongs to the receiver.
+   *
+   * @throws InputError if the rows cannot be read; some blocks may have been handed over by then
+   */
+  void read(int split, Consumer<RowBlock> blocks);
+
+  /** Reads every split in order, on the calling thread. */
+  default void readAll(Consumer<RowBlock> blocks) {
+    for (int split = 0; split < splits(); split++) {
+      read(split, blocks);
+    }
+  }
+
+  /** The most rows in a block of this many columns: about a million, and always encodable. */
+  static int blockRows(int arity) {
+    return Math.min(1 << 20, RowBlock.MAX_VALUES / 2 / Math.max(1, arity));
+  }
+
+  /**
+   * How large to make the splits of an input of {@code total} rows or bytes: small enough that a
+   * modest input still spreads over a cluster, within the given bounds.
+   */
+  static long splitSize(long total, long least, long most) {
+    return Math.clamp(Math.ceilDiv(total, 192), Math.min(least, most), most);
+  }
+}

@@ -1,0 +1,33 @@
+package org.accrete.core.storage;
+
+import java.io.IOException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * The seam to the checkpoints that this node keeps for others. Nobody waits for an fsync: whatever
+ * is lost can be recomputed. One thread writes, while others may read.
+ */
+public interface CheckpointStorage {
+  /**
+   * A series of pieces that describes one partition of one stage. Later streams have higher ids.
+   */
+  record Stream(long stage, int partition, long id) {}
+
+  void append(Stream stream, byte[] piece) throws IOException;
+
+  /** The partition's streams, lowest id first, including those from before a restart. */
+  List<Stream> streams(long stage, int partition);
+
+  /** Reads lazily, and ends quietly at the first piece that is torn, corrupt or deleted. */
+  Iterator<byte[]> read(Stream stream);
+
+  void delete(Stream stream);
+
+  /** The partition's earlier streams go, but a power cut must not take this one with them. */
+  void supersedeEarlier(Stream stream);
+
+  /** Deletes the streams of every other stage. */
+  void retain(Set<Long> stages);
+}

@@ -1,0 +1,33 @@
+package org.accrete.core.storage;
+
+import java.lang.foreign.MemorySegment;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Unread;
+
+/** The seam to table files. Safe for any thread, and never blocks for long. */
+public interface PartStorage {
+  /**
+   * Returns the part as native memory that stays valid while it is reachable. Returns nothing until
+   * this node has a verified copy; asking is enough to make it fetch one, so ask again. The unread
+   * columns may not have been verified.
+   */
+  Optional<MemorySegment> open(Part part, Unread unread);
+
+  /** A number that changes if this node's file is written to, replaced or deleted. */
+  long revision(Part part);
+
+  /**
+   * Writes a part here and at its partition's followers. The future completes once it is fsynced on
+   * two hosts (one, if the cluster only ever had one; an index is written, and fsynced later),
+   * however the followers change meanwhile. It fails if a disk goes on refusing or the table is no
+   * longer wanted. Until then the bytes must stay valid; afterwards they are not touched.
+   */
+  CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes);
+
+  /**
+   * The disk has refused something other than a part. The node's partitions will move, if they can.
+   */
+  void diskRefused(String reason);
+}

@@ -1,0 +1,79 @@
+package org.accrete.core.table;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.Rows;
+
+/** Some columns of a row, ready to be hashed as {@link Hashing#key} would. */
+public final class KeyColumns {
+  private final int[] columns;
+  private final long[] portableBits;
+
+  public KeyColumns(List<Type> types, List<Integer> columns) {
+    this.columns = columns.stream().mapToInt(Integer::intValue).toArray();
+    this.portableBits = columns.stream().mapToLong(c -> types.get(c).portableBits()).toArray();
+  }
+
+  /** The first {@code count} columns. */
+  public static KeyColumns leading(List<Type> types, int count) {
+    return new KeyColumns(types, IntStream.range(0, count).boxed().toList());
+  }
+
+  /** What spreads rows over buckets: their key, or all their columns if it is empty. */
+  static KeyColumns orWholeRow(List<Type> types, List<Integer> key) {
+    return key.isEmpty() ? leading(types, types.size()) : new KeyColumns(types, key);
+  }
+
+  /** The columns that are not in a key. */
+  static List<Integer> others(int arity, List<Integer> key) {
+    return IntStream.range(0, arity).filter(column -> !key.contains(column)).boxed().toList();
+  }
+
+  /** The columns' positions. Not to be changed. */
+  public int[] columns() {
+    return columns;
+  }
+
+  /** Hashes consecutive rows, with {@code values} as room to work in. */
+  public void hashAll(Rows rows, int firstRow, int count, long[] values, long[] hashes) {
+    Arrays.fill(hashes, 0, count, Hashing.SEED);
+    for (int i = 0; i < columns.length; i++) {
+      rows.read(columns[i], firstRow, count, values);
+      Hashing.extendAll(hashes, values, portableBits[i], count);
+    }
+  }
+
+  /** Hashes the rows {@code values[..][0..count)}. */
+  public void hashAll(long[][] values, int count, long[] hashes) {
+    Arrays.fill(hashes, 0, count, Hashing.SEED);
+    extendAll(values, count, hashes);
+  }
+
+  /** Extends hashes of other columns by these. */
+  void extendAll(long[][] values, int count, long[] hashes) {
+    for (int i = 0; i < columns.length; i++) {
+      Hashing.extendAll(hashes, values[columns[i]], portableBits[i], count);
+    }
+  }
+
+  /** One of {@code 2^bits} buckets. More bits refine the buckets and keep their order. */
+  public static int bucket(long hash, int bits) {
+    return (int) ((hash & 0xFFFFFFFFL) >>> (Integer.SIZE - bits));
+  }
+
+  /** The last {@code keptBits} of each hash's {@link #bucket}. */
+  static void bucketAll(long[] hashes, int count, int bits, int keptBits, long[] buckets) {
+    long mask = (1L << keptBits) - 1;
+    for (int i = 0; i < count; i++) {
+      buckets[i] = (hashes[i] >>> (Integer.SIZE - bits)) & mask;
+    }
+  }
+
+  /** The fewest bits that give at least this many buckets. */
+  public static int bitsFor(int buckets) {
+    return buckets <= 1 ? 0 : Integer.SIZE - Integer.numberOfLeadingZeros(buckets - 1);
+  }
+}

@@ -1,0 +1,98 @@
+package org.accrete.core.table;
+
+import java.util.Objects;
+import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.memory.NativeAccess;
+
+/**
+ * A series of values in a table file, each stored less {@code base} in {@code width} bytes. Fields
+ * that are read together are interleaved, so that a probe misses the cache once for all of them.
+ *
+ * @param offset of the first value, from the start of the file
+ * @param stride bytes from one value to the next
+ */
+record PackedField(long offset, int stride, int count, long base, int width) {
+  static final PackedField EMPTY = new PackedField(0, 0, 0, 0, 0);
+
+  /** A field in memory. Files end in a spare word, so that whole words can be read. */
+  static final class Accessor {
+    private final long address;
+    private final long stride;
+    private final long base;
+    private final long mask;
+    private final int count;
+    private final int width;
+
+    /**
+     * Holds the result of reads that are made only to warm the cache, so that they are not elided.
+     */
+    @SuppressWarnings("unused")
+    private long touched;
+
+    Accessor(PackedField field, long fileAddress) {
+      address = fileAddress + field.offset;
+      stride = field.stride;
+      base = field.base;
+      mask = ColumnCodec.mask(field.width);
+      count = field.count;
+      width = field.width;
+    }
+
+    long get(int index) {
+      return base
+          + (NativeAccess.getLong(address + Objects.checkIndex(index, count) * stride) & mask);
+    }
+
+    /** Reads consecutive values. */
+    void read(int from, int length, long[] out, int outStart) {
+      long at = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      if (isPlain()) {
+        NativeAccess.getLongs(at, out, outStart, length);
+        return;
+      }
+      for (int i = outStart; i < outStart + length; i++, at += stride) {
+        out[i] = base + (NativeAccess.getLong(at) & mask);
+      }
+    }
+
+    /** Writes consecutive values, in as few stores each as their width allows. */
+    void write(int from, long[] values, int length) {
+      long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      if (isPlain()) {
+        NativeAccess.putLongs(start, values, 0, length);
+        return;
+      }
+      for (int done = 0, size = Long.BYTES; size > 0; done += width & size, size /= 2) {
+        if ((width & size) != 0) {
+          writeBytes(start + done, values, length, done * Byte.SIZE, size);
+        }
+      }
+    }
+
+    /** Begins to bring consecutive values into the processor's cache. */
+    void prefetch(int from, int length) {
+      long start = address + Objects.checkFromIndexSize(from, length, count) * stride;
+      touched = NativeAccess.touch(start, length * stride);
+    }
+
+    private boolean isPlain() {
+      return width == Long.BYTES && stride == Long.BYTES && base == 0;
+    }
+
+    private void writeBytes(long start, long[] values, int length, int shift, int size) {
+      long at = start;
+      for (int i = 0; i < length; i++, at += stride) {
+        long bits = (values[i] - base) >>> shift;
+        if (size == Long.BYTES) {
+          NativeAccess.putLong(at, bits);
+        } else if (size == Integer.BYTES) {
+          NativeAccess.putInt(at, (int) bits);
+        } else if (size == Short.BYTES) {
+          NativeAccess.putShort(at, (short) bits);
+        } else {
+          NativeAccess.putByte(at, (byte) bits);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,239 @@
+package org.accrete.core.table;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.ref.Reference;
+import java.util.Arrays;
+import java.util.List;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+
+/**
+ * Reads one part of a table where it lies, touching only the columns and keys asked for. See {@link
+ * TableHeader} for the layout. For one thread at a time.
+ */
+@SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after an exception.
+public final class TableFile {
+  /** What {@link #find} gives for a key that is not there. */
+  public static final int ABSENT = -1;
+
+  private final MemorySegment file;
+  private final TableHeader header;
+  private final SymbolDictionary symbols;
+  private final PackedField.Accessor[] columns;
+  private final PackedField.Accessor buckets;
+  private final PackedField.Accessor starts;
+  private final FileSymbolReader listed;
+  private final int[] key;
+  private final boolean[] isKey;
+  private final boolean[] isSymbol;
+  private final boolean oneRowEach;
+
+  /**
+   * Holds the result of reads that are made only to warm the cache, so that they are not elided.
+   */
+  @SuppressWarnings("unused")
+  private long touched;
+
+  private TableFile(MemorySegment file, Unread unread, SymbolDictionary symbols) {
+    this.file = file;
+    this.symbols = symbols;
+    header = TableHeader.read(file);
+    int arity = header.types().size();
+    columns = new PackedField.Accessor[arity];
+    isKey = new boolean[arity];
+    isSymbol = new boolean[arity];
+    for (int column = 0; column < arity; column++) {
+      PackedField field = unread.has(column) ? PackedField.EMPTY : header.columns().get(column);
+      columns[column] = new PackedField.Accessor(field, file.address());
+      isKey[column] = header.key().contains(column);
+      isSymbol[column] = header.types().get(column) == Type.SYMBOL;
+    }
+    buckets = new PackedField.Accessor(header.buckets(), file.address());
+    starts = new PackedField.Accessor(header.starts(), file.address());
+    listed = new FileSymbolReader(file, header.symbolStarts(), symbols);
+    key = header.key().stream().mapToInt(Integer::intValue).toArray();
+    oneRowEach = header.groups() == header.rows();
+  }
+
+  /** Opens native memory whose checksum has been verified. Symbols are read into the dictionary. */
+  public static TableFile open(MemorySegment file, SymbolDictionary symbols) {
+    return open(file, Unread.NONE, symbols);
+  }
+
+  /** The unread columns need not have been verified, and reading one throws. */
+  public static TableFile open(MemorySegment file, Unread unread, SymbolDictionary symbols) {
+    if (!file.isNative()) {
+      throw new IllegalArgumentException("a table file must be in native memory");
+    }
+    return new TableFile(file, unread, symbols);
+  }
+
+  public int rows() {
+    return header.rows();
+  }
+
+  /** The number of distinct keys. */
+  public int groups() {
+    return header.groups();
+  }
+
+  public List<Type> types() {
+    return header.types();
+  }
+
+  public boolean isKey(int column) {
+    return isKey[column];
+  }
+
+  /** A group's first row. The group after the last starts at {@link #rows}. */
+  public int start(int group) {
+    return oneRowEach ? group : (int) starts.get(group);
+  }
+
+  /** Every column of consecutive rows. */
+  public RowBlock read(int fromRow, int count) {
+    long[][] values = new long[columns.length][count];
+    for (int column = 0; column < columns.length; column++) {
+      read(column, fromRow, count, values[column]);
+    }
+    return new RowBlock(types(), values, count, symbols);
+  }
+
+  /** One column of consecutive rows. */
+  public void read(int column, int fromRow, int count, long[] out) {
+    if (!isKey[column] || oneRowEach) {
+      readStored(column, fromRow, count, out, 0);
+      return;
+    }
+    for (int done = 0, group = groupOf(fromRow); done < count; group++) {
+      int end = Math.min(count, start(group + 1) - fromRow);
+      Arrays.fill(out, done, end, value(column, group));
+      done = end;
+    }
+    Reference.reachabilityFence(file);
+  }
+
+  /** Consecutive values as stored: by group for a key column, and by row for any other. */
+  public void readStored(int column, int from, int count, long[] out, int outStart) {
+    columns[column].read(from, count, out, outStart);
+    translate(column, out, outStart, count);
+  }
+
+  /** Scattered values as stored: by group for a key column, and by row for any other. */
+  public void gather(int column, int[] positions, int count, long[] out) {
+    PackedField.Accessor field = columns[column];
+    for (int i = 0; i < count; i++) {
+      out[i] = field.get(positions[i]);
+    }
+    translate(column, out, 0, count);
+  }
+
+  /**
+   * Finds each key's group, or {@link #ABSENT}. It works in passes without branches, so that the
+   * processor overlaps their cache misses and has nothing to mispredict. Only the few keys that the
+   * passes leave in doubt are searched for one by one.
+   *
+   * @param keys one array for each key column, in the table's key order
+   */
+  public void find(long[][] keys, long[] hashes, int count, int[] groups) {
+    if (key.length == 0 || header.groups() == 0) {
+      Arrays.fill(groups, 0, count, header.groups() == 0 ? ABSENT : 0);
+      return;
+    }
+    int bits = header.bucketBits();
+    int last = header.groups() - 1;
+    for (int i = 0; i < count; i++) {
+      groups[i] = Math.min(last, (int) buckets.get(KeyColumns.bucket(hashes[i], bits)));
+    }
+    touch(columns[key[0]], groups, count);
+    if (!isSymbol[key[0]]) {
+      pickLikely(keys[0], count, groups);
+    }
+    for (int i = 0; i < count; i++) {
+      if (!hasKey(groups[i], keys, i)) {
+        groups[i] = search(KeyColumns.bucket(hashes[i], bits), keys, i);
+      }
+    }
+    Reference.reachabilityFence(file);
+  }
+
+  private void touch(PackedField.Accessor field, int[] positions, int count) {
+    long sum = 0;
+    for (int i = 0; i < count; i++) {
+      sum += field.get(positions[i]);
+    }
+    touched = sum;
+  }
+
+  /** Moves each position on to whichever of the next few groups starts with the right value. */
+  private void pickLikely(long[] wanted, int count, int[] groups) {
+    PackedField.Accessor field = columns[key[0]];
+    int last = header.groups() - 1;
+    for (int i = 0; i < count; i++) {
+      int first = groups[i];
+      int second = Math.min(last, first + 1);
+      int third = Math.min(last, first + 2);
+      int fourth = Math.min(last, first + 3);
+      groups[i] =
+          Math.max(
+              Math.max(first, second & isEqual(field.get(second), wanted[i])),
+              Math.max(
+                  third & isEqual(field.get(third), wanted[i]),
+                  fourth & isEqual(field.get(fourth), wanted[i])));
+    }
+  }
+
+  /** All ones if so, and otherwise zero. */
+  private static int isEqual(long left, long right) {
+    long difference = left ^ right;
+    return (int) ((difference | -difference) >>> 63) - 1;
+  }
+
+  private int search(int bucket, long[][] keys, int i) {
+    int end = (int) buckets.get(bucket + 1);
+    for (int group = (int) buckets.get(bucket); group < end; group++) {
+      if (hasKey(group, keys, i)) {
+        return group;
+      }
+    }
+    return ABSENT;
+  }
+
+  private boolean hasKey(int group, long[][] keys, int i) {
+    if (value(key[0], group) != keys[0][i]) {
+      return false;
+    }
+    for (int k = 1; k < key.length; k++) {
+      if (value(key[k], group) != keys[k][i]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private int groupOf(int row) {
+    int low = 0;
+    for (int high = header.groups() - 1; low < high; ) {
+      int middle = (low + high + 1) >>> 1;
+      if (start(middle) <= row) {
+        low = middle;
+      } else {
+        high = middle - 1;
+      }
+    }
+    return low;
+  }
+
+  private long value(int column, int position) {
+    long stored = columns[column].get(position);
+    return isSymbol[column] ? listed.id((int) stored) : stored;
+  }
+
+  private void translate(int column, long[] values, int start, int count) {
+    if (isSymbol[column]) {
+      listed.translate(values, start, count);
+    }
+    Reference.reachabilityFence(file);
+  }
+}

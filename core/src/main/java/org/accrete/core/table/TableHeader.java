@@ -1,0 +1,87 @@
+package org.accrete.core.table;
+
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.Type;
+
+/**
+ * The start of a table file: where everything else in it is.
+ *
+ * <p>Rows with one key form a group. {@code buckets} leads from a key's hash to a few groups, and
+ * {@code starts} from a group to its rows. A key column has one value for each group, and any other
+ * column one for each row. A symbol is stored as its place in the file's own list of them.
+ *
+ * @param starts unused when every group is one row
+ * @param symbolStarts where in the file each symbol's bytes start, and where the last one's end
+ */
+record TableHeader(
+    int rows,
+    int groups,
+    int bucketBits,
+    List<Type> types,
+    List<Integer> key,
+    List<PackedField> columns,
+    PackedField buckets,
+    PackedField starts,
+    PackedField symbolStarts) {
+  private static final int MAGIC = 0x31544341; // "ACT1"
+  private static final int FIELD_BYTES = 28;
+
+  static int bytes(int arity, int keyArity) {
+    return 7 * Integer.BYTES + arity + keyArity * Integer.BYTES + (arity + 3) * FIELD_BYTES;
+  }
+
+  void write(MemorySegment file) {
+    ByteSink out = new ByteSink().putInt(MAGIC).putInt(bytes(types.size(), key.size()));
+    out.putInt(rows).putInt(groups).putInt(bucketBits).putInt(types.size()).putInt(key.size());
+    types.forEach(type -> out.putByte(type.ordinal()));
+    key.forEach(out::putInt);
+    List<PackedField> fields = new ArrayList<>(columns);
+    fields.addAll(List.of(buckets, starts, symbolStarts));
+    for (PackedField field : fields) {
+      out.putLong(field.offset()).putInt(field.stride()).putInt(field.count());
+      out.putLong(field.base()).putInt(field.width());
+    }
+    file.copyFrom(MemorySegment.ofArray(out.take()));
+  }
+
+  static TableHeader read(MemorySegment file) {
+    ByteBuffer in = prefix(file, 2 * Integer.BYTES);
+    if (in.getInt() != MAGIC) {
+      throw new IllegalArgumentException("not a table file of this version");
+    }
+    in = prefix(file, in.getInt()).position(in.position());
+    int rows = in.getInt();
+    int groups = in.getInt();
+    int bucketBits = in.getInt();
+    int arity = in.getInt();
+    int keyArity = in.getInt();
+    List<Type> types = new ArrayList<>();
+    while (types.size() < arity) {
+      types.add(Type.values()[in.get()]);
+    }
+    List<Integer> key = new ArrayList<>();
+    while (key.size() < keyArity) {
+      key.add(in.getInt());
+    }
+    List<PackedField> columns = new ArrayList<>();
+    while (columns.size() < arity) {
+      columns.add(field(in));
+    }
+    return new TableHeader(
+        rows, groups, bucketBits, types, key, columns, field(in), field(in), field(in));
+  }
+
+  private static ByteBuffer prefix(MemorySegment file, int length) {
+    return ColumnCodec.reader(file.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
+  }
+
+  private static PackedField field(ByteBuffer in) {
+    return new PackedField(in.getLong(), in.getInt(), in.getInt(), in.getLong(), in.getInt());
+  }
+}

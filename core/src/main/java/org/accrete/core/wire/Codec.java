@@ -1,0 +1,38 @@
+package org.accrete.core.wire;
+
+/**
+ * Turns values into compact bytes and back, with their declarations as the only schema.
+ *
+ * <p>It handles records, sealed interfaces, enums, {@code List}, {@code Set}, {@code Map}, {@code
+ * Optional}, strings, primitives, their boxes, and arrays. Nothing may be null. Collections keep
+ * their iteration order and come back unmodifiable.
+ *
+ * <p>A sealed interface's cases and an enum's constants are numbered in the order of their
+ * declaration, so add new ones last wherever the bytes are kept on disk.
+ */
+public final class Codec {
+  private Codec() {}
+
+  public static <T> byte[] encode(Class<T> type, T value) {
+    WireWriter out = new WireWriter();
+    ValueFormats.of(type).write(out, value);
+    return out.toBytes();
+  }
+
+  /**
+   * Reads untrusted bytes. What it allocates is in proportion to their length.
+   *
+   * @throws MalformedMessage if they are not exactly one value of the type
+   */
+  public static <T> T decode(Class<T> type, byte[] bytes) {
+    return decode(type, bytes, 0, bytes.length);
+  }
+
+  /** Like {@link #decode(Class, byte[])}, for a value that fills {@code bytes[from..to)}. */
+  public static <T> T decode(Class<T> type, byte[] bytes, int from, int to) {
+    WireReader in = new WireReader(bytes, from, to);
+    Object value = ValueFormats.of(type).read(in);
+    in.expectEnd();
+    return type.cast(value);
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * Records as bytes, for control messages and replicated state. Facts travel as columns instead.
+ * Start at {@link Codec}.
+ */
+package org.accrete.core.wire;

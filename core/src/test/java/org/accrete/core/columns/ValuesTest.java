@@ -1,0 +1,47 @@
+package org.accrete.core.columns;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+final class ValuesTest {
+  private final SymbolDictionary symbols = new SymbolDictionary();
+
+  @Test
+  void whateverIsPrintedReadsBackToTheSameBits() {
+    long[] extremes = {0, 1, -1, Long.MIN_VALUE, Long.MAX_VALUE, 0x7FF0L << 48, 0xFFF0L << 48};
+    LongStream.concat(Arrays.stream(extremes), new Random(1).longs(100_000))
+        .forEach(bits -> {
+          for (Type type : List.of(Type.NUMBER, Type.UNSIGNED, Type.FLOAT)) {
+            if (type != Type.FLOAT || !Double.isNaN(Double.longBitsToDouble(bits))) {
+              assertEquals(bits, Values.parseNumeric(type, Values.print(type, bits, symbols)));
+            }
+          }
+        });
+  }
+
+  @Test
+  void floatsPrintWithNoNeedlessDigits() {
+    for (String text :
+        List.of("0", "-0", "3", "0.1", "1200", "0.0001", "1e-05", "1.5e+17", "-inf")) {
+      assertEquals(text, Values.print(Type.FLOAT, Values.parseNumeric(Type.FLOAT, text), symbols));
+    }
+  }
+
+  @Test
+  void whatIsNotAValueIsRefused() {
+    for (String text :
+        List.of("", "-", "--1", "0x", "0x-1", "1 ", "1.0", "\u0661", "9223372036854775808")) {
+      assertThrows(NumberFormatException.class, () -> Values.parseNumeric(Type.NUMBER, text), text);
+    }
+    assertThrows(NumberFormatException.class, () -> Values.parseNumeric(Type.UNSIGNED, "-1"));
+    for (String text : List.of("", ".", "nan", "1f", "1e", "1e999")) {
+      assertThrows(NumberFormatException.class, () -> Values.parseNumeric(Type.FLOAT, text), text);
+    }
+  }
+}

@@ -1,5 +1,0 @@
-/**
- * Moving rows between partitions: routing, merging at the sender, batches and credit. Start at
- * {@link Outbox}.
- */
-package org.accrete.engine.exchange;

@@ -1,5 +1,0 @@
-/**
- * Evaluates a plan's expressions a column at a time, as docs/language.md defines them. Start at
- * {@link Evaluator}.
- */
-package org.accrete.engine.expression;

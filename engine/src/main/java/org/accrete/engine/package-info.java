@@ -1,5 +1,0 @@
-/**
- * One node's engine. It has no sockets, files, clocks or threads of its own. Start at {@link
- * Engine}.
- */
-package org.accrete.engine;

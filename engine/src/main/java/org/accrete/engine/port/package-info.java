@@ -1,5 +1,0 @@
-/**
- * What the engine is told, what it concludes, and what it needs from storage. Start at {@link
- * Orders}.
- */
-package org.accrete.engine.port;

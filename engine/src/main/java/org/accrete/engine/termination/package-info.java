@@ -1,2 +1,0 @@
-/** Telling from counts alone that asynchronous work has ended. Start at {@link Quiescence}. */
-package org.accrete.engine.termination;

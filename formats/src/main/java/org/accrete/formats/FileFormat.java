@@ -1,0 +1,61 @@
+package org.accrete.formats;
+
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.hdf5.Hdf5Splits;
+import org.accrete.formats.hdf5.TreeFormatPreset;
+import org.accrete.formats.parquet.ParquetSplits;
+import org.accrete.formats.text.TextDialect;
+import org.accrete.formats.text.TextSplits;
+
+/** The values of a directive's {@code format} option. */
+enum FileFormat {
+  FACTS,
+  CSV,
+  CONSISTENT_TREES,
+  HDF5,
+  SUBLINK,
+  GALACTICUS,
+  PARQUET;
+
+  /** Text is Soufflé's unless the directive says otherwise, even in a file named {@code .csv}. */
+  static FileFormat of(Path file, FileDirective directive) {
+    String label = directive.option("format").orElseGet(() -> suggestedBy(file).label());
+    return Arrays.stream(values())
+        .filter(format -> format.label().equals(label))
+        .findFirst()
+        .orElseThrow(() ->
+            directive.error(
+                "there is no format " + label,
+                "Choose from " + Arrays.stream(values()).map(FileFormat::label).toList() + "."));
+  }
+
+  String label() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+
+  List<FileSplit> splits(Path file, FileDirective directive, long inputBytes) {
+    return switch (this) {
+      case FACTS -> TextSplits.of(file, directive, TextDialect.facts(directive), inputBytes);
+      case CSV -> TextSplits.of(file, directive, TextDialect.csv(directive), inputBytes);
+      case CONSISTENT_TREES ->
+          TextSplits.of(file, directive, TextDialect.consistentTrees(), inputBytes);
+      case HDF5 -> Hdf5Splits.of(file, directive, TreeFormatPreset.NONE);
+      case SUBLINK -> Hdf5Splits.of(file, directive, TreeFormatPreset.SUBLINK);
+      case GALACTICUS -> Hdf5Splits.of(file, directive, TreeFormatPreset.GALACTICUS);
+      case PARQUET -> ParquetSplits.of(file, directive);
+    };
+  }
+
+  private static FileFormat suggestedBy(Path file) {
+    String name = file.toString().toLowerCase(Locale.ROOT);
+    if (name.endsWith(".parquet")) {
+      return PARQUET;
+    }
+    return name.endsWith(".hdf5") || name.endsWith(".h5") ? HDF5 : FACTS;
+  }
+}

@@ -1,0 +1,59 @@
+package org.accrete.formats.common;
+
+import java.nio.file.Path;
+import java.util.Locale;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.InputError;
+
+/**
+ * Takes a typed file's column into a relation's. No value is ever rounded or wrapped: ids that had
+ * been would join with the wrong rows, silently.
+ *
+ * @param place the column's name in the file
+ * @param stored the type that holds every value of the file's column
+ */
+public record ColumnConversion(Path file, String place, Type stored, Type declared) {
+  private static final long LARGEST_EXACT_IN_FLOAT = 1L << 53;
+
+  public ColumnConversion {
+    boolean integers = stored == Type.NUMBER || stored == Type.UNSIGNED;
+    if (stored != declared && (!integers || declared == Type.SYMBOL)) {
+      throw new InputError(
+          file.toString(),
+          place
+              + " holds "
+              + name(stored)
+              + " values, but its column is declared "
+              + name(declared),
+          "Declare the column " + name(stored) + ", and convert it in a rule if need be.");
+    }
+  }
+
+  /** Converts the value in a row of the file, counted from 0. */
+  public long apply(long value, long row) {
+    if (stored == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(value))) {
+      throw error(row, "NaN is not a value", "Remove or replace it, or leave the column out.");
+    }
+    if (stored == declared) {
+      return value;
+    }
+    boolean toFloat = declared == Type.FLOAT;
+    long least = toFloat && stored == Type.NUMBER ? -LARGEST_EXACT_IN_FLOAT : 0;
+    if (value < least || (toFloat && value > LARGEST_EXACT_IN_FLOAT)) {
+      String shown = stored == Type.NUMBER ? Long.toString(value) : Long.toUnsignedString(value);
+      throw error(
+          row,
+          shown + " does not fit a column declared " + name(declared),
+          "Declare the column " + name(stored) + ".");
+    }
+    return toFloat ? Double.doubleToRawLongBits((double) value) : value;
+  }
+
+  public InputError error(long row, String problem, String remedy) {
+    return new InputError(file.toString(), place + "[" + row + "]: " + problem, remedy);
+  }
+
+  private static String name(Type type) {
+    return type.name().toLowerCase(Locale.ROOT);
+  }
+}

@@ -1,0 +1,38 @@
+package org.accrete.formats.common;
+
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.file.AccessDeniedException;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.zip.ZipException;
+import org.accrete.core.rows.InputError;
+
+/** Puts what went wrong with a file into a user's words. */
+public final class FileErrors {
+  public static final String COPY_AGAIN = "If it was copied or downloaded, do that again.";
+  private static final int LONGEST_EXCERPT = 60;
+
+  private FileErrors() {}
+
+  public static InputError unreadable(Path file, IOException cause) {
+    String name = file.toString();
+    return switch (cause) {
+      case NoSuchFileException _ -> new InputError(name, "no such file", "Check its name.");
+      case AccessDeniedException _ ->
+          new InputError(name, "permission denied", "Make it readable, or copy it.");
+      case EOFException _ -> new InputError(name, "the file is cut short", COPY_AGAIN);
+      case ZipException _ ->
+          new InputError(name, "its compression is damaged: " + cause.getMessage(), COPY_AGAIN);
+      default ->
+          new InputError(name, "cannot be read: " + cause.getMessage(), "Check it and its disk.");
+    };
+  }
+
+  /** A piece of a file, made short and safe enough to print. */
+  public static String excerpt(String text) {
+    String start =
+        text.length() > LONGEST_EXCERPT ? text.substring(0, LONGEST_EXCERPT) + "..." : text;
+    return start.replace("\t", "\\t").replaceAll("\\p{Cc}", "?");
+  }
+}

@@ -1,0 +1,9 @@
+package org.accrete.formats.common;
+
+import java.util.function.Consumer;
+import org.accrete.core.columns.RowBlock;
+
+/** A piece of one file. It holds nothing open, and can be read any number of times. */
+public interface FileSplit {
+  void read(Consumer<RowBlock> blocks);
+}

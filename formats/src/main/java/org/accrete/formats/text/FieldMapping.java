@@ -1,0 +1,58 @@
+package org.accrete.formats.text;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.accrete.core.rows.Heading;
+import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.FileDirective;
+
+/**
+ * Which field of a file's rows holds each column of a relation.
+ *
+ * @param width how many fields a row has at least
+ * @param exact whether more fields than that are a fault
+ */
+record FieldMapping(Heading heading, List<Integer> fieldOf, int width, boolean exact) {
+  private static final List<List<String>> CONSISTENT_TREES_NAMES =
+      List.of(
+          List.of("halo", "id"),
+          List.of("descendant", "desc_id"),
+          List.of("host", "upid"),
+          List.of("mass", "mvir", "Mvir"),
+          List.of("snapshot", "Snap_num", "Snap_idx"));
+
+  static FieldMapping of(
+      Path file, FileDirective directive, TextDialect dialect, List<String> names) {
+    Heading heading = directive.heading();
+    boolean byName =
+        dialect.header() == TextDialect.Header.NAMES
+            || dialect.header() == TextDialect.Header.CONSISTENT_TREES;
+    if (!byName && directive.option("columns").isEmpty()) {
+      List<Integer> inOrder = IntStream.range(0, heading.arity()).boxed().toList();
+      return new FieldMapping(heading, inOrder, heading.arity(), true);
+    }
+    List<List<String>> synonyms =
+        dialect.header() == TextDialect.Header.CONSISTENT_TREES
+            ? CONSISTENT_TREES_NAMES
+            : List.of();
+    List<String> wanted = directive.wantedColumns();
+    if (dialect.header() == TextDialect.Header.NONE
+        && !wanted.stream().allMatch(ColumnNames::isPosition)) {
+      throw directive.error(
+          "columns are chosen by name, but no header is expected",
+          "Add headers=true, or give positions counted from 0, as in columns=\"2:0\".");
+    }
+    List<Integer> fieldOf =
+        wanted.stream().map(new ColumnNames(file, names, synonyms)::findOrCount).toList();
+    int width = fieldOf.stream().mapToInt(field -> field + 1).max().orElse(0);
+    // A row that disagrees with its header has been cut short, or has its fields out of place.
+    return new FieldMapping(
+        heading, fieldOf, byName ? Math.max(width, names.size()) : width, byName);
+  }
+
+  /** Whether a row is just the relation's columns, in order. */
+  boolean isWholeRow() {
+    return width == fieldOf.size() && IntStream.range(0, width).allMatch(i -> fieldOf.get(i) == i);
+  }
+}

@@ -1,0 +1,156 @@
+package org.accrete.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+
+/** Cuts one record into fields. A record is a line, unless a quoted field holds line ends. */
+final class FieldTokenizer {
+  /** A quoted field runs on past the lines at hand. */
+  static final int UNFINISHED = -1;
+
+  private final byte[] delimiter;
+  private final byte[] comment;
+  private final boolean quoted;
+  private byte[] text = new byte[0];
+  private int[] starts = new int[16];
+  private int[] ends = new int[16];
+  private int count;
+
+  FieldTokenizer(TextDialect dialect) {
+    delimiter = dialect.delimiterBytes();
+    comment = dialect.comment().getBytes(UTF_8);
+    quoted = dialect.quoted();
+  }
+
+  /**
+   * Cuts the record at {@code at}, and returns where the next begins. A comment has no fields. The
+   * byte before {@code limit} must be a newline.
+   */
+  int tokenize(byte[] lines, int at, int limit) {
+    text = lines;
+    count = 0;
+    if (comment.length > 0 && startsWith(comment, at)) {
+      while (text[at] != '\n') {
+        at++;
+      }
+      return at + 1;
+    }
+    if (delimiter.length == 0) {
+      return cutAtBlanks(at);
+    }
+    while (true) {
+      int end = quoted && text[at] == '"' ? afterQuotes(at, limit) : plainEnd(at);
+      if (end == UNFINISHED) {
+        return UNFINISHED;
+      }
+      add(at, end);
+      if (endsLine(end)) {
+        return nextLine(end);
+      }
+      at = end + delimiter.length;
+    }
+  }
+
+  int count() {
+    return count;
+  }
+
+  int start(int field) {
+    return starts[field];
+  }
+
+  int end(int field) {
+    return ends[field];
+  }
+
+  /** Whether this field and all after it hold nothing but spaces. */
+  boolean blankFrom(int first) {
+    for (int field = first; field < count; field++) {
+      for (int at = starts[field]; at < ends[field]; at++) {
+        if (text[at] != ' ') {
+          return false;
+        }
+      }
+    }
+    return true;
+  }
+
+  /** A copy of the field, without its quotes. */
+  byte[] bytes(int field) {
+    if (!quoted || delimiter.length == 0 || text[starts[field]] != '"') {
+      return Arrays.copyOfRange(text, starts[field], ends[field]);
+    }
+    ByteArrayOutputStream bare = new ByteArrayOutputStream();
+    for (int at = starts[field] + 1; at < ends[field] - 1; at += text[at] == '"' ? 2 : 1) {
+      bare.write(text[at]);
+    }
+    return bare.toByteArray();
+  }
+
+  String string(int field) {
+    return new String(bytes(field), UTF_8).strip();
+  }
+
+  private int cutAtBlanks(int at) {
+    while (!endsLine(at)) {
+      int start = at;
+      while (!endsLine(at) && text[at] != ' ' && text[at] != '\t') {
+        at++;
+      }
+      if (at > start) {
+        add(start, at);
+      } else {
+        at++;
+      }
+    }
+    return nextLine(at);
+  }
+
+  private int plainEnd(int at) {
+    while (!endsLine(at) && !startsWith(delimiter, at)) {
+      at++;
+    }
+    return at;
+  }
+
+  private int afterQuotes(int opening, int limit) {
+    for (int at = opening + 1; at < limit; at++) {
+      if (text[at] == '"' && text[++at] != '"') {
+        if (plainEnd(at) != at) {
+          throw new BadFieldException(
+              count, "text follows a closing quote", "Inside quotes, write a quote as \"\".");
+        }
+        return at;
+      }
+    }
+    return UNFINISHED;
+  }
+
+  private boolean endsLine(int at) {
+    return text[at] == '\n' || (text[at] == '\r' && text[at + 1] == '\n');
+  }
+
+  private int nextLine(int lineEnd) {
+    return lineEnd + (text[lineEnd] == '\r' ? 2 : 1);
+  }
+
+  private boolean startsWith(byte[] prefix, int at) {
+    for (int i = 0; i < prefix.length; i++) {
+      if (text[at + i] != prefix[i] || text[at + i] == '\n') {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void add(int start, int end) {
+    if (count == starts.length) {
+      starts = Arrays.copyOf(starts, count * 2);
+      ends = Arrays.copyOf(ends, count * 2);
+    }
+    starts[count] = start;
+    ends[count++] = end;
+  }
+}

@@ -1,0 +1,60 @@
+package org.accrete.formats.text;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.accrete.formats.common.FileDirective;
+
+/**
+ * How a text file is laid out.
+ *
+ * @param delimiter what separates fields; empty for any run of spaces and tabs
+ * @param comment what begins a line to be skipped; empty if nothing does
+ * @param quoted whether fields may be in double quotes, as in RFC 4180
+ */
+public record TextDialect(String delimiter, String comment, boolean quoted, Header header) {
+  /** What comes before the rows. */
+  public enum Header {
+    NONE,
+    /** A line that is passed over, as in Soufflé, unless the directive asks for its names. */
+    SKIPPED,
+    /** A line whose names choose the columns. */
+    NAMES,
+    /** Names in the first comment, then more comments, then a count of trees. */
+    CONSISTENT_TREES
+  }
+
+  public static TextDialect facts(FileDirective directive) {
+    boolean quoted = directive.flag("rfc4180", false);
+    return new TextDialect(
+        delimiter(directive, quoted ? "," : "\t"),
+        directive.option("comment").orElse(""),
+        quoted,
+        directive.flag("headers", false) ? Header.SKIPPED : Header.NONE);
+  }
+
+  public static TextDialect csv(FileDirective directive) {
+    return new TextDialect(
+        delimiter(directive, ","),
+        directive.option("comment").orElse("#"),
+        directive.flag("rfc4180", true),
+        directive.flag("headers", true) ? Header.NAMES : Header.NONE);
+  }
+
+  public static TextDialect consistentTrees() {
+    return new TextDialect("", "#", false, Header.CONSISTENT_TREES);
+  }
+
+  byte[] delimiterBytes() {
+    return delimiter.getBytes(UTF_8);
+  }
+
+  private static String delimiter(FileDirective directive, String fallback) {
+    String delimiter = directive.option("delimiter").orElse(fallback).replace("\\t", "\t");
+    if (delimiter.isEmpty() || delimiter.contains("\n") || delimiter.contains("\r")) {
+      throw directive.error(
+          "the delimiter cannot be empty or end a line",
+          "Give one such as \",\", or \"whitespace\" for any run of spaces and tabs.");
+    }
+    return delimiter.equals("whitespace") ? "" : delimiter;
+  }
+}

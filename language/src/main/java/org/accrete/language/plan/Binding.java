@@ -1,4 +1,0 @@
-package org.accrete.language.plan;
-
-/** Copies a column of a row that was found into a register. */
-public record Binding(int column, int register) {}

@@ -1,5 +1,0 @@
-/**
- * What the planner hands to the engine, which sees nothing else of a program. Start at {@link
- * StagePlan}.
- */
-package org.accrete.language.plan;

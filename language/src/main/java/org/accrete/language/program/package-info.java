@@ -1,5 +1,0 @@
-/**
- * A checked program: typed, grounded, stratified and monotone, with its shorthand expanded. Start
- * at {@link Program}.
- */
-package org.accrete.language.program;

@@ -1,0 +1,211 @@
+package org.accrete.runtime;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Consumer;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.wire.Codec;
+import org.accrete.runtime.exchange.FrameCodec;
+import org.accrete.runtime.output.SmallResultCollector;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.progress.WaveAgent;
+import org.accrete.runtime.progress.WaveMessage;
+import org.accrete.runtime.recovery.CheckpointMessage;
+import org.accrete.runtime.recovery.CheckpointReceiver;
+import org.accrete.runtime.worker.MemoryAdmission;
+import org.accrete.runtime.worker.StageAssignment;
+import org.accrete.runtime.worker.Worker;
+import org.accrete.runtime.worker.WorkerContext;
+
+/**
+ * One node's engine: its {@link Worker}s, its place in the {@link WaveAgent}, and the {@link
+ * CheckpointReceiver} of its neighbours' checkpoints. This class only starts them, and sorts what
+ * arrives for them.
+ *
+ * <p>A frame is used only in the epoch in which it was sent. One from an earlier epoch is dropped;
+ * one for an epoch or a stage that this node has not heard of yet is held until it has. All methods
+ * are safe for any thread.
+ */
+public final class Engine implements Network.Receiver {
+  /** Older early frames are dropped: they are for a stage that has ended, or will make it stuck. */
+  private static final long EARLY_NANOS = 10_000_000_000L;
+
+  private record EarlyFrame(
+      long stage, long epoch, long arrivedNanos, Consumer<StageAssignment> delivery) {}
+
+  private final NodeId self;
+  private final Scheduler scheduler;
+  private final List<Worker> workers = new ArrayList<>();
+  private final List<Runnable> workerWakers = new ArrayList<>();
+  private final WaveAgent waves;
+  private final Runnable wavesWaker;
+  private final CheckpointReceiver checkpointReceiver;
+  private final Runnable keeperWaker;
+
+  /** Bounded by the senders' credits, which this node does not return until it knows the stage. */
+  private final Deque<EarlyFrame> earlyFrame = new ArrayDeque<>();
+
+  private volatile Map<Long, StageAssignment> assignments = Map.of();
+  private long epoch = Long.MIN_VALUE;
+
+  /** Starts the engine's agents. They do nothing until the first {@link #update}. */
+  public Engine(
+      NodeId self,
+      int workerCount,
+      RuntimeLimits limits,
+      Scheduler scheduler,
+      Network network,
+      Memory memory,
+      PartStorage parts,
+      CheckpointStorage checkpoints,
+      StageDecisions decisions) {
+    this.self = self;
+    this.scheduler = scheduler;
+    WorkerContext around =
+        new WorkerContext(
+            self,
+            workerCount,
+            limits,
+            scheduler,
+            network,
+            memory,
+            new MemoryAdmission(memory.pager()),
+            parts,
+            checkpoints);
+    List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
+    for (int number = 0; number < workerCount; number++) {
+      Worker worker = new Worker(around, number, this::toWaves);
+      Runnable waker = scheduler.start("worker-" + number, worker);
+      workers.add(worker);
+      workerWakers.add(waker);
+      listeners.add(wave -> {
+        worker.offer(wave);
+        waker.run();
+      });
+    }
+    waves =
+        new WaveAgent(
+            self,
+            listeners,
+            (to, message) ->
+                network.send(to, Traffic.WAVES, Codec.encode(WaveMessage.class, message)),
+            decisions,
+            new SmallResultCollector(parts, memory, limits.fewRows()),
+            scheduler::nanos,
+            limits.generationNanos());
+    wavesWaker = scheduler.start("waves", waves);
+    checkpointReceiver =
+        new CheckpointReceiver(
+            self,
+            checkpoints,
+            (to, reply) ->
+                network.send(
+                    to, Traffic.CHECKPOINTS, Codec.encode(CheckpointMessage.class, reply)));
+    keeperWaker = scheduler.start("keeper", checkpointReceiver);
+  }
+
+  /** Takes the latest orders, which must come in the order in which they were committed. */
+  public synchronized void update(ClusterOrders orders) {
+    Map<Long, StageAssignment> next = new TreeMap<>();
+    if (orders.members().contains(self)) {
+      for (StageOrder stage : orders.stages()) {
+        StageAssignment before = assignments.get(stage.id());
+        next.put(stage.id(), new StageAssignment(self, orders, stage, workerWakers, before));
+      }
+    }
+    workers.forEach(worker -> worker.update(next));
+    waves.update(orders);
+    checkpointReceiver.update(orders);
+    epoch = orders.epoch();
+    assignments = next;
+    List<EarlyFrame> waiting = List.copyOf(earlyFrame);
+    earlyFrame.clear();
+    waiting.forEach(this::deliverOrHold);
+    workerWakers.forEach(Runnable::run);
+    wavesWaker.run();
+    keeperWaker.run();
+  }
+
+  @Override
+  public void receive(NodeId from, Traffic traffic, byte[] frame) {
+    switch (traffic) {
+      case FACTS -> {
+        FrameCodec.Header header = FrameCodec.Header.of(frame);
+        deliver(header.stage(), header.epoch(), assignment -> assignment.deliver(frame));
+      }
+      case WAVES -> {
+        WaveMessage message = Codec.decode(WaveMessage.class, frame);
+        deliver(message.id().stage(), message.id().epoch(), _ -> toWaves(message));
+      }
+      case CHECKPOINTS -> receive(from, Codec.decode(CheckpointMessage.class, frame));
+      default -> throw new IllegalArgumentException(traffic + " is not for the engine");
+    }
+  }
+
+  /** On the leader, how a running stage is doing. */
+  public Optional<StageProgress> progress(long stage) {
+    return waves.progress(stage);
+  }
+
+  /** Whether this node, as a follower, has a recent checkpoint of every running stage. */
+  public boolean holdsCheckpoints(int partition) {
+    return assignments.keySet().stream()
+        .allMatch(stage -> checkpointReceiver.holds(stage, partition));
+  }
+
+  private void receive(NodeId from, CheckpointMessage message) {
+    if (message instanceof CheckpointMessage.FromOwner fromOwner) {
+      checkpointReceiver.offer(from, fromOwner);
+      keeperWaker.run();
+      return;
+    }
+    StageAssignment assignment = assignments.get(message.stream().stage());
+    int worker = assignment == null ? -1 : assignment.workerOf(message.stream().partition());
+    if (worker >= 0) {
+      workers.get(worker).offer(from, message);
+      workerWakers.get(worker).run();
+    }
+  }
+
+  private void toWaves(WaveMessage message) {
+    waves.offer(message);
+    wavesWaker.run();
+  }
+
+  private void deliver(long stage, long frameEpoch, Consumer<StageAssignment> delivery) {
+    StageAssignment assignment = assignments.get(stage);
+    if (assignment != null && assignment.epoch() == frameEpoch) {
+      delivery.accept(assignment);
+    } else {
+      deliverOrHold(new EarlyFrame(stage, frameEpoch, scheduler.nanos(), delivery));
+    }
+  }
+
+  private synchronized void deliverOrHold(EarlyFrame frame) {
+    StageAssignment assignment = assignments.get(frame.stage());
+    if (assignment != null && assignment.epoch() == frame.epoch()) {
+      frame.delivery().accept(assignment);
+    } else if (frame.epoch() >= epoch) {
+      earlyFrame.add(frame);
+    }
+    while (!earlyFrame.isEmpty()
+        && scheduler.nanos() - earlyFrame.peek().arrivedNanos() > EARLY_NANOS) {
+      earlyFrame.remove();
+    }
+  }
+}

@@ -1,0 +1,33 @@
+package org.accrete.runtime.exchange;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Store;
+import org.accrete.runtime.state.Ranking;
+
+/**
+ * A kind of row that moves between partitions: to a store, or on through a pipeline.
+ *
+ * @param merge how rows combine where they arrive, and so how a sender may thin them out
+ * @param level 0 for a store; otherwise how many exchanges, this one too, lie before the last store
+ * @param hubsOnly every row is also joined where it is, so only a hub's is sent, and only elsewhere
+ */
+public record Channel(
+    List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {
+  boolean improves() {
+    return merge == Store.Merge.MIN || merge == Store.Merge.MAX;
+  }
+
+  /** Tells the better of two rows with the same key, unless their values are symbols. */
+  Optional<Ranking> ranking() {
+    return improves() && types.getLast() != Type.SYMBOL
+        ? Optional.of(Ranking.of(types.getLast(), merge))
+        : Optional.empty();
+  }
+
+  Channel onLevel(int other) {
+    return new Channel(types, route, merge, other, hubsOnly);
+  }
+}

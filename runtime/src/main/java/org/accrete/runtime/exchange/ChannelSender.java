@@ -1,0 +1,198 @@
+package org.accrete.runtime.exchange;
+
+import java.util.Arrays;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.plan.Route;
+import org.accrete.runtime.port.RuntimeLimits;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gathers one channel's rows, and ships them partition by partition when there are enough.
+ * Everything buffered is of one generation.
+ *
+ * <p>All partitions share one buffer, which is filled in order and stays in the processor's cache.
+ */
+final class ChannelSender implements AutoCloseable {
+  /** The least and the most that the buffer holds, in vectors, however many partitions exist. */
+  private static final int LEAST_VECTORS = 16;
+
+  private static final int MOST_VECTORS = 160;
+
+  /** Between those, a batch is about this fraction of a vector. */
+  private static final int BATCHES_PER_VECTOR = 4;
+
+  private final int number;
+  private final Channel channel;
+  private final FrameWriter frameWriter;
+  private final Partitioner partitioner;
+  private final @Nullable SenderCombiner cache;
+  private final @Nullable AdjacentRowCombiner runs;
+  private final int vectorRows;
+  private final int capacity;
+  private final int[] targets;
+  private final int[] chosen;
+  private final int[] ends;
+  private final long[][] buffer;
+
+  /** For each buffered row, its partition. */
+  private int[] partitions = new int[0];
+
+  private int[] order = new int[0];
+  private int size;
+  private int generation;
+
+  ChannelSender(
+      int number,
+      Channel channel,
+      FrameWriter frameWriter,
+      int partitions,
+      RuntimeLimits limits,
+      Memory memory) {
+    this.number = number;
+    this.channel = channel;
+    this.frameWriter = frameWriter;
+    vectorRows = limits.vectorRows();
+    partitioner = new Partitioner(channel, partitions, vectorRows);
+    // A row that stays where it is made must reach each partition that makes it.
+    cache =
+        channel.route() instanceof Route.Anywhere
+            ? null
+            : new SenderCombiner(channel, frameWriter.symbols, limits, memory);
+    runs =
+        channel
+            .ranking()
+            .map(each -> new AdjacentRowCombiner(each, channel.types().size(), vectorRows))
+            .orElse(null);
+    capacity =
+        vectorRows * Math.clamp(partitions / BATCHES_PER_VECTOR, LEAST_VECTORS, MOST_VECTORS);
+    buffer = new long[channel.types().size()][0];
+    ends = new int[partitions];
+    chosen = new int[vectorRows];
+    targets = new int[vectorRows];
+  }
+
+  /**
+   * Only rows of the worker's present generation are {@code siftable}. An older row may not be
+   * dropped for a newer twin, which could still be on its way when the older generation drains.
+   * Rows for partitions that are not {@code wanted} may be dropped.
+   */
+  void send(
+      long[][] columns,
+      int count,
+      int rowsGeneration,
+      boolean siftable,
+      int from,
+      boolean[] wanted) {
+    if (rowsGeneration != generation) {
+      flush();
+      generation = rowsGeneration;
+    }
+    if (runs != null && runs.seesRuns(columns, count)) {
+      combine(runs.merged(), runs.merge(columns, count), siftable, from, wanted);
+    } else {
+      combine(columns, count, siftable, from, wanted);
+    }
+  }
+
+  /** Works harder at dropping rows, as is worth while when they take two hops. */
+  void alwaysCombine() {
+    if (cache != null) {
+      cache.neverBypass();
+    }
+  }
+
+  /** Sends the rows for each partition to another instead. */
+  void sendViaRelays(int[] byPartition) {
+    partitioner.sendViaRelays(byPartition);
+  }
+
+  private void combine(long[][] columns, int count, boolean siftable, int from, boolean[] wanted) {
+    if (siftable && cache != null && cache.wants(count)) {
+      add(cache.survivors(), cache.filter(columns, count), from, wanted);
+    } else {
+      add(columns, count, from, wanted);
+    }
+  }
+
+  private void add(long[][] columns, int count, int from, boolean[] wanted) {
+    partitioner.route(columns, count, from, targets);
+    if (!eachHasOneWanted(count, wanted)) {
+      addOneByOne(columns, count, from, wanted);
+      return;
+    }
+    makeRoom(count);
+    System.arraycopy(targets, 0, partitions, size, count);
+    for (int column = 0; column < buffer.length; column++) {
+      System.arraycopy(columns[column], 0, buffer[column], size, count);
+    }
+    size += count;
+  }
+
+  private boolean eachHasOneWanted(int count, boolean[] wanted) {
+    for (int row = 0; row < count; row++) {
+      if (targets[row] < 0 || !wanted[targets[row]]) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void addOneByOne(long[][] columns, int count, int from, boolean[] wanted) {
+    for (int row = 0; row < count; row++) {
+      if (targets[row] == Partitioner.ALL) {
+        for (int partition = 0; partition < ends.length; partition++) {
+          if (partition != from || !channel.hubsOnly()) {
+            addOne(partition, columns, row);
+          }
+        }
+      } else if (targets[row] != Partitioner.NOWHERE && wanted[targets[row]]) {
+        addOne(targets[row], columns, row);
+      }
+    }
+  }
+
+  private void addOne(int partition, long[][] columns, int row) {
+    makeRoom(1);
+    for (int column = 0; column < buffer.length; column++) {
+      buffer[column][size] = columns[column][row];
+    }
+    partitions[size++] = partition;
+  }
+
+  /** The buffer starts empty, since most channels of most stages carry few rows. */
+  private void makeRoom(int count) {
+    if (size + count > capacity) {
+      flush();
+    }
+    if (size + count > partitions.length) {
+      int rows = Math.min(capacity, 4 * (size + count));
+      Arrays.setAll(buffer, column -> Arrays.copyOf(buffer[column], rows));
+      partitions = Arrays.copyOf(partitions, rows);
+      order = new int[rows];
+    }
+  }
+
+  void flush() {
+    if (size == 0) {
+      return;
+    }
+    SelectionVectors.sort(partitions, size, order, ends);
+    for (int partition = 0, start = 0; start < size; partition++) {
+      while (start < ends[partition]) {
+        int count = Math.min(vectorRows, ends[partition] - start);
+        System.arraycopy(order, start, chosen, 0, count);
+        frameWriter.writeBatch(partition, number, channel, generation, buffer, chosen, count);
+        start += count;
+      }
+    }
+    size = 0;
+  }
+
+  @Override
+  public void close() {
+    if (cache != null) {
+      cache.close();
+    }
+  }
+}

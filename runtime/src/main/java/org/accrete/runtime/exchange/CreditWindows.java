@@ -1,0 +1,69 @@
+package org.accrete.runtime.exchange;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.Map;
+import org.accrete.core.routing.RoutingPolicy;
+
+/**
+ * One worker's flow control: it stops producing while any node has a window of its bytes unmerged.
+ *
+ * <p>This cannot deadlock, although rules are cyclic. Each level has windows of its own. A batch of
+ * level 0 is merged without sending anything, so that credit always returns; a batch of a higher
+ * level needs credit only of lower ones.
+ */
+final class CreditWindows {
+  /** Through relays, credit takes four rested links to come back, so this many are on their way. */
+  private static final int RELAYED_CREDITS = 4;
+
+  private record CreditKey(int member, int worker, int level) {}
+
+  private final int creditBytes;
+  private final int[] windows;
+  private final int returnBytes;
+  private final long[][] spent;
+  private final int[] exhausted;
+  private final Map<CreditKey, int[]> owed = new HashMap<>();
+
+  CreditWindows(int creditBytes, int members, int levels, int workers) {
+    this.creditBytes = creditBytes;
+    int credits = members > RoutingPolicy.DEFAULT.directNodes() ? RELAYED_CREDITS : 1;
+    int windowBytes = creditBytes / (Math.max(members, 4) / credits);
+    // What a node's workers hold back together is under half a window, so a sender never starves.
+    returnBytes = windowBytes / (2 * workers);
+    windows = new int[members];
+    Arrays.fill(windows, windowBytes);
+    spent = new long[levels][members];
+    exhausted = new int[levels];
+  }
+
+  /** Merged rows all go to the few members that are one hop away, which get wider windows. */
+  void widen(int[] neighbours) {
+    for (int member : neighbours) {
+      windows[member] =
+          Math.max(windows[member], RELAYED_CREDITS * creditBytes / neighbours.length);
+    }
+  }
+
+  boolean available(int level) {
+    return exhausted[level] == 0;
+  }
+
+  /** Counts bytes sent; a negative number is credit returned. */
+  void spend(int member, int level, int bytes) {
+    long before = spent[level][member];
+    spent[level][member] += bytes;
+    exhausted[level] +=
+        (before + bytes > windows[member] ? 1 : 0) - (before > windows[member] ? 1 : 0);
+  }
+
+  /** Notes that a batch was dealt with, and says how much credit to return now, if any. */
+  int consume(Batch batch, int level) {
+    int[] debt =
+        owed.computeIfAbsent(new CreditKey(batch.member(), batch.worker(), level), _ -> new int[1]);
+    debt[0] += batch.bytes();
+    int due = debt[0] > returnBytes ? debt[0] : 0;
+    debt[0] -= due;
+    return due;
+  }
+}

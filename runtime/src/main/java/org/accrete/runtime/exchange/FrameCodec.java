@@ -1,0 +1,86 @@
+package org.accrete.runtime.exchange;
+
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.ColumnCodec;
+
+/**
+ * The frames that carry facts. After a header, each holds any number of batches for the receiving
+ * node's partitions, and of credits for its workers.
+ */
+public final class FrameCodec {
+  private static final int CREDIT = -1;
+
+  /** Who sent a frame, and for what. */
+  public record Header(long stage, long epoch, int member, int worker) {
+    public static Header of(byte[] frame) {
+      return read(ColumnCodec.reader(frame));
+    }
+
+    private static Header read(ByteBuffer in) {
+      return new Header(in.getLong(), in.getLong(), in.getInt(), in.getInt());
+    }
+
+    void write(ByteSink out) {
+      out.putLong(stage).putLong(epoch).putInt(member).putInt(worker);
+    }
+  }
+
+  /** A member has dealt with this many bytes of one level. */
+  record Credit(int member, int level, int bytes) {}
+
+  private FrameCodec() {}
+
+  /**
+   * Starts a batch. Its columns must follow, and then {@link #endBatch} with what this returned.
+   */
+  static int beginBatch(ByteSink out, int partition, int channel, int generation, int rows) {
+    int start = out.size();
+    out.putInt(partition).putInt(0).putInt(channel).putInt(generation).putInt(rows);
+    return start;
+  }
+
+  /** Returns the batch's size. */
+  static int endBatch(ByteSink out, int start) {
+    out.patchInt(start + Integer.BYTES, out.size() - start);
+    return out.size() - start;
+  }
+
+  static void writeCredit(ByteSink out, int worker, int level, int bytes) {
+    out.putInt(CREDIT).putInt(worker).putInt(level).putInt(bytes);
+  }
+
+  /** Hands each thing in a frame to the inbox that it is for, without copying. */
+  public static void deliver(
+      byte[] frame, IntFunction<Inbox> byPartition, IntFunction<Inbox> byWorker) {
+    ByteBuffer in = ColumnCodec.reader(frame);
+    Header header = Header.read(in);
+    while (in.hasRemaining()) {
+      int start = in.position();
+      int partition = in.getInt();
+      if (partition == CREDIT) {
+        byWorker.apply(in.getInt()).offer(new Credit(header.member(), in.getInt(), in.getInt()));
+        continue;
+      }
+      int bytes = in.getInt();
+      int channel = in.getInt();
+      int generation = in.getInt();
+      int rows = in.getInt();
+      ByteBuffer columns = ColumnCodec.reader(frame).position(in.position()).limit(start + bytes);
+      in.position(start + bytes);
+      byPartition
+          .apply(partition)
+          .offer(
+              new Batch(
+                  partition,
+                  channel,
+                  generation,
+                  rows,
+                  columns,
+                  header.member(),
+                  header.worker(),
+                  bytes));
+    }
+  }
+}

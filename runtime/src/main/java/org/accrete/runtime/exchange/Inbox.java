@@ -1,0 +1,53 @@
+package org.accrete.runtime.exchange;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What has arrived for one worker, stage and epoch. Any thread adds to it. It never refuses,
+ * because the senders' {@link CreditWindows} bound it.
+ */
+public final class Inbox {
+  /** The lane that all the stores' channels share. Each exchange's channel is a lane of its own. */
+  public static final int STORES = -1;
+
+  private final Queue<Batch> forStores = new ConcurrentLinkedQueue<>();
+  private final Queue<Batch> forRelay = new ConcurrentLinkedQueue<>();
+  private final List<Queue<Batch>> byChannel = new ArrayList<>();
+  private final Queue<FrameCodec.Credit> credits = new ConcurrentLinkedQueue<>();
+  private final Runnable wake;
+
+  public Inbox(List<Channel> channels, Runnable wake) {
+    this.wake = wake;
+    for (Channel channel : channels) {
+      byChannel.add(channel.level() == 0 ? forStores : new ConcurrentLinkedQueue<>());
+    }
+  }
+
+  /** The next batch for the {@link #STORES}, or of an exchange's channel. */
+  public @Nullable Batch poll(int lane) {
+    return (lane == STORES ? forStores : byChannel.get(lane)).poll();
+  }
+
+  /** The next batch that is only passing, to be merged with others and sent on. */
+  public @Nullable Batch pollForRelay() {
+    return forRelay.poll();
+  }
+
+  FrameCodec.@Nullable Credit pollCredit() {
+    return credits.poll();
+  }
+
+  void offer(Batch batch) {
+    (batch.channel() < byChannel.size() ? byChannel.get(batch.channel()) : forRelay).add(batch);
+    wake.run();
+  }
+
+  void offer(FrameCodec.Credit credit) {
+    credits.add(credit);
+    wake.run();
+  }
+}

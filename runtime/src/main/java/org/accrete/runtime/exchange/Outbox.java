@@ -1,0 +1,188 @@
+package org.accrete.runtime.exchange;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.memory.Memory;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.progress.termination.BatchCounter;
+
+/**
+ * Everything that one worker sends for one stage in one epoch, and its account of what it sent and
+ * received. A new epoch gets a new one: nothing buffered, counted or remembered here outlives it.
+ */
+public final class Outbox implements AutoCloseable {
+  /**
+   * The channels of the stage, and then a twin of each that leads to the {@link RelayPartitions}.
+   */
+  private final List<Channel> channels;
+
+  private final RelayPartitions relays;
+  private final int relayLevel;
+  private final int[] firstHopChannel;
+  private final int partitions;
+  private final RuntimeLimits limits;
+  private final Memory memory;
+  private final BatchCounter batchCounter = new BatchCounter();
+  private final CreditWindows credits;
+  private final FrameWriter frameWriter;
+  private final ChannelSender[] senders;
+  private final boolean[] everyPartition;
+  private final boolean[] behind;
+  private boolean onlyForRestored;
+  private int generation;
+
+  public Outbox(
+      List<Channel> channels,
+      RoutingTable routes,
+      Rewind rewind,
+      RuntimeLimits limits,
+      Memory memory,
+      SymbolDictionary symbols) {
+
+    this.partitions = routes.owners().length;
+    this.limits = limits;
+    this.memory = memory;
+    relayLevel = channels.stream().mapToInt(Channel::level).max().orElse(0) + 1;
+    this.channels =
+        Stream.concat(channels.stream(), channels.stream().map(each -> each.onLevel(relayLevel)))
+            .toList();
+    relays = new RelayPartitions(routes);
+    firstHopChannel = new int[channels.size()];
+    Arrays.setAll(
+        firstHopChannel,
+        number -> relays.merge(channels.get(number)) ? number + firstHopChannel.length : number);
+    credits =
+        new CreditWindows(limits.creditBytes(), routes.members(), relayLevel + 1, routes.workers());
+    if (Arrays.stream(firstHopChannel).anyMatch(number -> number >= firstHopChannel.length)) {
+      credits.widen(routes.neighbours());
+    }
+    frameWriter = new FrameWriter(routes, credits, batchCounter, symbols, limits.vectorRows());
+    senders = new ChannelSender[this.channels.size()];
+    everyPartition = new boolean[partitions];
+    Arrays.fill(everyPartition, true);
+    behind = new boolean[partitions];
+    rewind.behind().forEach(partition -> behind[partition] = true);
+  }
+
+  /** The generation in which this worker now fires. */
+  public int generation() {
+    return generation;
+  }
+
+  public void enterGeneration(int announced) {
+    generation = Math.max(generation, announced);
+  }
+
+  /**
+   * Says whether the rows to come are already in the stores of all partitions but those that this
+   * epoch's rewind found behind. Rows for an exchange still go everywhere: they lead further.
+   */
+  public void restrictToRestored(boolean toThoseBehind) {
+    onlyForRestored = toThoseBehind;
+  }
+
+  /** Whether a segment that sends to stores, and on this level, may produce another vector. */
+  public boolean hasCredit(int level) {
+    return mayRelay() && credits.available(relayLevel) && credits.available(level);
+  }
+
+  public boolean mayRelay() {
+    return credits.available(0);
+  }
+
+  /** Sends on the rows of a batch that came here to be merged. */
+  public void relay(Batch batch, long[][] columns) {
+    sendOn(
+        batch.channel() - firstHopChannel.length,
+        columns,
+        batch.rows(),
+        batch.generation(),
+        batch.partition());
+    consumed(batch);
+  }
+
+  public Channel channelOf(Batch batch) {
+    return channels.get(batch.channel());
+  }
+
+  /** Sends rows that follow from a firing of the given generation, from partition {@code from}. */
+  public void send(int channel, long[][] columns, int count, int cause, int from) {
+    sendOn(onlyForRestored ? channel : firstHopChannel[channel], columns, count, cause, from);
+  }
+
+  private void sendOn(int channel, long[][] columns, int count, int cause, int from) {
+    if (senders[channel] == null) {
+      senders[channel] =
+          new ChannelSender(
+              channel, channels.get(channel), frameWriter, partitions, limits, memory);
+      if (firstHopChannel[channel % firstHopChannel.length] >= firstHopChannel.length) {
+        senders[channel].alwaysCombine();
+      }
+      if (channel >= firstHopChannel.length) {
+        senders[channel].sendViaRelays(relays.byPartition());
+      }
+    }
+    boolean narrowed = onlyForRestored && channels.get(channel).level() == 0;
+    // A narrowed row must not be remembered as sent: a join with a newer fact may have made it.
+    boolean siftable = cause >= generation && !narrowed;
+    senders[channel].send(
+        columns,
+        count,
+        Math.min(cause, generation),
+        siftable,
+        from,
+        narrowed ? behind : everyPartition);
+  }
+
+  /** Counts a batch as received, once all its consequences are merged or buffered here. */
+  public void consumed(Batch batch) {
+    batchCounter.received(batch.generation());
+
+    int level = channels.get(batch.channel()).level();
+    int due = credits.consume(batch, level);
+    if (due > 0) {
+      frameWriter.returnCredit(batch, level, due);
+    }
+  }
+
+  public void collectCredit(Inbox inbox) {
+    for (FrameCodec.Credit credit = inbox.pollCredit();
+        credit != null;
+        credit = inbox.pollCredit()) {
+      credits.spend(credit.member(), credit.level(), -credit.bytes());
+    }
+  }
+
+  /** Sends everything that is buffered, and says in how many frames. */
+  public int flush() {
+    for (ChannelSender sender : senders) {
+      if (sender != null) {
+        sender.flush();
+      }
+    }
+    return frameWriter.flush();
+  }
+
+  /** Flushes first, so that no consequence hides from the count in a buffer. */
+  public BatchCounter flushAndCount() {
+    flush();
+    return batchCounter;
+  }
+
+  /** Bytes that have left this node since the last call. */
+  public long takeBytesSent() {
+    return frameWriter.takeBytesSent();
+  }
+
+  @Override
+  public void close() {
+    for (ChannelSender sender : senders) {
+      if (sender != null) {
+        sender.close();
+      }
+    }
+  }
+}

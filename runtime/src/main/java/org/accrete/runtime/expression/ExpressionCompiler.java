@@ -1,0 +1,169 @@
+package org.accrete.runtime.expression;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.ScalarOperator;
+
+/**
+ * Compiles expressions. Intermediate values live on a stack of buffers, so memory grows with an
+ * expression's depth and not with its size. Registers and constants are read where they are.
+ */
+final class ExpressionCompiler {
+  /** A subexpression, and the buffer that it may fill. */
+  private static final class Operand {
+    private final CompiledExpression vector;
+    private final long[] buffer;
+
+    Operand(CompiledExpression vector, long[] buffer) {
+      this.vector = vector;
+      this.buffer = buffer;
+    }
+
+    long[] values(long[][] registers, int rows, RowErrors faults) {
+      return vector.compute(registers, rows, buffer, faults);
+    }
+  }
+
+  private static final long[] NO_BUFFER = {};
+
+  private final SymbolDictionary symbols;
+  private final int maxRows;
+  private final Map<Integer, long[]> stack = new HashMap<>();
+  private final Map<Long, long[]> constants = new HashMap<>();
+
+  ExpressionCompiler(SymbolDictionary symbols, int maxRows) {
+    this.symbols = symbols;
+    this.maxRows = maxRows;
+  }
+
+  /** Compiles an expression that may use the stack from {@code free} upwards. */
+  CompiledExpression of(Expression expression, int free) {
+    return switch (expression) {
+      case Expression.Register(int index, _) -> (registers, _, _, _) -> registers[index];
+      case Expression.Constant constant -> constant(constant.bits());
+      case Expression.Text text -> constant(symbols.intern(text.text()));
+      case Expression.Apply apply when apply.operator() == ScalarOperator.SUBSTR ->
+          substring(apply, free);
+      case Expression.Apply apply -> apply(apply, free);
+      case Expression.OrElse orElse -> orElse(orElse, free);
+      case Expression.ErrorCode errorCode -> faults(errorCode, free);
+      case Expression.Raise raise -> raise(raise, free);
+      case Expression.Hash hash -> hash(hash, free);
+    };
+  }
+
+  private Operand operand(Expression expression, int slot) {
+    long[] buffer =
+        switch (expression) {
+          case Expression.Register _, Expression.Constant _, Expression.Text _ -> NO_BUFFER;
+          default -> stack.computeIfAbsent(slot, _ -> new long[maxRows]);
+        };
+    return new Operand(of(expression, slot + 1), buffer);
+  }
+
+  private CompiledExpression constant(long bits) {
+    long[] values = constants.computeIfAbsent(bits, _ -> new long[maxRows]);
+    Arrays.fill(values, bits);
+    return (_, _, _, _) -> values;
+  }
+
+  private CompiledExpression apply(Expression.Apply apply, int free) {
+    List<Expression> operands = apply.operands();
+    ExpressionKernel kernel =
+        ExpressionKernel.of(apply.operator(), operands.getFirst().type(), symbols);
+    Operand first = operand(operands.getFirst(), free);
+    Operand second = operands.size() == 1 ? null : operand(operands.get(1), free + 1);
+    return (registers, rows, out, faults) -> {
+      long[] left = first.values(registers, rows, faults);
+      long[] right = second == null ? left : second.values(registers, rows, faults);
+      kernel.apply(left, right, out, rows, faults);
+      return out;
+    };
+  }
+
+  private CompiledExpression substring(Expression.Apply apply, int free) {
+    SymbolKernels kernels = new SymbolKernels(symbols);
+    Operand text = operand(apply.operands().get(0), free);
+    Operand start = operand(apply.operands().get(1), free + 1);
+    Operand length = operand(apply.operands().get(2), free + 2);
+    return (registers, rows, out, faults) -> {
+      long[] texts = text.values(registers, rows, faults);
+      long[] starts = start.values(registers, rows, faults);
+      long[] lengths = length.values(registers, rows, faults);
+      for (int row = 0; row < rows; row++) {
+        out[row] = kernels.substring(texts[row], starts[row], lengths[row]);
+      }
+      return out;
+    };
+  }
+
+  private CompiledExpression orElse(Expression.OrElse orElse, int free) {
+    CompiledExpression preferred = of(orElse.operand(), free);
+    Operand fallback = operand(orElse.fallback(), free);
+    RowErrors caught = new RowErrors(maxRows);
+    RowErrors ofFallback = new RowErrors(maxRows);
+    return (registers, rows, out, faults) -> {
+      caught.clear();
+      preferred.computeInto(registers, rows, out, caught);
+      if (caught.any()) {
+        ofFallback.clear();
+        long[] fallbacks = fallback.values(registers, rows, ofFallback);
+        for (int row = 0; row < rows; row++) {
+          if (caught.has(row)) {
+            out[row] = fallbacks[row];
+            faults.inherit(row, ofFallback);
+          }
+        }
+      }
+      return out;
+    };
+  }
+
+  private CompiledExpression faults(Expression.ErrorCode expression, int free) {
+    CompiledExpression tried = of(expression.operand(), free);
+    RowErrors caught = new RowErrors(maxRows);
+    return (registers, rows, out, _) -> {
+      caught.clear();
+      tried.compute(registers, rows, out, caught);
+      for (int row = 0; row < rows; row++) {
+        out[row] = caught.code(row);
+      }
+      return out;
+    };
+  }
+
+  private CompiledExpression raise(Expression.Raise raise, int free) {
+    Operand code = operand(raise.code(), free);
+    CompiledExpression value = of(raise.operand(), free);
+    return (registers, rows, out, faults) -> {
+      long[] codes = code.values(registers, rows, faults);
+      for (int row = 0; row < rows; row++) {
+        if (codes[row] != 0 && !faults.has(row)) {
+          faults.raise(row, EvaluationError.Kind.ofCode(codes[row]));
+        }
+      }
+      return value.compute(registers, rows, out, faults);
+    };
+  }
+
+  private CompiledExpression hash(Expression.Hash hash, int free) {
+    Operand[] columns =
+        hash.operands().stream().map(each -> operand(each, free)).toArray(Operand[]::new);
+    long[] portableBits =
+        hash.operands().stream().mapToLong(each -> each.type().portableBits()).toArray();
+    return (registers, rows, out, faults) -> {
+      Arrays.fill(out, 0, rows, Hashing.SEED);
+      for (int column = 0; column < columns.length; column++) {
+        long[] values = columns[column].values(registers, rows, faults);
+        Hashing.extendAll(out, values, portableBits[column], rows);
+      }
+      return out;
+    };
+  }
+}

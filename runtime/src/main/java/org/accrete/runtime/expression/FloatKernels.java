@@ -1,0 +1,64 @@
+package org.accrete.runtime.expression;
+
+import static java.lang.Double.longBitsToDouble;
+import static org.accrete.core.plan.EvaluationError.Kind.DIVISION_BY_ZERO;
+import static org.accrete.core.plan.EvaluationError.Kind.NOT_A_NUMBER;
+
+import org.accrete.core.plan.ScalarOperator;
+
+/** Arithmetic on floats. The infinities are values; NaN is not, so it never leaves here. */
+final class FloatKernels {
+  private FloatKernels() {}
+
+  static ExpressionKernel of(ScalarOperator operator) {
+    return switch (operator) {
+      case ADD -> FloatKernels::add;
+      case SUBTRACT -> FloatKernels::subtract;
+      case MULTIPLY -> FloatKernels::multiply;
+      case DIVIDE -> ExpressionKernel.checked(FloatKernels::quotient);
+      case POWER -> ExpressionKernel.checked(FloatKernels::power);
+      case NEGATE -> ExpressionKernel.total((value, _) -> value ^ Long.MIN_VALUE);
+      default -> throw ExpressionKernel.undefined(operator);
+    };
+  }
+
+  private static void add(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+    for (int row = 0; row < rows; row++) {
+      out[row] = bits(longBitsToDouble(left[row]) + longBitsToDouble(right[row]), row, faults);
+    }
+  }
+
+  private static void subtract(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+    for (int row = 0; row < rows; row++) {
+      out[row] = bits(longBitsToDouble(left[row]) - longBitsToDouble(right[row]), row, faults);
+    }
+  }
+
+  private static void multiply(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+    for (int row = 0; row < rows; row++) {
+      out[row] = bits(longBitsToDouble(left[row]) * longBitsToDouble(right[row]), row, faults);
+    }
+  }
+
+  private static long quotient(long left, long right, int row, RowErrors faults) {
+    double divisor = longBitsToDouble(right);
+    return divisor == 0
+        ? faults.raise(row, DIVISION_BY_ZERO)
+        : bits(longBitsToDouble(left) / divisor, row, faults);
+  }
+
+  /** {@code Math.pow} may differ in its last bit from one processor to another. */
+  private static long power(long left, long right, int row, RowErrors faults) {
+    double base = longBitsToDouble(left);
+    double exponent = longBitsToDouble(right);
+    return base == 0 && exponent < 0
+        ? faults.raise(row, DIVISION_BY_ZERO)
+        : bits(StrictMath.pow(base, exponent), row, faults);
+  }
+
+  private static long bits(double value, int row, RowErrors faults) {
+    return Double.isNaN(value)
+        ? faults.raise(row, NOT_A_NUMBER)
+        : Double.doubleToRawLongBits(value);
+  }
+}

@@ -1,0 +1,5 @@
+/**
+ * Evaluates a plan's expressions a column at a time, as docs/language.md defines them. Start at
+ * {@link ExpressionEvaluator}.
+ */
+package org.accrete.runtime.expression;

@@ -1,0 +1,322 @@
+package org.accrete.runtime.operator;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Unread;
+import org.accrete.runtime.exchange.Channel;
+
+/**
+ * A stage's plan, cut at its exchanges into segments that channels join. Every node works out the
+ * same one, so they can name channels and origins by number.
+ */
+public final class FragmentedPlan {
+  /** Somewhere that facts fire from, and the segments that each of them starts. */
+  public record FiringSource(Source source, List<PlanFragment> fragments) {}
+
+  private final StagePlan plan;
+  private final List<Channel> channels = new ArrayList<>();
+  private final Map<Integer, PlanFragment> fragmentsByExchange = new LinkedHashMap<>();
+  private final Map<Integer, PlanFragment> fragmentsByMaterializationPoint = new LinkedHashMap<>();
+  private final List<FiringSource> firingSources = new ArrayList<>();
+
+  private final Map<Long, Unread> unread = new HashMap<>();
+
+  public FragmentedPlan(StagePlan plan) {
+    this.plan = plan;
+    for (Store store : plan.stores()) {
+      channels.add(new Channel(store.types(), store.route(), store.merge(), 0, false));
+    }
+    for (int number = 0; number < plan.pipelines().size(); number++) {
+      Pipeline pipeline = plan.pipelines().get(number);
+      Optional<Pipeline> shortcut = ColocatedJoinRewrite.of(pipeline, plan.stores());
+      List<PlanFragment> fragments = firingSourceOf(pipeline.source()).fragments();
+      fragments.add(splitAtExchanges(number, pipeline, shortcut.isPresent()));
+      if (shortcut.isPresent()) {
+        fragments.add(splitAtExchanges(number, shortcut.get(), false));
+      }
+    }
+    fragmentsByExchange.forEach(this::addIntermediateSource);
+    fragmentsByMaterializationPoint.forEach(this::addIntermediateSource);
+    plan.inputs().stream()
+        .filter(table -> table.key().isEmpty() && !probes(table.id()))
+        .forEach(table -> unread.put(table.id(), findUnread(table)));
+  }
+
+  private void addIntermediateSource(int channel, PlanFragment fragment) {
+    firingSources.add(
+        new FiringSource(new Source.Fired(channel, fragment.entry()), List.of(fragment)));
+  }
+
+  public StagePlan plan() {
+    return plan;
+  }
+
+  /** The stores' channels, under the stores' numbers, and then those of exchanges and sidings. */
+  public List<Channel> channels() {
+    return channels;
+  }
+
+  /**
+   * Whether this channel is an exchange's or a siding's. Its rows normally pass straight through,
+   * but it too has a store under its number, in which rows that would take too long are parked as
+   * facts.
+   */
+  public boolean isIntermediate(int channel) {
+    return channel >= plan.stores().size();
+  }
+
+  /** The segment that each exchange's channel leads to, those nearest to a store first. */
+  public Map<Integer, PlanFragment> fragmentsByExchange() {
+    return fragmentsByExchange;
+  }
+
+  public List<FiringSource> firingSources() {
+    return firingSources;
+  }
+
+  /** Whether each row goes from the input straight to a store, as in an index build. */
+  public boolean isOnePass() {
+    return plan.pipelines().stream()
+        .allMatch(pipeline ->
+            !recurs(pipeline.source())
+                && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance));
+  }
+
+  /**
+   * Whether it is one pass that joins nothing, so that copying its rows costs as much as making
+   * them.
+   */
+  public boolean onlyMovesRows() {
+    return isOnePass() && plan.inputs().stream().noneMatch(table -> probes(table.id()));
+  }
+
+  /** Links that meet in a store are only passed on to another. */
+  private boolean recurs(Source source) {
+    return source instanceof Source.Fired fired
+        && plan.stores().get(fired.store()).merge() != Store.Merge.LINK;
+  }
+
+  /** Whether the stage looks up keys in the table, and so reads it in no order. */
+  public boolean probes(long table) {
+    return plan.pipelines().stream()
+        .flatMap(pipeline -> pipeline.steps().stream())
+        .anyMatch(step ->
+            switch (step) {
+              case Step.Probe probe -> probe.table() == table;
+              case Step.Seek seek -> seek.table() == table;
+              case Step.AntiSeek antiSeek -> antiSeek.table() == table;
+              case Step.Exists exists -> exists.table() == table;
+              default -> false;
+            });
+  }
+
+  /** The columns that the stage leaves alone. For a table that is not its input, none. */
+  public Unread unread(long table) {
+    return unread.getOrDefault(table, Unread.NONE);
+  }
+
+  private Unread findUnread(Table table) {
+    Set<Integer> columns = new HashSet<>();
+    IntStream.range(0, table.types().size()).forEach(columns::add);
+    plan.pipelines().stream()
+        .flatMap(pipeline -> pipeline.source().underlying().stream())
+        .filter(source -> source instanceof Source.Scan scan && scan.table() == table.id())
+        .flatMap(source -> source.bindings().stream())
+        .forEach(binding -> columns.remove(binding.column()));
+    return new Unread(columns);
+  }
+
+  /** Whether the order in which facts fire decides how many of them there are. */
+  public boolean firesBestFirst() {
+    return IntStream.range(0, plan.stores().size())
+        .filter(this::fires)
+        .mapToObj(store -> plan.stores().get(store).merge())
+        .anyMatch(merge -> merge == Store.Merge.MIN || merge == Store.Merge.MAX);
+  }
+
+  /** Whether any pipeline starts from this store's facts. */
+  public boolean fires(int store) {
+    return firingSources.stream()
+        .anyMatch(firingSource -> firesStore(firingSource.source(), store));
+  }
+
+  private FiringSource firingSourceOf(Source source) {
+    for (FiringSource firingSource : firingSources) {
+      if (source instanceof Source.Fired fired
+          && firesStore(firingSource.source(), fired.store())) {
+        return firingSource;
+      }
+    }
+    firingSources.add(new FiringSource(source, new ArrayList<>()));
+    return firingSources.getLast();
+  }
+
+  private static boolean firesStore(Source source, int store) {
+    return source instanceof Source.Fired fired && fired.store() == store;
+  }
+
+  /** Works from the last step back, and returns the first segment. */
+  private PlanFragment splitAtExchanges(int number, Pipeline pipeline, boolean hubsOnly) {
+    List<Step> steps = pipeline.steps();
+    List<NavigableSet<Integer>> live = liveness(steps);
+    int end = steps.size();
+    int exit = -1;
+    int level = 0;
+    for (int at = end - 1; ; at--) {
+      if (at >= 0 && !(steps.get(at) instanceof Step.Exchange)) {
+        continue;
+      }
+      List<Integer> carried = at < 0 ? List.of() : List.copyOf(live.get(at));
+      List<Binding> entry = at < 0 ? pipeline.source().bindings() : inOrder(carried);
+      PlanFragment fragment =
+          withMaterializationPoint(
+              new PlanFragment(
+                  number,
+                  pipeline,
+                  entry,
+                  steps.subList(at + 1, end),
+                  live.subList(at + 1, end),
+                  exit,
+                  level,
+                  Optional.empty()));
+      if (at < 0) {
+        return fragment;
+      }
+      exit = channels.size();
+      end = at + 1;
+      fragmentsByExchange.put(exit, fragment);
+      channels.add(
+          new Channel(
+              carried.stream().map(pipeline.registers()::get).toList(),
+              renumber(((Step.Exchange) steps.get(at)).route(), carried),
+              Store.Merge.COLLECT,
+              ++level,
+              hubsOnly
+                  && steps.subList(0, at).stream().noneMatch(Step.Exchange.class::isInstance)));
+    }
+  }
+
+  /**
+   * Gives a segment a siding before the second step that multiplies rows. A range comes before
+   * none, since only a join's rows are sure to be few enough to keep.
+   */
+  private PlanFragment withMaterializationPoint(PlanFragment whole) {
+    List<Step> steps = whole.steps();
+    int[] multiplying =
+        IntStream.range(0, steps.size()).filter(at -> multiplies(steps.get(at))).toArray();
+    if (multiplying.length < 2 || steps.get(multiplying[0]) instanceof Step.Range) {
+      return whole;
+    }
+    int step = multiplying[1];
+    List<Integer> carried = List.copyOf(whole.liveAfter().get(step - 1));
+    int channel = channels.size();
+    channels.add(
+        new Channel(
+            carried.stream().map(whole.pipeline().registers()::get).toList(),
+            new Route.Anywhere(),
+            Store.Merge.COLLECT,
+            0,
+            false));
+    PlanFragment rest = whole.from(step, inOrder(carried));
+    // Entered before the sidings further on, whose rows must fire first.
+    fragmentsByMaterializationPoint.put(channel, rest);
+    fragmentsByMaterializationPoint.put(channel, withMaterializationPoint(rest));
+    return whole.with(new PlanFragment.MaterializationPoint(step, channel));
+  }
+
+  private static boolean multiplies(Step step) {
+    return step instanceof Step.Probe
+        || step instanceof Step.ProbeStore
+        || step instanceof Step.Range;
+  }
+
+  /** For each step, the registers needed after it. An exchange also carries its key. */
+  private static List<NavigableSet<Integer>> liveness(List<Step> steps) {
+    List<NavigableSet<Integer>> after = new ArrayList<>();
+    NavigableSet<Integer> live = new TreeSet<>();
+    for (Step step : steps.reversed()) {
+      if (step instanceof Step.Exchange) {
+        live.addAll(reads(step));
+      }
+      after.addFirst(new TreeSet<>(live));
+      writes(step).forEach(live::remove);
+      live.addAll(reads(step));
+    }
+    return after;
+  }
+
+  private static List<Integer> reads(Step step) {
+    return switch (step) {
+      case Step.Probe probe -> probe.key();
+      case Step.ProbeStore probe -> probe.key();
+      case Step.Seek seek -> with(seek.key(), seek.equal());
+      case Step.AntiSeek antiSeek -> with(antiSeek.key(), antiSeek.equal());
+      case Step.Exists exists -> exists.key();
+      case Step.Compute compute -> compute.value().registers();
+      case Step.Filter filter -> filter.test().registers();
+      case Step.Range range when range.step() == Step.Range.TOWARDS ->
+          List.of(range.from(), range.to());
+      case Step.Range range -> List.of(range.from(), range.to(), range.step());
+      case Step.Exchange(Route.Hashed hashed) -> hashed.key();
+      case Step.Exchange(Route.Sliced sliced) ->
+          Stream.concat(sliced.key().stream(), sliced.spread().stream()).toList();
+      case Step.Exchange _, Step.PartitionNumber _ -> List.of();
+      case Step.Emit emit -> emit.registers();
+    };
+  }
+
+  private static List<Integer> with(List<Integer> key, Binding equal) {
+    return Stream.concat(key.stream(), Stream.of(equal.register())).toList();
+  }
+
+  static List<Integer> writes(Step step) {
+    return switch (step) {
+      case Step.Probe probe -> probe.bindings().stream().map(Binding::register).toList();
+      case Step.ProbeStore probe -> probe.bindings().stream().map(Binding::register).toList();
+      case Step.Seek seek -> seek.bindings().stream().map(Binding::register).toList();
+      case Step.Exists exists -> List.of(exists.register());
+      case Step.Compute compute -> List.of(compute.register());
+      case Step.PartitionNumber partitionNumber -> List.of(partitionNumber.register());
+      case Step.Range range -> List.of(range.register());
+      case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
+    };
+  }
+
+  private static List<Binding> inOrder(List<Integer> registers) {
+    return IntStream.range(0, registers.size())
+        .mapToObj(column -> new Binding(column, registers.get(column)))
+        .toList();
+  }
+
+  /** Restates a route over registers as one over the columns that carry them. */
+  private static Route renumber(Route route, List<Integer> carried) {
+    return switch (route) {
+      case Route.Hashed hashed ->
+          new Route.Hashed(hashed.key().stream().map(carried::indexOf).toList());
+      case Route.Sliced sliced ->
+          new Route.Sliced(
+              sliced.key().stream().map(carried::indexOf).toList(),
+              sliced.hubs(),
+              sliced.spread().stream().map(carried::indexOf).toList());
+      case Route.Everywhere _, Route.Anywhere _ -> route;
+    };
+  }
+}

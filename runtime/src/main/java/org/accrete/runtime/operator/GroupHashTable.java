@@ -1,0 +1,135 @@
+package org.accrete.runtime.operator;
+
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.memory.NativeArray;
+import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.TableFile;
+
+/**
+ * Finds rows by one column within one group of a table. A group usually fits the processor's
+ * nearest cache, so a join that goes group by group never waits for memory. Values that are close
+ * together, such as snapshot numbers, are their own slots; others are hashed.
+ */
+final class GroupHashTable {
+  /** Ends the rows that have a value. */
+  static final int NONE = -1;
+
+  private static final int MOST_SLOT_BITS = 30;
+
+  private final TableFile file;
+  private final int column;
+  private final long[] block;
+  private final NativeArray values;
+
+  /** For each slot and for each row, the next row with the same value, plus one. */
+  private final NativeArray slots;
+
+  private final NativeArray nextWithSameValue;
+  private int group = TableFile.ABSENT;
+  private int start;
+  private int slotBits;
+  private long least;
+  private long greatest;
+  private boolean direct;
+  private boolean repeats;
+
+  GroupHashTable(TableFile file, int column, long[] block, PartitionContext partition) {
+    this.file = file;
+    this.column = column;
+    this.block = block;
+    values = partition.newSpan();
+    slots = partition.newSpan();
+    nextWithSameValue = partition.newSpan();
+  }
+
+  /** Makes this the group that is searched, and returns how many rows that took. */
+  int load(int wanted) {
+    if (wanted == group) {
+      return 0;
+    }
+    start = file.start(wanted);
+    int size = file.start(wanted + 1) - start;
+    readValues(size);
+    slotBits = Math.min(MOST_SLOT_BITS, KeyColumns.bitsFor(size) + 2);
+    direct = Long.compareUnsigned(greatest - least, 1L << slotBits) < 0;
+    slots.clearInts(direct ? (int) (greatest - least) + 1 : 1 << slotBits);
+    nextWithSameValue.reserveInts(size);
+    repeats = direct ? placeDirectly(size) : placeByHash(size);
+    group = wanted;
+    return size;
+  }
+
+  private void readValues(int size) {
+    values.reserve(size);
+    long low = Long.MAX_VALUE;
+    long high = Long.MIN_VALUE;
+    for (int first = 0; first < size; first += block.length) {
+      int count = Math.min(block.length, size - first);
+      file.readStored(column, start + first, count, block, 0);
+      values.write(first, block, 0, count);
+      for (int i = 0; i < count; i++) {
+        low = Math.min(low, block[i]);
+        high = Math.max(high, block[i]);
+      }
+    }
+    least = low;
+    greatest = high;
+  }
+
+  private boolean placeDirectly(int size) {
+    int displaced = 0;
+    for (int row = 0; row < size; row++) {
+      displaced |= place(row, (int) (values.get(row) - least));
+    }
+    return displaced != 0;
+  }
+
+  private boolean placeByHash(int size) {
+    int displaced = 0;
+    for (int row = 0; row < size; row++) {
+      displaced |= place(row, slotOf(values.get(row)));
+    }
+    return displaced != 0;
+  }
+
+  private int place(int row, int slot) {
+    int displaced = slots.getInt(slot);
+    nextWithSameValue.setInt(row, displaced);
+    slots.setInt(slot, row + 1);
+    return displaced;
+  }
+
+  /** For each value, the position in the file of some row that has it, or {@link #NONE}. */
+  void find(long[] wanted, int from, int to, int[] positions) {
+    if (direct) {
+      for (int i = from; i < to; i++) {
+        long value = wanted[i];
+        positions[i] =
+            value < least || value > greatest
+                ? NONE
+                : position(slots.getInt((int) (value - least)));
+      }
+    } else {
+      for (int i = from; i < to; i++) {
+        positions[i] = position(slots.getInt(slotOf(wanted[i])));
+      }
+    }
+  }
+
+  /** The next row with the same value. It holds good if the group has been loaded again since. */
+  int after(int position) {
+    return repeats ? position(nextWithSameValue.getInt(position - start)) : NONE;
+  }
+
+  private int position(int entry) {
+    return entry == 0 ? NONE : start + entry - 1;
+  }
+
+  private int slotOf(long value) {
+    int slot = Hashing.slot(value, slotBits);
+    for (int entry; (entry = slots.getInt(slot)) != 0 && values.get(entry - 1) != value; ) {
+      slot = (slot + 1) & ((1 << slotBits) - 1);
+    }
+    return slot;
+  }
+}

@@ -1,0 +1,146 @@
+package org.accrete.runtime.operator;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.columns.Type;
+import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.TableFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Looks up a vector's keys in a partition's part of a table. Where keys come in runs, or are mostly
+ * missing, it chooses the few that need looking up.
+ */
+final class IndexLookup {
+  private static final int PAIRS_TRIED = 8;
+  private static final int ROWS_PER_SAMPLE = 64;
+  private static final int HIT_PENALTY = 2;
+
+  /** A sieve is made once it would have saved more than it costs. */
+  private static final int MISSES_PER_KEY = 4;
+
+  /** For each row, the group with its key, or {@link TableFile#ABSENT}. */
+  final int[] groups;
+
+  private final long table;
+  private final RowVector vector;
+  private final KeyColumns key;
+  private final long[][] keys;
+  private final long[] hashes;
+  private final KeyColumns chosenKey;
+  private final long[][] chosenKeys;
+  private final int[] chosen;
+  private final int[] chosenGroups;
+  private final Map<Integer, BloomFilter> filters = new HashMap<>();
+
+  /** About how many keys have been missing, less a penalty for those that were there. */
+  private long misses;
+
+  /** How many rows passed the sieve in the last run, or -1 if none was used. */
+  private int passedFilter;
+
+  IndexLookup(long table, List<Integer> keyRegisters, List<Type> registerTypes, RowVector vector) {
+    this.table = table;
+    this.vector = vector;
+    key = new KeyColumns(registerTypes, keyRegisters);
+    keys = vector.select(keyRegisters);
+    hashes = new long[vector.capacity];
+    chosenKey =
+        KeyColumns.leading(keyRegisters.stream().map(registerTypes::get).toList(), keys.length);
+    chosenKeys = new long[1][vector.capacity];
+    chosen = new int[vector.capacity];
+    chosenGroups = new int[vector.capacity];
+    groups = new int[vector.capacity];
+  }
+
+  /** Fills {@link #groups}, and returns the file that they are in. */
+  @Nullable TableFile run(PartitionContext partition) {
+    TableFile file = partition.index(table);
+    passedFilter = -1;
+    if (file == null) {
+      Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
+    } else if (keys.length == 1 && comesInRuns(keys[0], vector.rows)) {
+      findRuns(file, keys[0]);
+    } else if (isWorthFiltering(file)) {
+      findFiltered(
+          file,
+          filters.computeIfAbsent(
+              partition.number(), _ -> new BloomFilter(file, hashes, partition)));
+    } else {
+      key.hashAll(vector.registers, vector.rows, hashes);
+      file.find(keys, hashes, vector.rows, groups);
+      for (int row = 0; row < vector.rows; row += ROWS_PER_SAMPLE) {
+        misses +=
+            groups[row] == TableFile.ABSENT ? ROWS_PER_SAMPLE : -HIT_PENALTY * ROWS_PER_SAMPLE;
+      }
+    }
+    return file;
+  }
+
+  /** After a run: sets 1 for each row whose key was found, and 0 for the others. */
+  void markFound(long[] outcomes) {
+    if (passedFilter < 0) {
+      for (int row = 0; row < vector.rows; row++) {
+        outcomes[row] = ~(long) groups[row] >>> 63;
+      }
+      return;
+    }
+    Arrays.fill(outcomes, 0, vector.rows, 0);
+    for (int i = 0; i < passedFilter; i++) {
+      outcomes[chosen[i]] = ~(long) chosenGroups[i] >>> 63;
+    }
+  }
+
+  private boolean isWorthFiltering(TableFile file) {
+    return keys.length == 1
+        && file.groups() > 0
+        && file.groups() <= BloomFilter.MOST_KEYS
+        && misses > (long) file.groups() * MISSES_PER_KEY;
+  }
+
+  private void findFiltered(TableFile file, BloomFilter filter) {
+    int passed = filter.pass(keys[0], vector.rows, chosen);
+    SelectionVectors.gather(keys[0], chosen, passed, chosenKeys[0]);
+    findChosen(file, passed);
+    passedFilter = passed;
+    Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);
+    for (int i = 0; i < passed; i++) {
+      groups[chosen[i]] = chosenGroups[i];
+    }
+    misses -= (long) HIT_PENALTY * passed - (vector.rows - passed);
+  }
+
+  private void findChosen(TableFile file, int count) {
+    chosenKey.hashAll(chosenKeys, count, hashes);
+    file.find(chosenKeys, hashes, count, chosenGroups);
+  }
+
+  /** Only a guess, from a few pairs of neighbours. */
+  private static boolean comesInRuns(long[] values, int rows) {
+    int alike = 0;
+    for (int i = 1; i <= PAIRS_TRIED && rows > PAIRS_TRIED; i++) {
+      int row = i * (rows - 1) / PAIRS_TRIED;
+      alike += values[row] == values[row - 1] ? 1 : 0;
+    }
+    return alike * 4 >= PAIRS_TRIED * 3;
+  }
+
+  /** Looks up each run of equal keys once. */
+  private void findRuns(TableFile file, long[] values) {
+    long[] leaders = chosenKeys[0];
+    int runs = 0;
+    for (int row = 0; row < vector.rows; row++) {
+      if (runs == 0 || values[row] != leaders[runs - 1]) {
+        chosen[runs] = row;
+        leaders[runs++] = values[row];
+      }
+    }
+    findChosen(file, runs);
+    for (int run = runs - 1, end = vector.rows; run >= 0; end = chosen[run--]) {
+      Arrays.fill(groups, chosen[run], end, chosenGroups[run]);
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package org.accrete.runtime.operator;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Step;
+import org.accrete.runtime.exchange.Outbox;
+import org.accrete.runtime.expression.ExpressionEvaluator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's operators for one {@link PlanFragment}. It takes one batch of rows at a time, and
+ * moves them depth first, a vector at a time, so that it never holds more than a vector for each
+ * step.
+ */
+public final class OperatorChain {
+  private final PlanFragment fragment;
+  private final Outbox outbox;
+  private final SymbolDictionary symbols;
+  private final long[] joinedByPipeline;
+  private final RowVector entry;
+  private final VectorOperator[] operators;
+  private final RowVector[] outputs;
+  private final boolean[] joins;
+  private final boolean[] unfinished;
+  private @Nullable PartitionContext partition;
+  private int depth = -1;
+
+  /** The step before which rows are parked, if they are; otherwise past the last. */
+  private int materializeBefore;
+
+  /** The chain adds what its probes produce to its pipeline's entry in {@code joinedByPipeline}. */
+  public OperatorChain(
+      PlanFragment fragment,
+      int vectorRows,
+      Outbox outbox,
+      SymbolDictionary symbols,
+      long[] joinedByPipeline) {
+    this.fragment = fragment;
+    this.outbox = outbox;
+    this.symbols = symbols;
+    this.joinedByPipeline = joinedByPipeline;
+    int length = fragment.steps().size();
+    entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
+    operators = new VectorOperator[length];
+    outputs = new RowVector[length];
+    joins = new boolean[length];
+    unfinished = new boolean[length];
+    for (int at = 0; at < length; at++) {
+      Step step = fragment.steps().get(at);
+      RowVector input = at == 0 ? entry : outputs[at - 1];
+      joins[at] =
+          step instanceof Step.Probe
+              || step instanceof Step.ProbeStore
+              || step instanceof Step.Seek;
+      boolean expands = joins[at] || step instanceof Step.Range || step instanceof Step.AntiSeek;
+      outputs[at] = expands ? input.sibling() : input;
+      operators[at] = operator(step, input, outputs[at], fragment.liveAfter().get(at));
+    }
+  }
+
+  /** Takes a batch. The last one must be done. */
+  public void start(long[][] columns, int count, PartitionContext where) {
+    for (Binding binding : fragment.entry()) {
+      System.arraycopy(columns[binding.column()], 0, entry.register(binding.register()), 0, count);
+    }
+    entry.rows = count;
+    partition = where;
+    materializeBefore = operators.length;
+    if (operators.length > 0) {
+      depth = 0;
+      operators[0].open(where);
+    }
+  }
+
+  /** Counts rows that the source joined to make its own. */
+  public void countJoined(int rows) {
+    joinedByPipeline[fragment.number()] += rows;
+  }
+
+  /** Gives up the rest of the batch. */
+  public void abandon() {
+    depth = -1;
+  }
+
+  /**
+   * Has the rest of the batch go no further than the siding, if there is one. What the vector that
+   * was past it had already led to is done twice.
+   */
+  public void materializeRemainder() {
+    fragment
+        .materializationPoint()
+        .ifPresent(materializationPoint -> {
+          materializeBefore = materializationPoint.step();
+          if (depth >= materializeBefore) {
+            depth = materializeBefore - 1;
+            materialize();
+            backtrack();
+          }
+        });
+  }
+
+  public boolean isDone() {
+    return depth < 0;
+  }
+
+  /**
+   * Works until the batch is done, the budget is spent or credit runs out. Returns the rows that it
+   * handled, which is 0 only if it could do nothing.
+   */
+  public int run(int generation, int budgetRows) {
+    PartitionContext here = partition;
+    int work = 0;
+    while (here != null
+        && depth >= 0
+        && work < budgetRows
+        && outbox.hasCredit(fragment.exitLevel())) {
+      unfinished[depth] = operators[depth].advance(here, generation);
+      int rows = outputs[depth].rows;
+      if (joins[depth]) {
+        joinedByPipeline[fragment.number()] += rows;
+      }
+      work += 1 + rows / 2 + operators[depth].effort();
+      if (rows > 0 && depth + 1 < materializeBefore) {
+        operators[++depth].open(here);
+      } else {
+        if (rows > 0 && depth + 1 < operators.length) {
+          materialize();
+        }
+        backtrack();
+      }
+    }
+    return work;
+  }
+
+  private void materialize() {
+    RowVector rows = outputs[depth];
+    requireNonNull(partition)
+        .appendToBacklog(
+            fragment.materializationPoint().orElseThrow().channel(),
+            rows.select(fragment.liveAfter().get(depth)),
+            rows.rows);
+  }
+
+  private void backtrack() {
+    while (depth >= 0 && !unfinished[depth]) {
+      depth--;
+    }
+  }
+
+  private VectorOperator operator(
+      Step step, RowVector input, RowVector output, NavigableSet<Integer> liveAfter) {
+    List<Type> types = fragment.pipeline().registers();
+    NavigableSet<Integer> carried = new TreeSet<>(liveAfter);
+    FragmentedPlan.writes(step).forEach(carried::remove);
+    return switch (step) {
+      case Step.Probe probe -> {
+        List<Binding> needed = live(probe.bindings(), liveAfter);
+        IndexLookup search = new IndexLookup(probe.table(), probe.key(), types, input);
+        yield new IndexJoin(input, output, carried, search, needed);
+      }
+      case Step.Seek(long table, var key, Binding equal, var bindings) -> {
+        List<Binding> needed = live(bindings, liveAfter);
+        IndexLookup search = new IndexLookup(table, key, types, input);
+        yield new GroupHashJoin(input, output, carried, search, equal, needed, true);
+      }
+      case Step.AntiSeek(long table, var key, Binding equal) ->
+          new GroupHashJoin(
+              input,
+              output,
+              carried,
+              new IndexLookup(table, key, types, input),
+              equal,
+              List.of(),
+              false);
+      case Step.ProbeStore probe -> new StoreJoin(input, output, carried, probe);
+      case Step.Range range ->
+          new RangeOperator(input, output, carried, range, types.get(range.register()));
+      case Step.Exists exists ->
+          exists(new IndexLookup(exists.table(), exists.key(), types, input), input, exists);
+      case Step.Compute compute ->
+          calculation(input, compute.value(), input.register(compute.register()), false, liveAfter);
+      case Step.PartitionNumber partitionNumber ->
+          here(input, input.register(partitionNumber.register()));
+      case Step.Filter filter ->
+          calculation(input, filter.test(), new long[input.capacity], true, liveAfter);
+      case Step.Exchange _ -> send(fragment.exit(), input, input.select(liveAfter));
+      case Step.Emit emit -> send(emit.store(), input, input.select(emit.registers()));
+    };
+  }
+
+  private static List<Binding> live(List<Binding> bindings, NavigableSet<Integer> registers) {
+    return bindings.stream().filter(binding -> registers.contains(binding.register())).toList();
+  }
+
+  private VectorOperator calculation(
+      RowVector vector,
+      Expression expression,
+      long[] result,
+      boolean isTest,
+      NavigableSet<Integer> live) {
+    ExpressionEvaluator evaluator = ExpressionEvaluator.of(expression, symbols, vector.capacity);
+    return new ExpressionOperator(
+        vector, evaluator, result, isTest, fragment.pipeline().rule(), live);
+  }
+
+  private static VectorOperator exists(IndexLookup search, RowVector vector, Step.Exists step) {
+    long[] result = vector.register(step.register());
+    return (partition, _) -> {
+      search.run(partition);
+      search.markFound(result);
+      return false;
+    };
+  }
+
+  private static VectorOperator here(RowVector vector, long[] result) {
+    return (partition, _) -> {
+      Arrays.fill(result, 0, vector.rows, partition.number());
+      return false;
+    };
+  }
+
+  private VectorOperator send(int channel, RowVector vector, long[][] columns) {
+    return (partition, generation) -> {
+      outbox.send(channel, columns, vector.rows, generation, partition.number());
+      return false;
+    };
+  }
+}

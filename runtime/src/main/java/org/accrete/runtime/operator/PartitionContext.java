@@ -1,0 +1,29 @@
+package org.accrete.runtime.operator;
+
+import java.util.Optional;
+import org.accrete.core.memory.NativeArray;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.table.TableFile;
+import org.accrete.runtime.state.HeavyHitterSketch;
+import org.accrete.runtime.state.StoreIndex;
+import org.jspecify.annotations.Nullable;
+
+/** The partition that a pipeline is running in. */
+public interface PartitionContext {
+  int number();
+
+  /** This partition's part of a keyed table, or null if the catalogue says that it has no rows. */
+  @Nullable TableFile index(long table);
+
+  StoreIndex lookup(int store, int lookup);
+
+  Optional<HeavyHitterSketch> heavyHitters(int store);
+
+  /** Room to work in, which lasts as long as the partition. */
+  NativeArray newSpan();
+
+  void record(EvaluationError error);
+
+  /** Keeps rows that are half way through a pipeline as facts, to be fired later. */
+  void appendToBacklog(int channel, long[][] columns, int count);
+}

@@ -1,0 +1,52 @@
+package org.accrete.runtime.operator;
+
+import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Step;
+
+/**
+ * The steps of a pipeline that run in one partition: from its source or an exchange, up to and
+ * including the next exchange.
+ *
+ * @param number the pipeline's place in the stage's plan
+ * @param entry how arriving columns fill the registers
+ * @param liveAfter for each step, the registers that later steps read
+ * @param exit the channel that a final exchange sends on
+ * @param exitLevel that channel's credit level, or 0 if there is no exchange
+ * @param siding where a firing that takes too long may leave rows for later
+ */
+public record PlanFragment(
+    int number,
+    Pipeline pipeline,
+    List<Binding> entry,
+    List<Step> steps,
+    List<NavigableSet<Integer>> liveAfter,
+    int exit,
+    int exitLevel,
+    Optional<MaterializationPoint> materializationPoint) {
+
+  /** The rows about to enter {@code step} may be parked in the store numbered {@code channel}. */
+  public record MaterializationPoint(int step, int channel) {}
+
+  PlanFragment with(MaterializationPoint added) {
+    return new PlanFragment(
+        number, pipeline, entry, steps, liveAfter, exit, exitLevel, Optional.of(added));
+  }
+
+  /** The steps from this one on, for rows that arrive as {@code arrival} says. */
+  PlanFragment from(int step, List<Binding> arrival) {
+    int end = steps.size();
+    return new PlanFragment(
+        number,
+        pipeline,
+        arrival,
+        steps.subList(step, end),
+        liveAfter.subList(step, end),
+        exit,
+        exitLevel,
+        Optional.empty());
+  }
+}

@@ -1,0 +1,58 @@
+package org.accrete.runtime.operator;
+
+import java.util.Collection;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Step;
+import org.accrete.runtime.state.HeavyHitterSketch;
+import org.accrete.runtime.state.StoreIndex;
+import org.jspecify.annotations.Nullable;
+
+/** Joins with the facts that a store holds now. Those that come later fire and find their own. */
+final class StoreJoin extends ExpandingOperator {
+  private final Step.ProbeStore step;
+  private final long[][] keys;
+  private final int[] next;
+  private final int[] facts;
+  private @Nullable StoreIndex index;
+  private @Nullable HeavyHitterSketch watch;
+
+  StoreJoin(RowVector input, RowVector output, Collection<Integer> carried, Step.ProbeStore step) {
+    super(input, output, carried);
+    this.step = step;
+    keys = input.select(step.key());
+    next = new int[input.capacity];
+    facts = new int[output.capacity];
+  }
+
+  @Override
+  public void open(PartitionContext partition) {
+    index = partition.lookup(step.store(), step.lookup());
+    watch = partition.heavyHitters(step.store()).orElse(null);
+    index.first(keys, input.rows, next);
+    current = 0;
+  }
+
+  @Override
+  protected int expand() {
+    if (index == null) {
+      return 0;
+    }
+    int count = 0;
+    while (current < input.rows && count < facts.length) {
+      if (next[current] == StoreIndex.END) {
+        current++;
+      } else {
+        parents[count] = current;
+        facts[count++] = next[current];
+        next[current] = index.next(next[current]);
+      }
+    }
+    for (Binding binding : step.bindings()) {
+      index.facts().gather(binding.column(), facts, count, output.register(binding.register()));
+    }
+    if (watch != null) {
+      watch.joining(index, facts, count);
+    }
+    return count;
+  }
+}

@@ -1,0 +1,18 @@
+package org.accrete.runtime.operator;
+
+/**
+ * One step of a segment, wired to its input and output vectors when it is made. It keeps its place
+ * between calls, so a firing can be suspended after any vector however large a key's fan-out is.
+ */
+interface VectorOperator {
+  /** The input vector holds new rows. */
+  default void open(PartitionContext partition) {}
+
+  /** Fills the output vector from the input, and says whether there may be more to come. */
+  boolean advance(PartitionContext partition, int generation);
+
+  /** What the last advance cost beyond the rows that it gave, in rows. */
+  default int effort() {
+    return 0;
+  }
+}

@@ -1,0 +1,122 @@
+package org.accrete.runtime.output;
+
+import java.math.BigInteger;
+import java.util.Arrays;
+import org.accrete.core.columns.Type;
+
+/**
+ * A sum that loses nothing, so that it is the same in any order and any grouping. It is a row of
+ * limbs: three that count, and then the digits of one long integer, 32 bits apart. A float is an
+ * integer number of 2^-1074. Fewer than 2^30 additions cannot overflow a limb.
+ */
+final class ExactSum {
+  private static final int COUNT = 0;
+  private static final int POSITIVE_INFINITIES = 1;
+  private static final int NEGATIVE_INFINITIES = 2;
+  private static final int FIRST_DIGIT = 3;
+  private static final int DIGIT_BITS = 32;
+  private static final long DIGIT_MASK = 0xFFFFFFFFL;
+  private static final int FRACTION_BITS = 52;
+  private static final int LEAST_EXPONENT = -1074;
+
+  private final Type type;
+  private final long[] limbs;
+
+  ExactSum(Type type) {
+    this.type = type;
+    limbs = new long[FIRST_DIGIT + (type == Type.FLOAT ? 68 : 3)];
+  }
+
+  void clear() {
+    Arrays.fill(limbs, 0);
+  }
+
+  /** Counts rows without adding values. */
+  void count(long rows) {
+    limbs[COUNT] += rows;
+  }
+
+  long count() {
+    return limbs[COUNT];
+  }
+
+  void add(long value) {
+    switch (type) {
+      case FLOAT -> addFloat(value);
+      case UNSIGNED -> {
+        limbs[FIRST_DIGIT] += value & DIGIT_MASK;
+        limbs[FIRST_DIGIT + 1] += value >>> DIGIT_BITS;
+      }
+      default -> addLimb(FIRST_DIGIT, value);
+    }
+  }
+
+  int limbs() {
+    return limbs.length;
+  }
+
+  long limb(int limb) {
+    return limbs[limb];
+  }
+
+  /** Adds one limb of another sum. */
+  void addLimb(int limb, long amount) {
+    if (limb < FIRST_DIGIT) {
+      limbs[limb] += amount;
+    } else {
+      limbs[limb] += amount & DIGIT_MASK;
+      limbs[limb + 1] += amount >> DIGIT_BITS;
+    }
+  }
+
+  private void addFloat(long bits) {
+    int exponent = (int) (bits >>> FRACTION_BITS) & 0x7FF;
+    if (exponent == 0x7FF) {
+      limbs[bits < 0 ? NEGATIVE_INFINITIES : POSITIVE_INFINITIES]++;
+      return;
+    }
+    long significand =
+        (bits & ((1L << FRACTION_BITS) - 1)) | (exponent == 0 ? 0 : 1L << FRACTION_BITS);
+    int shift = Math.max(0, exponent - 1);
+    int limb = FIRST_DIGIT + shift / DIGIT_BITS;
+    long sign = bits < 0 ? -1 : 1;
+    addLimb(limb, sign * ((significand & DIGIT_MASK) << (shift % DIGIT_BITS)));
+    addLimb(limb + 1, sign * ((significand >>> DIGIT_BITS) << (shift % DIGIT_BITS)));
+  }
+
+  /** The sum of the finite values: in ones, or for floats in units of 2^-1074. */
+  BigInteger integer() {
+    BigInteger total = BigInteger.ZERO;
+    for (int limb = FIRST_DIGIT; limb < limbs.length; limb++) {
+      if (limbs[limb] != 0) {
+        total =
+            total.add(BigInteger.valueOf(limbs[limb]).shiftLeft((limb - FIRST_DIGIT) * DIGIT_BITS));
+      }
+    }
+    return total;
+  }
+
+  /** The sum over the divisor, rounded once, to nearest and then to even. */
+  double dividedBy(long divisor) {
+    if (limbs[POSITIVE_INFINITIES] + limbs[NEGATIVE_INFINITIES] > 0) {
+      return (limbs[POSITIVE_INFINITIES] > 0 ? Double.POSITIVE_INFINITY : 0)
+          + (limbs[NEGATIVE_INFINITIES] > 0 ? Double.NEGATIVE_INFINITY : 0);
+    }
+    BigInteger total = integer();
+    if (total.signum() == 0) {
+      return 0;
+    }
+    int spareBits = 2 * Long.SIZE;
+    BigInteger[] division =
+        total.abs().shiftLeft(spareBits).divideAndRemainder(BigInteger.valueOf(divisor));
+    BigInteger quotient = division[0];
+    int exponent = (type == Type.FLOAT ? LEAST_EXPONENT : 0) - spareBits;
+    int dropped = Math.max(quotient.bitLength() - (FRACTION_BITS + 1), LEAST_EXPONENT - exponent);
+    long significand = quotient.shiftRight(dropped).longValue();
+    boolean pastHalf = division[1].signum() != 0 || quotient.getLowestSetBit() < dropped - 1;
+    if (quotient.testBit(dropped - 1) && (pastHalf || significand % 2 == 1)) {
+      significand++;
+    }
+    return total.signum() * Math.scalb((double) significand, exponent + dropped);
+  }
+}

@@ -1,0 +1,125 @@
+package org.accrete.runtime.output;
+
+import java.math.BigInteger;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Reduction;
+
+/** Applies a {@link Reduction} to distinct rows that are grouped by their leading columns. */
+final class GroupAggregator implements RowList.Sink {
+  private final Reduction reduction;
+  private final int last;
+  private final int partition;
+  private final Rows reduced;
+  private final ExactSum sum;
+
+  /** Of the group that is being accumulated, if {@link #begun}. */
+  private final long[] key;
+
+  private boolean begun;
+
+  /** Appends to {@code reduced}, keeping the groups' order. */
+  GroupAggregator(Reduction reduction, int keyWidth, int width, int partition, Rows reduced) {
+    this.reduction = reduction;
+    this.partition = partition;
+    this.reduced = reduced;
+    key = new long[keyWidth];
+    last = width - 1;
+    sum = new ExactSum(reduction.type());
+  }
+
+  @Override
+  public void add(long[][] columns, int count) {
+    for (int start = 0, end; start < count; start = end) {
+      end = begun ? endOfGroup(columns, start, count) : start;
+      if (end > start) {
+        accumulate(columns, start, end);
+      } else {
+        finish();
+        begin(columns, start);
+      }
+    }
+  }
+
+  /** Ends the last group. */
+  void finish() {
+    if (begun && reduction.phase() == Reduction.Phase.PARTIAL) {
+      putPartial();
+    } else if (begun) {
+      putResult();
+    }
+  }
+
+  private void begin(long[][] columns, int row) {
+    for (int column = 0; column < key.length; column++) {
+      key[column] = columns[column][row];
+    }
+    sum.clear();
+    begun = true;
+  }
+
+  private int endOfGroup(long[][] columns, int start, int count) {
+    int end = count;
+    for (int column = 0; column < key.length; column++) {
+      int row = start;
+      while (row < end && columns[column][row] == key[column]) {
+        row++;
+      }
+      end = row;
+    }
+    return end;
+  }
+
+  private void accumulate(long[][] columns, int start, int end) {
+    if (reduction.phase() == Reduction.Phase.TOTAL) {
+      for (int row = start; row < end; row++) {
+        sum.addLimb((int) columns[last - 1][row], columns[last][row]);
+      }
+      return;
+    }
+    sum.count(end - start);
+    for (int row = start; row < end && reduction.function() != Reduction.Function.COUNT; row++) {
+      sum.add(columns[last][row]);
+    }
+  }
+
+  /** The partition's number keeps equal partials apart, and makes a repeated one count once. */
+  private void putPartial() {
+    for (int limb = 0; limb < sum.limbs(); limb++) {
+      if (sum.limb(limb) != 0) {
+        put(partition, limb, sum.limb(limb));
+      }
+    }
+  }
+
+  private void putResult() {
+    boolean isMean = reduction.function() == Reduction.Function.MEAN;
+    if (reduction.function() == Reduction.Function.COUNT) {
+      put(sum.count(), 0);
+    } else if (isMean || reduction.type() == Type.FLOAT) {
+      double value = sum.dividedBy(isMean ? sum.count() : 1);
+      putUnless(
+          Double.isNaN(value), EvaluationError.Kind.NOT_A_NUMBER, Double.doubleToLongBits(value));
+    } else {
+      BigInteger value = sum.integer();
+      int room = reduction.type() == Type.UNSIGNED ? Long.SIZE : Long.SIZE - 1;
+      putUnless(value.bitLength() > room, EvaluationError.Kind.OVERFLOW, value.longValue());
+    }
+  }
+
+  private void putUnless(boolean faulted, EvaluationError.Kind fault, long value) {
+    put(faulted ? 0 : value, faulted ? fault.code() : 0);
+  }
+
+  private void put(long... values) {
+    int row = reduced.extend(1);
+    for (int column = 0; column < key.length; column++) {
+      reduced.set(row, column, key[column]);
+    }
+    for (int i = 0; i < values.length; i++) {
+      reduced.set(row, key.length + i, values[i]);
+    }
+  }
+}

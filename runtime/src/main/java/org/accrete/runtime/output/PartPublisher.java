@@ -1,0 +1,60 @@
+package org.accrete.runtime.output;
+
+import java.lang.foreign.MemorySegment;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Statistics;
+import org.accrete.core.table.TableImage;
+import org.accrete.core.table.Unread;
+import org.accrete.runtime.port.StageDecisions.WrittenTable;
+
+/**
+ * Builds table files off the workers' threads, and sees them onto two disks.
+ *
+ * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
+ * @param wanted false once the partition has been given up, after which no more files are begun
+ */
+public record PartPublisher(
+    PartStorage parts, Executor compute, int fewRows, BooleanSupplier wanted) {
+  /** An empty partition has no file. */
+  static final CompletableFuture<WrittenTable> NOTHING =
+      CompletableFuture.completedFuture(new WrittenTable(List.of(), Statistics.EMPTY));
+
+  CompletableFuture<WrittenTable> publish(
+      long table, int partition, int rows, Supplier<TableImage> build) {
+    return CompletableFuture.supplyAsync(
+            () -> ifWanted(build), rows <= fewRows ? Runnable::run : compute)
+        .thenCompose(image ->
+            parts
+                .publish(image.part(table, partition, 0), image.bytes())
+                .whenComplete((_, _) -> image.close())
+                .thenApply(durable -> new WrittenTable(List.of(durable), image.statistics())));
+  }
+
+  private TableImage ifWanted(Supplier<TableImage> build) {
+    if (!wanted.getAsBoolean()) {
+      throw new CancellationException();
+    }
+    return build.get();
+  }
+
+  /** Makes a part durable again, unless this node's copy cannot be read yet. */
+  Optional<CompletableFuture<WrittenTable>> republish(WrittenTable written) {
+    if (written.parts().isEmpty()) {
+      return Optional.of(NOTHING);
+    }
+    DurablePart before = written.parts().getFirst();
+    Optional<MemorySegment> bytes = parts.open(before.part(), Unread.NONE);
+    return bytes.map(file ->
+        parts
+            .publish(before.part(), file)
+            .thenApply(durable -> new WrittenTable(List.of(durable), written.statistics())));
+  }
+}

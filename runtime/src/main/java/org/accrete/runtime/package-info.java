@@ -1,0 +1,5 @@
+/**
+ * One node's engine. It has no sockets, files, clocks or threads of its own. Start at {@link
+ * Engine}.
+ */
+package org.accrete.runtime;

@@ -1,0 +1,22 @@
+package org.accrete.runtime.partition;
+
+import java.util.List;
+import java.util.Set;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.runtime.state.SequentialPending;
+
+/**
+ * All of a partition but its stores' facts. It closes each cut of a checkpoint.
+ *
+ * @param attempt the last of the stage's rewinds that the partition has undergone
+ * @param covers every consequence of a firing up to this generation that was meant for the
+ *     partition is in it
+ * @param marks of each origin that is fired by a cursor, in order
+ * @param merged for each store, how many of its backlog's rows in this stream no longer wait
+ */
+public record CheckpointMetadata(
+    int attempt,
+    int covers,
+    Set<EvaluationError> errors,
+    List<List<SequentialPending.Mark>> marks,
+    List<Long> merged) {}

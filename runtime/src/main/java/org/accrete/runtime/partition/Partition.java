@@ -1,0 +1,372 @@
+package org.accrete.runtime.partition;
+
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.NativeArray;
+import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.Store;
+import org.accrete.core.table.TableFile;
+import org.accrete.runtime.exchange.Batch;
+import org.accrete.runtime.exchange.Channel;
+import org.accrete.runtime.operator.FragmentedPlan;
+import org.accrete.runtime.operator.PartitionContext;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.state.Backlog;
+import org.accrete.runtime.state.Checkpointed;
+import org.accrete.runtime.state.FactSource;
+import org.accrete.runtime.state.HeavyHitterSketch;
+import org.accrete.runtime.state.PendingFacts;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.accrete.runtime.state.SequentialPending;
+import org.accrete.runtime.state.SpanningForestSource;
+import org.accrete.runtime.state.StoreIndex;
+import org.accrete.runtime.state.StoreState;
+import org.accrete.runtime.state.UnionFindStore;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One partition of one stage: its facts, which of them are pending, and what it covers.
+ *
+ * <p>Invariant: if a fact anywhere is stamped no later than {@code covers}, then each of its
+ * consequences that belongs here is here, in a store or a {@link Backlog}. It holds for any state
+ * that the partition was ever in, live or restored, provided that a state which has missed some
+ * rewinds claims no more than the earliest of their points. So an old or empty state costs time,
+ * and never an answer.
+ */
+public final class Partition implements PartitionContext, AutoCloseable {
+  private final int number;
+  private final Map<Long, List<TableFile>> inputs;
+  private final List<StoreState> stores = new ArrayList<>();
+
+  /** By channel: for the stores, and then for the exchanges and sidings. */
+  private final List<Backlog> backlogs = new ArrayList<>();
+
+  private final List<List<StoreIndex>> indexes = new ArrayList<>();
+  private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
+  private final List<PendingFacts> firingSources = new ArrayList<>();
+  private final List<SpanningForestSource> forests = new ArrayList<>();
+  private final Set<EvaluationError> errors = new LinkedHashSet<>();
+  private final List<NativeArray> arraies = new ArrayList<>();
+  private final Memory memory;
+  private boolean sealing;
+  private int attempt;
+  private int covers = Rewind.NOTHING;
+
+  /** An empty partition, with all its input pending. Its backlogs have a memory of their own. */
+  public Partition(
+      int number,
+      FragmentedPlan fragmentedPlan,
+      Map<Long, List<TableFile>> inputs,
+      ScratchBuffers scratch,
+      Memory backlogMemory,
+      SymbolDictionary symbols) {
+    this.number = number;
+    this.inputs = inputs;
+    memory = scratch.memory;
+    for (Store store : fragmentedPlan.plan().stores()) {
+      StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), scratch);
+      sketches.add(
+          HeavyHitterSketch.of(store, fragmentedPlan.fires(stores.size()), scratch.vectorRows()));
+      stores.add(state);
+      indexes.add(
+          store.lookups().stream()
+              .map(columns ->
+                  new StoreIndex((Rows) state.facts(), store.readTypes(), columns, scratch))
+              .toList());
+    }
+    for (Channel channel : fragmentedPlan.channels()) {
+      backlogs.add(new Backlog(channel.types(), backlogMemory, scratch));
+    }
+    for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
+      firingSources.add(
+          firingSource.source() instanceof Source.Fired fired
+                  && !fragmentedPlan.isIntermediate(fired.store())
+              ? stores.get(fired.store()).pending()
+              : new SequentialPending(feed(firingSource.source(), scratch, symbols)));
+    }
+  }
+
+  private FactSource feed(Source source, ScratchBuffers scratch, SymbolDictionary symbols) {
+    return switch (source) {
+      case Source.Scan scan -> new TableScan(scan, parts(scan.table()));
+      case Source.Literal literal when number == 0 ->
+          new LiteralRows(RowBlock.decode(literal.block(), symbols));
+      case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));
+      case Source.LocalComponents localComponents -> {
+        List<FactSource> links =
+            localComponents.links().stream().map(each -> feed(each, scratch, symbols)).toList();
+        forests.add(new SpanningForestSource(localComponents, links, scratch));
+        yield forests.getLast();
+      }
+      case Source.Fired parked -> backlogs.get(parked.store());
+    };
+  }
+
+  @Override
+  public int number() {
+    return number;
+  }
+
+  public List<StoreState> stores() {
+    return stores;
+  }
+
+  /** Merges rows into a store, unless it has them all already. */
+  public void merge(int store, long[][] columns, int count) {
+    if (accepts(store)) {
+      sketches.get(store).ifPresent(watch -> watch.merging(columns, count));
+      stores.get(store).merge(columns, count);
+    }
+  }
+
+  @Override
+  public void appendToBacklog(int channel, long[][] columns, int count) {
+    backlogs.get(channel).add(columns, count);
+  }
+
+  /** Keeps a batch as it is, to be merged or joined onward later. */
+  public void appendToBacklog(Batch batch) {
+    backlogs.get(batch.channel()).add(batch.rows(), batch.columns());
+  }
+
+  /** Merges about so many of the rows that wait for the stores, and says how many. */
+  public int mergeBacklog(int budgetRows) {
+    int rows = 0;
+    for (int number = 0; number < stores.size(); number++) {
+      int store = number;
+      while (rows < budgetRows && backlogs.get(store).waiting() > 0) {
+        rows += backlogs.get(store).take((columns, count) -> merge(store, columns, count));
+      }
+    }
+    return rows;
+  }
+
+  /** The rows that wait to be merged. */
+  public long backlogRows() {
+    return sumOfStoreBacklogs(Backlog::waiting);
+  }
+
+  public long backlogBytes() {
+    return sumOfStoreBacklogs(Backlog::bytes);
+  }
+
+  /** The facts that wait to be fired. */
+  public long pending() {
+    long pending = 0;
+    for (PendingFacts origin : firingSources) {
+      pending += origin.count();
+    }
+    return pending;
+  }
+
+  /** What is pending at each of the blueprint's origins. */
+  public List<PendingFacts> firingSources() {
+    return firingSources;
+  }
+
+  public Set<EvaluationError> errors() {
+    return errors;
+  }
+
+  @Override
+  public @Nullable TableFile index(long table) {
+    List<TableFile> parts = parts(table);
+    if (parts.size() > 1) {
+      throw new IllegalStateException("table " + table + " has no index to probe");
+    }
+    return parts.isEmpty() ? null : parts.getFirst();
+  }
+
+  @Override
+  public StoreIndex lookup(int store, int lookup) {
+    return indexes.get(store).get(lookup);
+  }
+
+  @Override
+  public Optional<HeavyHitterSketch> heavyHitters(int store) {
+    return sketches.get(store);
+  }
+
+  /** The keys of its stores that have at least this much work, and are not sliced. */
+  public Stream<Hub> hubs(long leastWork) {
+    return sketches.stream()
+        .flatMap(Optional::stream)
+        .flatMap(each -> each.hubs(leastWork).stream());
+  }
+
+  @Override
+  public NativeArray newSpan() {
+    arraies.add(new NativeArray(memory));
+    return arraies.getLast();
+  }
+
+  @Override
+  public void record(EvaluationError error) {
+    errors.add(error);
+  }
+
+  public int covers() {
+    return covers;
+  }
+
+  /** Every batch of this generation and those before it has been merged, everywhere. */
+  public void drained(int generation) {
+    covers = Math.max(covers, generation);
+  }
+
+  /**
+   * The stage has reached a fixpoint, and the facts that will be sealed must change no more.
+   *
+   * <p>Normally there is only one fixpoint, so the partition covers everything. Where links meet
+   * there are many. A partition that is lost now may head for another, and needs this one to go on
+   * passing links along; so it goes on covering only what has drained.
+   */
+  public void finish() {
+    sealing = true;
+    List<UnionFindStore> linking =
+        stores.stream()
+            .filter(UnionFindStore.class::isInstance)
+            .map(UnionFindStore.class::cast)
+            .toList();
+    linking.forEach(UnionFindStore::freeze);
+    if (linking.isEmpty()) {
+      drained(Generation.EVERYTHING);
+    }
+  }
+
+  /** Whether rows for the store must be merged. If not, it has them all already. */
+  public boolean accepts(int store) {
+    return !(sealing || isFinished()) || stores.get(store) instanceof UnionFindStore;
+  }
+
+  /**
+   * Whether the partition is known to hold its share of the fixpoint, and so needs nothing more.
+   */
+  public boolean isFinished() {
+    return covers == Generation.EVERYTHING;
+  }
+
+  /** What the partition may claim to cover, given every rewind that has been committed. */
+  public int covers(List<Rewind> rewinds) {
+    return isFinished() ? covers : Math.min(covers, earliestMissedRewind(rewinds));
+  }
+
+  /** Undergoes the rewinds that it has missed, and says how many facts that makes pending again. */
+  public long rewind(List<Rewind> rewinds) {
+    int point = earliestMissedRewind(rewinds);
+    int earlier = earliestMissedRewind(rewinds.subList(0, rewinds.size() - 1));
+    int ahead = Math.max(point, Math.min(earlier, rewinds.getLast().ahead()));
+    covers = covers(rewinds);
+    attempt = rewinds.size() - 1;
+    return firingSources.stream().mapToLong(origin -> origin.rewind(point, ahead)).sum();
+  }
+
+  /** Whether undergoing those rewinds would go through all the facts of some store. */
+  public boolean rewindScansFacts(List<Rewind> rewinds) {
+    return firingSources.stream()
+        .anyMatch(origin -> origin.rewindScansFacts(earliestMissedRewind(rewinds)));
+  }
+
+  /** Puts restored facts that are pending in order now, which otherwise the rewind would do. */
+  public void requeue() {
+    firingSources.stream()
+        .filter(origin -> origin.rewindScansFacts(Generation.EVERYTHING))
+        .forEach(origin -> origin.rewind(Generation.EVERYTHING, Generation.EVERYTHING));
+  }
+
+  private int earliestMissedRewind(List<Rewind> rewinds) {
+    return rewinds.stream()
+        .skip(attempt + 1L)
+        .mapToInt(Rewind::point)
+        .min()
+        .orElse(Generation.EVERYTHING);
+  }
+
+  /**
+   * All that a cut saves, in order. Backlogs come first, since a row that leaves one unsaved must
+   * be saved by its store.
+   */
+  public List<Checkpointed> checkpointed() {
+    return Stream.<Checkpointed>concat(backlogs.stream(), stores.stream()).toList();
+  }
+
+  /** Whether most of the rows in its checkpoint have been merged, and would be restored in vain. */
+  public boolean hasOutlivedCheckpoint() {
+    long kept =
+        stores.stream().mapToLong(store -> store.facts().size()).sum()
+            + backlogs.stream().mapToLong(Backlog::waiting).sum();
+    return sumOfStoreBacklogs(Backlog::savedAndTaken) > 2 * kept;
+  }
+
+  public CheckpointMetadata metadata() {
+    return new CheckpointMetadata(
+        attempt,
+        covers,
+        new LinkedHashSet<>(errors),
+        cursors().stream().map(SequentialPending::marks).toList(),
+        backlogs.stream().limit(stores.size()).map(Backlog::savedAndTaken).toList());
+  }
+
+  public void restore(CheckpointMetadata metadata) {
+    attempt = metadata.attempt();
+    covers = metadata.covers();
+    errors.addAll(metadata.errors());
+    List<SequentialPending> cursors = cursors();
+    for (int i = 0; i < cursors.size(); i++) {
+      cursors.get(i).restore(metadata.marks().get(i));
+    }
+    for (int store = 0; store < stores.size(); store++) {
+      backlogs.get(store).discard(metadata.merged().get(store));
+    }
+  }
+
+  /** The size of the facts and backlogs alone. */
+  public long factBytes() {
+    return stores.stream().mapToLong(store -> store.facts().bytes()).sum()
+        + backlogs.stream().mapToLong(Backlog::bytes).sum();
+  }
+
+  private long sumOfStoreBacklogs(ToLongFunction<Backlog> measure) {
+    long sum = 0;
+    for (int store = 0; store < stores.size(); store++) {
+      sum += measure.applyAsLong(backlogs.get(store));
+    }
+    return sum;
+  }
+
+  private List<SequentialPending> cursors() {
+    return firingSources.stream()
+        .filter(SequentialPending.class::isInstance)
+        .map(SequentialPending.class::cast)
+        .toList();
+  }
+
+  private List<TableFile> parts(long table) {
+    List<TableFile> parts = inputs.get(table);
+    if (parts == null) {
+      throw new IllegalStateException("table " + table + " is not among the stage's inputs");
+    }
+    return parts;
+  }
+
+  @Override
+  public void close() {
+    arraies.forEach(NativeArray::close);
+    stores.forEach(StoreState::close);
+    backlogs.forEach(Backlog::close);
+    forests.forEach(SpanningForestSource::close);
+    indexes.forEach(each -> each.forEach(StoreIndex::close));
+  }
+}

@@ -1,0 +1,11 @@
+package org.accrete.runtime.port;
+
+/**
+ * How hard a stage has pressed on the cluster. Work is in rows, joined or merged.
+ *
+ * @param busiestWork of the one worker that did most
+ * @param peakBytes the most that the stage's stores held at once, on all nodes together
+ */
+public record LoadStats(long work, long busiestWork, long peakBytes) {
+  public static final LoadStats NONE = new LoadStats(0, 0, 0);
+}

@@ -1,0 +1,37 @@
+package org.accrete.runtime.port;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Statistics;
+
+/**
+ * What the leader's engine asks the coordinators to commit. Calls come from an engine thread and
+ * must not block. Each is repeated about once a second until the {@link ClusterOrders} show its
+ * effect, and must be ignored unless its epoch is still the current one when it is applied.
+ */
+public interface StageDecisions {
+  /** Add this to the stage's rewinds, unless it already has one for that epoch. */
+  void rewind(long stage, Rewind rewind);
+
+  /** The stage reached its fixpoint, and every part of its tables is durable. */
+  void sealed(
+      long stage, long epoch, Map<Integer, WrittenTable> stores, Set<EvaluationError> errors);
+
+  /** The snapshot that was ordered with this {@code firstTable} is durable. */
+  void snapshotTaken(long stage, long epoch, long firstTable, Map<Integer, WrittenTable> stores);
+
+  /** That snapshot cannot be taken. The stage goes on. */
+  void snapshotRefused(long stage, long epoch, long firstTable, String reason);
+
+  /** The stage cannot go on: it passed its quota, or met a full disk. */
+  void failed(long stage, long epoch, String reason);
+
+  /** Nothing has moved for seconds although work remains, so a frame was lost: start an epoch. */
+  void stuck(long stage, long epoch);
+
+  /** One store's table. */
+  record WrittenTable(List<DurablePart> parts, Statistics statistics) {}
+}

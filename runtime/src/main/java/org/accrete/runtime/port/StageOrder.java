@@ -1,0 +1,38 @@
+package org.accrete.runtime.port;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.table.Part;
+
+/**
+ * A stage that should be running. Only {@code rewinds} and {@code snapshot} change in its life.
+ *
+ * @param id never used again
+ * @param analyst workers share their time equally between analysts
+ * @param inputs the parts of each table that the plan reads; an empty partition has none
+ * @param firstTable store i is sealed as table {@code firstTable + i}
+ * @param rewinds one for each epoch in which the stage has run, oldest first, starting with {@link
+ *     Rewind#start}; it fires only while the last one's epoch is the current one
+ * @param quotaBytes the most that its stores may hold on all nodes together
+ */
+public record StageOrder(
+    long id,
+    String analyst,
+    StagePlan plan,
+    Map<Long, List<Part>> inputs,
+    long firstTable,
+    List<Rewind> rewinds,
+    long quotaBytes,
+    Optional<Snapshot> snapshot) {
+
+  /**
+   * A request to write what the {@code Seal.Shown} stores hold now, each merged with its previous
+   * snapshot so that nothing shown before can be taken back.
+   *
+   * @param firstTable store i is written as table {@code firstTable + i}; also names the request
+   * @param previous by store, the parts of this stage's last committed snapshot
+   */
+  public record Snapshot(long firstTable, Map<Integer, List<Part>> previous) {}
+}

@@ -1,0 +1,50 @@
+package org.accrete.runtime.port;
+
+import java.util.List;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Hub;
+
+/**
+ * A stage as the last wave saw it. Counts include work that was done twice, and work of nodes that
+ * have since been lost, as far as this leader heard of it.
+ *
+ * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
+ * @param effort rows that passed through any step, joined or not, as the workers budget them
+ * @param joinedByPipeline rows that each pipeline's probes produced
+ * @param rowsByStore facts that each store holds
+ * @param hubs the keys with most work that are not sliced, the heaviest first
+ */
+public record StageProgress(
+    long epoch,
+    Phase phase,
+    long redoneEpoch,
+    long pending,
+    long effort,
+    long bytesSent,
+    long memoryBytes,
+    List<Long> joinedByPipeline,
+    List<Long> rowsByStore,
+    List<NodeLoad> nodes,
+    LoadStats loadStats,
+    List<Hub> hubs) {
+
+  /** Where the stage is in this epoch. */
+  public enum Phase {
+    /** Restoring partitions, or waiting for their input or their owners. */
+    RECOVERING,
+    RUNNING,
+    SEALING
+  }
+
+  /** One node's share of the stage so far. */
+  public record NodeLoad(NodeId node, long joined, long merged, long busyNanos, long pending) {}
+
+  /** Whether facts that a rewind made pending are still to be fired again. */
+  public boolean redoing() {
+    return redoneEpoch < epoch;
+  }
+
+  public long joined() {
+    return joinedByPipeline.stream().mapToLong(Long::longValue).sum();
+  }
+}

@@ -1,0 +1,142 @@
+package org.accrete.runtime.progress;
+
+import org.accrete.runtime.state.FrontierStats;
+
+/**
+ * Keeps a stage that adds up lengths from running far ahead of its best unfinished fact. Facts fire
+ * only within a window above that, which narrows while many of them are overtaken and widens while
+ * few are. It is so wide on most large inputs that it holds nobody back.
+ *
+ * <p>Invariant: when nothing has fired since the last wave, the best pending fact is within the
+ * horizon. Facts beyond it merely stay pending, so termination and recovery need not know of it.
+ */
+final class DeltaSteppingWindow {
+  private static final double BOUNDLESS = Double.POSITIVE_INFINITY;
+
+  /** The share of firings that may be in vain. */
+  private static final double WASTE = 0.2;
+
+  /** So many in each partition may be in vain anyway: waiting for waves would cost more. */
+  private static final double WASTE_PER_MILLISECOND = 1.5;
+
+  /** Waste shows only afterwards, so at first the firings of a wave may only grow so much. */
+  private static final double GROWTH = 1.5;
+
+  private static final double BURST = 3;
+  private static final int CAREFUL_GENERATIONS = 5;
+
+  /** The waves of a larger cluster are too slow for a careful start. */
+  private static final int MOST_CAREFUL_MEMBERS = 32;
+
+  /** Lengths must be negative if the front has moved back this much more often than on. */
+  private static final int MOST_RETREATS = 8;
+
+  /** A move of the horizon takes this many waves to show. */
+  private static final int EAGER_WAVES = 4;
+
+  private final int partitions;
+  private final long carefulUntilNanos;
+  private long horizon;
+
+  /**
+   * How far the horizon lies beyond the best unfinished fact, which last had rank {@code least}.
+   */
+  private double width;
+
+  private long least = Long.MIN_VALUE;
+
+  /** The last stretch beyond the horizon that turned out to hold no facts. */
+  private double lastGap;
+
+  /** The most firings of one wave, fading as waves go by. */
+  private double peakFired;
+
+  /**
+   * Firings that may be in vain, and those that were. Each wave halves what the earlier ones added.
+   */
+  private double tolerated;
+
+  private double overtaken;
+  private long lastNanos;
+  private int retreats;
+  private int eagerWaves;
+  private boolean hasSeenWaste;
+
+  DeltaSteppingWindow(int members, int partitions, long generationNanos, long nowNanos) {
+    boolean careful = members <= MOST_CAREFUL_MEMBERS;
+    this.partitions = partitions;
+    carefulUntilNanos = nowNanos + (careful ? CAREFUL_GENERATIONS * generationNanos : 0);
+    horizon = careful ? Long.MIN_VALUE : Long.MAX_VALUE;
+    width = careful ? 0 : BOUNDLESS;
+    lastNanos = nowNanos;
+  }
+
+  /** The highest rank that may fire. */
+  long horizon() {
+    return horizon;
+  }
+
+  /** Whether workers are waiting for the next wave, or soon will be. */
+  boolean binds() {
+    return eagerWaves > 0;
+  }
+
+  void observe(FrontierStats frontier, long nowNanos) {
+    double millis = (double) (nowNanos - lastNanos) / 1e6;
+    double allowance = WASTE_PER_MILLISECOND * partitions * millis;
+    tolerated = tolerated / 2 + Math.max(WASTE * (double) frontier.fired(), allowance);
+    overtaken = overtaken / 2 + (double) frontier.superseded();
+    lastNanos = nowNanos;
+    eagerWaves = Math.max(0, eagerWaves - 1);
+    if (frontier.least() == Long.MAX_VALUE && !frontier.held()) {
+      return;
+    }
+    double used = distance(frontier.least(), frontier.furthest());
+    boolean moves = frontier.fired() > 0 || frontier.least() != least;
+    if (moves && (frontier.held() || used > width / 4)) {
+      eagerWaves = EAGER_WAVES;
+    }
+    if (retreats <= MOST_RETREATS) {
+      int step = frontier.least() < least ? 1 : frontier.least() > least ? -1 : 0;
+      retreats = Math.max(-MOST_RETREATS, retreats + step);
+    }
+    width = retreats > MOST_RETREATS ? BOUNDLESS : adjusted(frontier, used, nowNanos);
+    peakFired = Math.max(0.9 * peakFired, (double) frontier.fired());
+    least = frontier.least();
+    long reach = least + (long) width;
+    horizon = width >= 0x1p63 || reach < least ? Long.MAX_VALUE : reach;
+  }
+
+  /**
+   * The next window. Too much waste narrows it, by half at most. It stays as it is while the front
+   * does, and otherwise widens the faster the less is wasted.
+   *
+   * @param used how far beyond the best fact the furthest firing was
+   */
+  private double adjusted(FrontierStats frontier, double used, long nowNanos) {
+    // Two empty stretches in a row tell the scale of the ranks; one may be a source's zero.
+    double gap = horizon == Long.MIN_VALUE ? 0 : distance(horizon, frontier.least());
+    double scale = Math.min(gap, lastGap);
+    lastGap = gap > 0 ? gap : lastGap;
+    double excess = overtaken / (tolerated + 4);
+    boolean careful = nowNanos - carefulUntilNanos < 0;
+    double fired = (double) frontier.fired();
+    if (excess > 1) {
+      hasSeenWaste = true;
+      overtaken /= excess;
+      double felt = used < width / 8 && fired > partitions ? used : width;
+      return felt * Math.max(0.5, 1 / Math.sqrt(excess));
+    } else if (!careful && !hasSeenWaste) {
+      return BOUNDLESS;
+    } else if (careful && fired > BURST * peakFired + partitions) {
+      return width / GROWTH;
+    } else if (frontier.least() <= least || (careful && fired > GROWTH * peakFired + 1)) {
+      return width;
+    }
+    return Math.max(width * (1 + StrictMath.pow(1 - excess, 4)) + 0.5, scale);
+  }
+
+  private static double distance(long from, long to) {
+    return Math.max(0, (double) to - (double) from);
+  }
+}

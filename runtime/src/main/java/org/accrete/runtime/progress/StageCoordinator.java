@@ -1,0 +1,255 @@
+package org.accrete.runtime.progress;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.accrete.runtime.output.SmallResultCollector;
+import org.accrete.runtime.output.StageOutput;
+import org.accrete.runtime.partition.Generation;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageProgress.Phase;
+import org.accrete.runtime.progress.WaveMessage.Gather;
+import org.accrete.runtime.progress.WaveMessage.Wave;
+import org.accrete.runtime.progress.termination.TerminationDetector;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The leader's part in one stage and one epoch: it sends waves one after another, and draws
+ * conclusions from them. No worker waits for it, unless all its facts lie beyond the {@link
+ * DeltaSteppingWindow}.
+ *
+ * <p>Invariant: a conclusion rests only on waves of this epoch that were answered for every
+ * partition. First every partition says what it covers, and the least becomes the rewind point.
+ * Once that is committed, waves watch for the fixpoint; then for every partition to be sealed,
+ * unless the answer is small enough for the {@link SmallResultCollector}.
+ */
+final class StageCoordinator {
+  private static final long SECOND_NANOS = 1_000_000_000L;
+  private static final long STUCK_NANOS = 5 * SECOND_NANOS;
+
+  /** Among more links, some one is likelier to be waiting for TCP to send again. */
+  private static final int NODES_PER_STUCK = 250;
+
+  /** Usage comes back node by node, so a larger cluster is asked for it less often. */
+  private static final int NODES_PER_USAGE_GAP = 100;
+
+  private final ClusterOrders orders;
+  private final long epoch;
+  private final int partitions;
+  private final long generationNanos;
+  private final long usageGapNanos;
+  private final StageDecisions decisions;
+  private final SmallResultCollector collector;
+  private final StageMetrics metrics;
+  private final Consumer<StageProgress> publish;
+  private final TerminationDetector termination = new TerminationDetector();
+  private final WavePacer pacer;
+  private final DeltaSteppingWindow window;
+  private StageOrder order;
+  private Phase phase = Phase.RECOVERING;
+  private GenerationClock generations;
+  private Gather gather = Gather.NOTHING;
+  private @Nullable CompletableFuture<StageOutput> gathered;
+  private long waves;
+  private long effort = -1;
+  private long effortNanos;
+  private long usageNanos;
+  private long snapshotSettled = Wave.NO_SNAPSHOT;
+  private long snapshotSettledNanos;
+
+  StageCoordinator(
+      ClusterOrders orders,
+      StageOrder order,
+      long generationNanos,
+      StageDecisions decisions,
+      SmallResultCollector collector,
+      StageMetrics metrics,
+      Consumer<StageProgress> publish,
+      long nowNanos) {
+    this.orders = orders;
+    this.epoch = orders.epoch();
+    this.partitions = orders.placement().size();
+    this.order = order;
+    this.generationNanos = generationNanos;
+    this.usageGapNanos =
+        2 * generationNanos * Math.ceilDiv(orders.members().size(), NODES_PER_USAGE_GAP);
+    this.decisions = decisions;
+    this.collector = collector;
+    this.metrics = metrics;
+    this.publish = publish;
+    pacer = new WavePacer(generationNanos, orders.members().size(), nowNanos);
+    generations = new GenerationClock(0, generationNanos, nowNanos);
+    window =
+        new DeltaSteppingWindow(orders.members().size(), partitions, generationNanos, nowNanos);
+    usageNanos = nowNanos;
+    update(order, nowNanos);
+    publish.accept(metrics.record(epoch, phase, WaveReport.NONE));
+  }
+
+  long epoch() {
+    return epoch;
+  }
+
+  void update(StageOrder latest, long nowNanos) {
+    order = latest;
+    if (phase == Phase.RECOVERING && order.rewinds().getLast().epoch() == epoch) {
+      phase = Phase.RUNNING;
+      generations = new GenerationClock(order.rewinds().size() - 1, generationNanos, nowNanos);
+      pacer.sendNow(nowNanos);
+    }
+  }
+
+  long nanosToNextWave(long nowNanos) {
+    return pacer.nanosToNext(nowNanos);
+  }
+
+  /** Starts a wave, and gives up on the last one if it is still out. */
+  Wave nextWave(long nowNanos) {
+    pacer.sent(nowNanos);
+    if (gather == Gather.NOTHING && nowNanos - usageNanos > usageGapNanos) {
+      gather = Gather.USAGE;
+    }
+    boolean justSettled = nowNanos - snapshotSettledNanos < SECOND_NANOS;
+    long snapshot =
+        order
+            .snapshot()
+            .map(StageOrder.Snapshot::firstTable)
+            .filter(table -> table != snapshotSettled || !justSettled)
+            .orElse(Wave.NO_SNAPSHOT);
+    WaveMessage.Id id = new WaveMessage.Id(order.id(), epoch, ++waves);
+    return new Wave(
+        id,
+        phase,
+        generations.current(),
+        generations.drained(),
+        window.horizon(),
+        snapshot,
+        gather,
+        metrics.usageForNextLeader(orders));
+  }
+
+  void returned(Wave wave, WaveReport report, int stages, long nowNanos) {
+    if (wave.id().number() != waves || wave.phase() != phase) {
+      return;
+    }
+    pacer.returned(nowNanos - metrics.startNanos, stages, nowNanos);
+    gather = Gather.NOTHING;
+    usageNanos = report.usage().isEmpty() ? usageNanos : nowNanos;
+    boolean complete = report.counts().answered() == partitions;
+    if (complete) {
+      publish.accept(metrics.record(epoch, phase, report));
+    }
+    Optional<String> failure = report.failure().or(() -> limitPassed(report.workload()));
+    if (failure.isPresent()) {
+      decisions.failed(order.id(), epoch, failure.get());
+      pacer.delay(nowNanos, SECOND_NANOS);
+    } else if (complete) {
+      settleSnapshot(wave, report, nowNanos);
+      switch (phase) {
+        case RECOVERING -> chooseRewind(report, nowNanos);
+        case RUNNING -> watch(wave, report, nowNanos);
+        case SEALING -> seal(wave, report, nowNanos);
+      }
+    }
+  }
+
+  private void chooseRewind(WaveReport report, long nowNanos) {
+    WaveReport.PartitionCounts counts = report.counts();
+    decisions.rewind(
+        order.id(), order.rewinds().getLast().next(epoch, counts.covers(), counts.restored()));
+    pacer.delay(nowNanos, SECOND_NANOS);
+  }
+
+  private void watch(Wave wave, WaveReport report, long nowNanos) {
+    if (termination.observe(report.activity().idle(), report.activity().all())) {
+      conclude(wave, report, nowNanos);
+      return;
+    }
+    if (termination.awaitsConfirmation() && gather == Gather.NOTHING && isSmallAnswer(report)) {
+      gather = Gather.ROWS;
+    }
+    generations.observe(report.activity().older(), nowNanos - metrics.startNanos, nowNanos);
+    window.observe(report.workload().frontier(), nowNanos);
+    if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {
+      pacer.sendNow(nowNanos);
+    }
+    if (report.workload().effort() != effort || report.workload().paused()) {
+      effort = report.workload().effort();
+      effortNanos = nowNanos;
+    } else if (nowNanos - effortNanos
+        > STUCK_NANOS * Math.ceilDiv(orders.members().size(), NODES_PER_STUCK)) {
+      decisions.stuck(order.id(), epoch);
+      effortNanos += SECOND_NANOS;
+    }
+  }
+
+  /** Every later wave finds the fixpoint too, so a gathered answer's decision is repeated. */
+  private void conclude(Wave wave, WaveReport report, long nowNanos) {
+    if (gathered == null && wave.gather() == Gather.ROWS && isSmallAnswer(report)) {
+      gathered = collector.publish(order, partitions, report.output());
+    }
+    if (gathered == null || gathered.isCompletedExceptionally()) {
+      phase = Phase.SEALING;
+      pacer.sendNow(nowNanos);
+    } else {
+      long stage = order.id();
+      var _ =
+          gathered.thenAccept(all -> decisions.sealed(stage, epoch, all.stores(), all.errors()));
+      pacer.delay(nowNanos, SECOND_NANOS);
+    }
+  }
+
+  private boolean isSmallAnswer(WaveReport report) {
+    return collector.isSmallResult(order.plan().stores(), report.workload().rowsByStore());
+  }
+
+  private void seal(Wave wave, WaveReport report, long nowNanos) {
+    if (report.counts().sealed() < partitions) {
+      return;
+    }
+    if (wave.gather() == Gather.SEALED) {
+      decisions.sealed(order.id(), epoch, report.output().stores(), report.output().errors());
+      pacer.delay(nowNanos, SECOND_NANOS);
+    } else {
+      gather = Gather.SEALED;
+      pacer.sendNow(nowNanos);
+    }
+  }
+
+  private void settleSnapshot(Wave wave, WaveReport report, long nowNanos) {
+    if (report.refusal().isPresent()) {
+      decisions.snapshotRefused(order.id(), epoch, wave.snapshot(), report.refusal().get());
+    } else if (report.counts().snapshotted() < partitions) {
+      return;
+    } else if (wave.gather() == Gather.SNAPSHOT) {
+      decisions.snapshotTaken(order.id(), epoch, wave.snapshot(), report.output().stores());
+    } else {
+      gather = Gather.SNAPSHOT;
+      return;
+    }
+    snapshotSettled = wave.snapshot();
+    snapshotSettledNanos = nowNanos;
+  }
+
+  private Optional<String> limitPassed(WaveReport.Workload workload) {
+    if (order.rewinds().size() >= Generation.MAX_ATTEMPTS) {
+      return Optional.of("it has been interrupted " + Generation.MAX_ATTEMPTS + " times");
+    } else if (workload.memoryBytes() <= order.quotaBytes()) {
+      return Optional.empty();
+    }
+    List<Long> rows = workload.rowsByStore();
+    return IntStream.range(0, rows.size())
+        .boxed()
+        .max(Comparator.comparing(rows::get))
+        .map(store ->
+            "relation %s grew to %d rows, past the query's memory quota of %d bytes; bound the recursion or raise the quota"
+                .formatted(
+                    order.plan().stores().get(store).name(), rows.get(store), order.quotaBytes()));
+  }
+}

@@ -1,0 +1,77 @@
+package org.accrete.runtime.progress;
+
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.LoadStats;
+import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.progress.WaveReport.NodeUsage;
+
+/** What the leader has heard of one stage over all its epochs, kept for those who watch it. */
+final class StageMetrics {
+  final long startNanos;
+  private final Map<NodeId, NodeUsage> usage = new TreeMap<>();
+  private NodeUsage total = NodeUsage.NONE;
+  private List<StageProgress.NodeLoad> nodes = List.of();
+  private NodeUsage beforeRestarts = NodeUsage.NONE;
+  private long peakBytes;
+  private boolean changed;
+
+  /** Starts from the last leader's {@link #usageForNextLeader}. */
+  StageMetrics(long startNanos, Map<NodeId, NodeUsage> inherited) {
+    this.startNanos = startNanos;
+    usage.putAll(inherited);
+  }
+
+  /** The work of the leader and of former owners, if there is news of it since the last call. */
+  Map<NodeId, NodeUsage> usageForNextLeader(ClusterOrders orders) {
+    if (!changed) {
+      return Map.of();
+    }
+    changed = false;
+    Map<NodeId, NodeUsage> legacy = new TreeMap<>(usage);
+    orders.owners().stream().filter(node -> !node.equals(orders.leader())).forEach(legacy::remove);
+    return legacy;
+  }
+
+  StageProgress record(long epoch, StageProgress.Phase phase, WaveReport report) {
+    if (!report.usage().isEmpty()) {
+      report.usage().forEach(this::note);
+      changed = true;
+      total = usage.values().stream().reduce(beforeRestarts, NodeUsage::plus);
+      nodes = usage.entrySet().stream().map(each -> load(each.getKey(), each.getValue())).toList();
+    }
+    WaveReport.Workload workload = report.workload();
+    peakBytes = Math.max(peakBytes, workload.memoryBytes());
+    return new StageProgress(
+        epoch,
+        phase,
+        phase == StageProgress.Phase.RECOVERING
+            ? Long.MIN_VALUE
+            : Math.min(epoch, workload.redoneEpoch()),
+        workload.pending(),
+        workload.effort(),
+        total.bytesSent(),
+        workload.memoryBytes(),
+        total.joinedByPipeline(),
+        workload.rowsByStore(),
+        nodes,
+        new LoadStats(total.joined() + total.merged(), total.busiestWork(), peakBytes),
+        total.hubs());
+  }
+
+  /** A node that left and has joined again counts from nothing. */
+  private void note(NodeId node, NodeUsage latest) {
+    NodeUsage before = usage.put(node, latest);
+    if (before != null && latest.busyNanos() < before.busyNanos()) {
+      beforeRestarts = beforeRestarts.plus(before);
+    }
+  }
+
+  private static StageProgress.NodeLoad load(NodeId node, NodeUsage used) {
+    return new StageProgress.NodeLoad(
+        node, used.joined(), used.merged(), used.busyNanos(), used.pending());
+  }
+}

@@ -1,0 +1,197 @@
+package org.accrete.runtime.progress;
+
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.output.SmallResultCollector;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.progress.WaveMessage.Echo;
+import org.accrete.runtime.progress.WaveMessage.Wave;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One node's place in the waves. It passes each to its workers and to the nodes below, and passes
+ * the sum of their reports up. On the leader it also runs a {@link StageCoordinator} for each
+ * stage.
+ *
+ * <p>It holds one wave for each stage, the latest; a lost wave is simply overtaken by the next.
+ */
+public final class WaveAgent implements Agent {
+  private static final class OpenWave {
+    final Wave wave;
+    int awaited;
+    WaveReport sum = WaveReport.NONE;
+
+    OpenWave(Wave wave, int awaited) {
+      this.wave = wave;
+      this.awaited = awaited;
+    }
+  }
+
+  private final NodeId self;
+  private final List<Consumer<Wave>> workers;
+  private final BiConsumer<NodeId, WaveMessage> post;
+  private final StageDecisions decisions;
+  private final SmallResultCollector collector;
+  private final LongSupplier clock;
+  private final long generationNanos;
+  private final Queue<WaveMessage> mailbox = new ConcurrentLinkedQueue<>();
+  private final Map<Long, OpenWave> openWaves = new LinkedHashMap<>();
+  private final Map<Long, StageCoordinator> coordinators = new LinkedHashMap<>();
+  private final Map<Long, StageMetrics> metricsByStage = new LinkedHashMap<>();
+  private final Map<Long, Map<NodeId, WaveReport.NodeUsage>> inheritedUsage = new LinkedHashMap<>();
+  private final Map<Long, StageProgress> progress = new ConcurrentHashMap<>();
+  private volatile @Nullable ClusterOrders latest;
+  private @Nullable ClusterOrders orders;
+  private WaveTree tree = WaveTree.NONE;
+
+  /**
+   * Each of the {@code workers} must answer every wave that it is given, through {@link #offer}.
+   */
+  public WaveAgent(
+      NodeId self,
+      List<Consumer<Wave>> workers,
+      BiConsumer<NodeId, WaveMessage> post,
+      StageDecisions decisions,
+      SmallResultCollector collector,
+      LongSupplier clock,
+      long generationNanos) {
+    this.self = self;
+    this.workers = workers;
+    this.post = post;
+    this.decisions = decisions;
+    this.collector = collector;
+    this.clock = clock;
+    this.generationNanos = generationNanos;
+  }
+
+  public void update(ClusterOrders committed) {
+    latest = committed;
+  }
+
+  /** Takes a message of an epoch and stage that {@link #update} has already told of. */
+  public void offer(WaveMessage message) {
+    mailbox.add(message);
+  }
+
+  public Optional<StageProgress> progress(long stage) {
+    return Optional.ofNullable(progress.get(stage));
+  }
+
+  @Override
+  @SuppressWarnings("ReferenceEquality")
+  public int step() {
+    WaveMessage message = mailbox.poll();
+    ClusterOrders current = latest;
+    if (current == null) {
+      return 0;
+    } else if (current != orders) {
+      adopt(current);
+    }
+    if (message != null && message.id().epoch() == current.epoch()) {
+      switch (message) {
+        case Wave wave -> broadcast(wave);
+        case Echo echo -> collect(echo);
+      }
+    }
+    for (StageCoordinator coordinator : coordinators.values()) {
+      if (coordinator.nanosToNextWave(clock.getAsLong()) <= 0) {
+        broadcast(coordinator.nextWave(clock.getAsLong()));
+      }
+    }
+    return message == null ? 0 : 1;
+  }
+
+  @Override
+  public long maxSleepNanos() {
+    long nowNanos = clock.getAsLong();
+    return coordinators.values().stream()
+        .mapToLong(coordinator -> Math.max(1, coordinator.nanosToNextWave(nowNanos)))
+        .reduce(1_000_000_000L, Math::min);
+  }
+
+  @Override
+  public boolean isUrgent() {
+    return true;
+  }
+
+  private void adopt(ClusterOrders current) {
+    orders = current;
+    boolean member = current.members().contains(self);
+    List<StageOrder> stages = member ? current.stages() : List.of();
+    List<Long> running = stages.stream().map(StageOrder::id).toList();
+    openWaves.keySet().retainAll(running);
+    inheritedUsage.keySet().retainAll(running);
+    List<Long> conducted = current.leader().equals(self) ? running : List.of();
+    coordinators.keySet().retainAll(conducted);
+    metricsByStage.keySet().retainAll(conducted);
+    progress.keySet().retainAll(conducted);
+    if (!stages.isEmpty()) {
+      tree = WaveTree.around(self, current);
+    }
+    if (!conducted.isEmpty()) {
+      stages.forEach(stage -> coordinate(current, stage));
+    }
+  }
+
+  private void coordinate(ClusterOrders current, StageOrder stage) {
+    long nowNanos = clock.getAsLong();
+    StageCoordinator coordinator = coordinators.get(stage.id());
+    if (coordinator != null && coordinator.epoch() == current.epoch()) {
+      coordinator.update(stage, nowNanos);
+      return;
+    }
+    StageMetrics metrics =
+        metricsByStage.computeIfAbsent(
+            stage.id(),
+            _ -> new StageMetrics(nowNanos, inheritedUsage.getOrDefault(stage.id(), Map.of())));
+    Consumer<StageProgress> publish = seen -> progress.put(stage.id(), seen);
+    coordinators.put(
+        stage.id(),
+        new StageCoordinator(
+            current, stage, generationNanos, decisions, collector, metrics, publish, nowNanos));
+  }
+
+  private void broadcast(Wave wave) {
+    OpenWave last = openWaves.get(wave.id().stage());
+    if (last != null
+        && last.wave.id().epoch() == wave.id().epoch()
+        && last.wave.id().number() >= wave.id().number()) {
+      return;
+    }
+    if (!wave.usageForNextLeader().isEmpty()) {
+      inheritedUsage.put(wave.id().stage(), wave.usageForNextLeader());
+    }
+    openWaves.put(wave.id().stage(), new OpenWave(wave, workers.size() + tree.answering()));
+    tree.children().forEach(child -> post.accept(child, wave));
+    workers.forEach(worker -> worker.accept(wave));
+  }
+
+  private void collect(Echo echo) {
+    OpenWave openWave = openWaves.get(echo.id().stage());
+    if (openWave == null || !openWave.wave.id().equals(echo.id())) {
+      return;
+    }
+    openWave.sum = openWave.sum.plus(echo.report());
+    if (--openWave.awaited > 0) {
+      return;
+    }
+    tree.parent().ifPresent(parent -> post.accept(parent, new Echo(echo.id(), openWave.sum)));
+    StageCoordinator coordinator = coordinators.get(echo.id().stage());
+    if (coordinator != null) {
+      coordinator.returned(openWave.wave, openWave.sum, coordinators.size(), clock.getAsLong());
+    }
+  }
+}

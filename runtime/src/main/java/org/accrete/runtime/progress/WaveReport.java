@@ -1,0 +1,177 @@
+package org.accrete.runtime.progress;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.plan.Hub;
+import org.accrete.runtime.output.StageOutput;
+import org.accrete.runtime.progress.termination.WorkerActivity;
+import org.accrete.runtime.state.FrontierStats;
+
+/**
+ * What some workers answer to a wave. Reports add up in any order.
+ *
+ * @param usage by node, if the wave asked for it
+ * @param failure why the stage cannot go on
+ * @param refusal why the snapshot cannot be taken
+ */
+public record WaveReport(
+    PartitionCounts counts,
+    WorkerActivity activity,
+    Workload workload,
+    Map<NodeId, NodeUsage> usage,
+    StageOutput output,
+    Optional<String> failure,
+    Optional<String> refusal) {
+
+  public static final WaveReport NONE = of(PartitionCounts.NONE, StageOutput.NONE);
+
+  /**
+   * How many partitions have got how far.
+   *
+   * @param answered those that are ready for the wave's phase; the wave counts only if all are
+   * @param covers what each of those covers, in a wave that is recovering
+   * @param restored those of them that have not been with their worker since the stage began
+   */
+  public record PartitionCounts(
+      int answered,
+      Map<Integer, Integer> covers,
+      Set<Integer> restored,
+      int snapshotted,
+      int sealed) {
+    public static final PartitionCounts NONE = new PartitionCounts(0, Map.of(), Set.of(), 0, 0);
+    public static final PartitionCounts ANSWERED = new PartitionCounts(1, Map.of(), Set.of(), 0, 0);
+    public static final PartitionCounts SNAPSHOTTED =
+        new PartitionCounts(0, Map.of(), Set.of(), 1, 0);
+    public static final PartitionCounts SEALED = new PartitionCounts(0, Map.of(), Set.of(), 0, 1);
+
+    public static PartitionCounts covering(int partition, int generation, boolean restored) {
+      return new PartitionCounts(
+          1, Map.of(partition, generation), restored ? Set.of(partition) : Set.of(), 0, 0);
+    }
+
+    PartitionCounts plus(PartitionCounts other) {
+      Map<Integer, Integer> bothCovers = new TreeMap<>(covers);
+      bothCovers.putAll(other.covers);
+      Set<Integer> bothRestored = new TreeSet<>(restored);
+      bothRestored.addAll(other.restored);
+      return new PartitionCounts(
+          answered + other.answered,
+          bothCovers,
+          bothRestored,
+          snapshotted + other.snapshotted,
+          sealed + other.sealed);
+    }
+  }
+
+  /**
+   * The size of the work.
+   *
+   * @param effort rises whenever a worker does anything
+   * @param paused firing is waiting for a checkpoint
+   * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
+   */
+  public record Workload(
+      long effort,
+      boolean paused,
+      long redoneEpoch,
+      long pending,
+      long memoryBytes,
+      List<Long> rowsByStore,
+      FrontierStats frontier) {
+    Workload plus(Workload other) {
+      return new Workload(
+          effort + other.effort,
+          paused || other.paused,
+          Math.min(redoneEpoch, other.redoneEpoch),
+          pending + other.pending,
+          memoryBytes + other.memoryBytes,
+          add(rowsByStore, other.rowsByStore),
+          frontier.plus(other.frontier));
+    }
+  }
+
+  /**
+   * What a node has done for the stage, over all epochs.
+   *
+   * @param busiestWork the most rows that one of its workers joined and merged
+   * @param hubs the keys with most work that are not sliced
+   */
+  public record NodeUsage(
+      List<Long> joinedByPipeline,
+      long merged,
+      long busiestWork,
+      long busyNanos,
+      long bytesSent,
+      long pending,
+      List<Hub> hubs) {
+    public static final NodeUsage NONE = new NodeUsage(List.of(), 0, 0, 0, 0, 0, List.of());
+    private static final int MOST_HUBS = 32;
+
+    long joined() {
+      return joinedByPipeline.stream().mapToLong(Long::longValue).sum();
+    }
+
+    NodeUsage plus(NodeUsage other) {
+      return new NodeUsage(
+          add(joinedByPipeline, other.joinedByPipeline),
+          merged + other.merged,
+          Math.max(busiestWork, other.busiestWork),
+          busyNanos + other.busyNanos,
+          bytesSent + other.bytesSent,
+          pending + other.pending,
+          Stream.concat(hubs.stream(), other.hubs.stream())
+              .sorted(Comparator.comparingLong(Hub::work).reversed())
+              .limit(MOST_HUBS)
+              .toList());
+    }
+  }
+
+  public static WaveReport of(PartitionCounts counts, StageOutput output) {
+    return only(counts, output, Optional.empty(), Optional.empty());
+  }
+
+  public static WaveReport failed(String reason) {
+    return only(PartitionCounts.NONE, StageOutput.NONE, Optional.of(reason), Optional.empty());
+  }
+
+  public static WaveReport refused(String reason) {
+    return only(PartitionCounts.NONE, StageOutput.NONE, Optional.empty(), Optional.of(reason));
+  }
+
+  private static WaveReport only(
+      PartitionCounts counts,
+      StageOutput output,
+      Optional<String> failure,
+      Optional<String> refusal) {
+    Workload nothing = new Workload(0, false, Long.MAX_VALUE, 0, 0, List.of(), FrontierStats.NONE);
+    return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
+  }
+
+  public WaveReport plus(WaveReport other) {
+    Map<NodeId, NodeUsage> bothUsages = new TreeMap<>(usage);
+    other.usage.forEach((node, used) -> bothUsages.merge(node, used, NodeUsage::plus));
+    return new WaveReport(
+        counts.plus(other.counts),
+        activity.plus(other.activity),
+        workload.plus(other.workload),
+        bothUsages,
+        output.plus(other.output),
+        failure.or(other::failure),
+        refusal.or(other::refusal));
+  }
+
+  private static List<Long> add(List<Long> left, List<Long> right) {
+    if (left.isEmpty() || right.isEmpty()) {
+      return left.isEmpty() ? right : left;
+    }
+    return IntStream.range(0, left.size()).mapToObj(i -> left.get(i) + right.get(i)).toList();
+  }
+}

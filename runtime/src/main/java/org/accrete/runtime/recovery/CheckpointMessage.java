@@ -1,0 +1,43 @@
+package org.accrete.runtime.recovery;
+
+import org.accrete.core.storage.CheckpointStorage.Stream;
+
+/** What an owner and a follower say to each other about a checkpoint stream. */
+public sealed interface CheckpointMessage {
+  Stream stream();
+
+  /** What the owner says. */
+  sealed interface FromOwner extends CheckpointMessage {}
+
+  /**
+   * One numbered piece, from the owner.
+   *
+   * @param stored how many pieces the owner believes that the follower has
+   */
+  @SuppressWarnings("ArrayRecordComponent")
+  record Chunk(Stream stream, int number, int stored, Effect effect, byte[] bytes)
+      implements FromOwner {
+    /** What the stream covers with this piece. */
+    public enum Effect {
+      NONE,
+      /** Something new. */
+      COMPLETES_CHECKPOINT,
+      /** Something new, and so recent that a handover would cost little. */
+      CATCHES_UP
+    }
+  }
+
+  /**
+   * The owner has heard nothing for a while. This follows the {@code sent} pieces down their link.
+   */
+  record StatusRequest(Stream stream, int sent, long atNanos) implements FromOwner {}
+
+  /** The answer to a reminder: the follower had only {@code stored} pieces when it came. */
+  record Missing(Stream stream, int stored, StatusRequest request) implements CheckpointMessage {}
+
+  /** The follower has the stream's first {@code pieces} pieces. */
+  record Stored(Stream stream, int pieces) implements CheckpointMessage {}
+
+  /** The follower cannot continue this stream: it has lost it, or its disk is full. */
+  record Refused(Stream stream) implements CheckpointMessage {}
+}

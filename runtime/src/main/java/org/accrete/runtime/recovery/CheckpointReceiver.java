@@ -1,0 +1,183 @@
+package org.accrete.runtime.recovery;
+
+import java.io.IOException;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiConsumer;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.storage.CheckpointStorage.Stream;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.recovery.CheckpointMessage.Chunk;
+import org.accrete.runtime.recovery.CheckpointMessage.FromOwner;
+import org.accrete.runtime.recovery.CheckpointMessage.StatusRequest;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The follower's end of checkpoint streams: puts pieces on disk, in order.
+ *
+ * <p>It takes pieces only from a partition's present owner, which fences an old one. It keeps the
+ * previous stream until the next has closed a cut, so starting afresh never leaves it with less.
+ */
+public final class CheckpointReceiver implements Agent {
+  /** Owners repeat what is missing, so further pieces can be dropped. */
+  private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 8;
+
+  private record Arrival(NodeId from, FromOwner message) {
+    int bytes() {
+      return message instanceof Chunk chunk ? chunk.bytes().length : 0;
+    }
+  }
+
+  private record Slot(long stage, int partition) {}
+
+  private static final class Incoming {
+    final Stream stream;
+    final Map<Integer, Chunk> early = new HashMap<>();
+    int stored;
+
+    Incoming(Stream stream) {
+      this.stream = stream;
+    }
+  }
+
+  private final NodeId self;
+  private final CheckpointStorage checkpoints;
+  private final BiConsumer<NodeId, CheckpointMessage> post;
+
+  private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
+
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Map<Slot, Incoming> incoming = new HashMap<>();
+  private final Set<Slot> caughtUp = ConcurrentHashMap.newKeySet();
+  private volatile @Nullable ClusterOrders orders;
+  private @Nullable ClusterOrders applied;
+  private @Nullable Set<Long> running;
+
+  public CheckpointReceiver(
+      NodeId self, CheckpointStorage checkpoints, BiConsumer<NodeId, CheckpointMessage> post) {
+    this.self = self;
+    this.checkpoints = checkpoints;
+    this.post = post;
+  }
+
+  public void update(ClusterOrders latest) {
+    orders = latest;
+  }
+
+  public void offer(NodeId from, FromOwner message) {
+    if (queuedBytes.get() < MOST_QUEUED_BYTES) {
+      Arrival arrival = new Arrival(from, message);
+      queuedBytes.addAndGet(arrival.bytes());
+      arrivals.add(arrival);
+    }
+  }
+
+  /** Whether this node has caught up with the partition since it began to follow it. */
+  public boolean holds(long stage, int partition) {
+    return caughtUp.contains(new Slot(stage, partition));
+  }
+
+  @Override
+  public int step() {
+    ClusterOrders current = orders;
+    if (current == null) {
+      return 0;
+    }
+    Set<Long> stages = apply(current);
+    Arrival arrival = arrivals.poll();
+    if (arrival == null) {
+      return 0;
+    }
+    queuedBytes.addAndGet(-arrival.bytes());
+    Stream stream = arrival.message().stream();
+    if (stages.contains(stream.stage())
+        && isBackupOf(current, stream.partition())
+        && current.placement().get(stream.partition()).owner().equals(arrival.from())) {
+      post.accept(
+          arrival.from(),
+          switch (arrival.message()) {
+            case Chunk chunk -> take(chunk);
+            case StatusRequest request -> answer(request);
+          });
+    }
+    return 1;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private Set<Long> apply(ClusterOrders current) {
+    if (current == applied && running != null) {
+      return running;
+    }
+    Set<Long> stages = new LinkedHashSet<>();
+    current.stages().forEach(stage -> stages.add(stage.id()));
+    if (!stages.equals(running)) {
+      checkpoints.retain(stages);
+    }
+    incoming.keySet().removeIf(slot -> !stages.contains(slot.stage()));
+    caughtUp.removeIf(
+        slot -> !stages.contains(slot.stage()) || !isBackupOf(current, slot.partition()));
+    applied = current;
+    running = stages;
+    return stages;
+  }
+
+  private boolean isBackupOf(ClusterOrders current, int partition) {
+    return current.placement().get(partition).backups().contains(self);
+  }
+
+  private CheckpointMessage answer(StatusRequest request) {
+    Stream stream = request.stream();
+    Incoming current = incoming.get(new Slot(stream.stage(), stream.partition()));
+    int stored = current != null && current.stream.equals(stream) ? current.stored : 0;
+    return new CheckpointMessage.Missing(stream, stored, request);
+  }
+
+  private CheckpointMessage take(Chunk chunk) {
+    Stream stream = chunk.stream();
+    Slot slot = new Slot(stream.stage(), stream.partition());
+    Incoming current = incoming.get(slot);
+    if (current == null || !current.stream.equals(stream)) {
+      List<Stream> kept = checkpoints.streams(stream.stage(), stream.partition());
+      boolean superseded =
+          (current != null && current.stream.id() > stream.id())
+              || (!kept.isEmpty() && kept.getLast().id() >= stream.id());
+      if (superseded || chunk.stored() > 0) {
+        return new CheckpointMessage.Refused(stream);
+      }
+      kept.stream().skip(1).forEach(checkpoints::delete);
+      current = new Incoming(stream);
+      incoming.put(slot, current);
+    }
+    if (chunk.number() >= current.stored) {
+      current.early.put(chunk.number(), chunk);
+    }
+    try {
+      appendInOrder(slot, current);
+      return new CheckpointMessage.Stored(stream, current.stored);
+    } catch (IOException e) {
+      incoming.remove(slot);
+      return new CheckpointMessage.Refused(stream);
+    }
+  }
+
+  private void appendInOrder(Slot slot, Incoming current) throws IOException {
+    for (Chunk next; (next = current.early.remove(current.stored)) != null; current.stored++) {
+      checkpoints.append(current.stream, next.bytes());
+      if (next.effect() == Chunk.Effect.CATCHES_UP) {
+        caughtUp.add(slot);
+      }
+      if (next.effect() != Chunk.Effect.NONE) {
+        checkpoints.supersedeEarlier(current.stream);
+      }
+    }
+  }
+}

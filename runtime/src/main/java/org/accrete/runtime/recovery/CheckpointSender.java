@@ -1,0 +1,233 @@
+package org.accrete.runtime.recovery;
+
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.CheckpointStorage.Stream;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.recovery.CheckpointMessage.Chunk;
+import org.accrete.runtime.state.Checkpointed;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Streams one partition's changes to its followers: a cut whenever the partition covers more.
+ *
+ * <p>Nothing depends on this for safety. It bounds how much a crash makes the cluster do again, so
+ * when it falls behind it asks for firing to pause; but when a follower refuses, work goes on
+ * without it. A stream survives a change of epoch. It starts afresh, with the whole state, for a
+ * new follower, or when replaying it would take much longer than reading the state once.
+ *
+ * <p>A piece is sent again only when its follower says that it is missing. Silence more often means
+ * a slow link or disk, which more copies would choke.
+ */
+public final class CheckpointSender {
+  private static final int WINDOW_PIECES = 4;
+  private static final long REMINDER_NANOS = 1_000_000_000L;
+  private static final long RETRY_NANOS = 2_000_000_000L;
+  private static final long MAX_LAG_NANOS = 10_000_000_000L;
+  private static final long QUICK_FIRST_CUT_NANOS = 2_000_000_000L;
+  private static final int MAX_STREAM_TO_STATE = 6;
+  private static final int STREAMS_PER_EPOCH_BITS = 24;
+
+  private final long stage;
+  private final Partition partition;
+  private final int chunkBytes;
+  private final BiConsumer<NodeId, CheckpointMessage> post;
+  private final Map<NodeId, Integer> storedByBackup = new LinkedHashMap<>();
+  private final Map<NodeId, Long> repeatedNanos = new HashMap<>();
+  private final Deque<Chunk> unconfirmed = new ArrayDeque<>();
+  private long epoch;
+  private @Nullable Stream stream;
+  private long lastStreamId;
+  private long streamBytes;
+  private int chunks;
+  private @Nullable IncrementalCheckpoint checkpoint;
+
+  private int checkpointsCompleted;
+  private boolean replacesBackup;
+  private boolean skipsFullCheckpoints;
+  private int checkpointCovers;
+  private long checkpointStartNanos;
+  private long remindNanos;
+  private long retryNanos;
+
+  public CheckpointSender(
+      long stage,
+      Partition partition,
+      int pieceBytes,
+      long nowNanos,
+      BiConsumer<NodeId, CheckpointMessage> post) {
+    this.stage = stage;
+    this.partition = partition;
+    this.chunkBytes = pieceBytes;
+    this.post = post;
+    retryNanos = nowNanos;
+  }
+
+  public void setBackups(long currentEpoch, List<NodeId> followers, boolean afterFault) {
+    epoch = currentEpoch;
+    storedByBackup.keySet().retainAll(followers);
+    repeatedNanos.keySet().retainAll(followers);
+    replacesBackup |= afterFault && storedByBackup.isEmpty();
+    if (storedByBackup.size() < followers.size() || followers.isEmpty()) {
+      abandon();
+      followers.forEach(follower -> storedByBackup.put(follower, 0));
+    }
+    forgetConfirmed();
+  }
+
+  public void receive(NodeId from, CheckpointMessage message, long nowNanos) {
+    if (!message.stream().equals(stream) || !storedByBackup.containsKey(from)) {
+      return;
+    }
+    if (message instanceof CheckpointMessage.Stored stored) {
+      storedByBackup.merge(from, stored.pieces(), Math::max);
+      remindNanos = nowNanos + REMINDER_NANOS;
+      forgetConfirmed();
+    } else if (message instanceof CheckpointMessage.Missing missing) {
+      storedByBackup.merge(from, missing.stored(), Math::max);
+      forgetConfirmed();
+      resend(from, missing.request(), nowNanos);
+    } else {
+      abandon();
+      postpone(nowNanos, RETRY_NANOS);
+    }
+  }
+
+  /** Begins no cut for a while, since the stage may well be sealed before one would be of use. */
+  public void postpone(long nowNanos, long forNanos) {
+    if (nowNanos + forNanos - retryNanos > 0) {
+      retryNanos = nowNanos + forNanos;
+    }
+  }
+
+  /** From now on it only adds to a checkpoint that the followers have already. */
+  public void skipFullCheckpoints() {
+    skipsFullCheckpoints = true;
+    if (checkpointsCompleted == 0) {
+      abandon();
+    }
+  }
+
+  /**
+   * Whether a cut has been under way for so long that firing should wait for it. It does not wait
+   * for a lost backup to be replaced, or a crash would cost more the more there is to copy.
+   */
+  public boolean lags(long nowNanos) {
+    return !replacesBackup
+        && (checkpoint != null || !unconfirmed.isEmpty())
+        && nowNanos - checkpointStartNanos > MAX_LAG_NANOS;
+  }
+
+  /** Whether the next step would save the whole partition, for a follower that has none of it. */
+  public boolean needsFullCheckpoint(long nowNanos) {
+    return stream == null && checkpointIsDue(nowNanos);
+  }
+
+  /** Whether a stream's first cut is being written. */
+  public boolean isWritingFullCheckpoint() {
+    return checkpoint != null && checkpointsCompleted == 0;
+  }
+
+  /** Sends at most one new piece, using {@code out} to build it, and says whether it did. */
+  public boolean step(ByteSink out, long nowNanos) {
+    if (!unconfirmed.isEmpty() && nowNanos - remindNanos > 0) {
+      remindNanos = nowNanos + REMINDER_NANOS;
+      requestStatus(unconfirmed.getLast().stream(), nowNanos);
+    }
+    if (checkpoint == null && unconfirmed.isEmpty() && checkpointIsDue(nowNanos)) {
+      beginCheckpoint(nowNanos);
+    }
+    if (checkpoint == null || stream == null || unconfirmed.size() == WINDOW_PIECES) {
+      return false;
+    }
+    boolean closed = checkpoint.writeChunk(out, chunkBytes);
+    Chunk.Effect effect = closed ? completeCheckpoint(nowNanos) : Chunk.Effect.NONE;
+    streamBytes += out.size();
+    remindNanos = nowNanos + REMINDER_NANOS;
+    unconfirmed.add(new Chunk(stream, chunks++, 0, effect, out.take()));
+    storedByBackup.keySet().forEach(follower -> send(follower, unconfirmed.getLast()));
+    return true;
+  }
+
+  /** A stream's first cut holds the whole state, which may be long out of date when it closes. */
+  private Chunk.Effect completeCheckpoint(long nowNanos) {
+    checkpoint = null;
+    long allowedNanos = checkpointsCompleted++ == 0 ? QUICK_FIRST_CUT_NANOS : MAX_LAG_NANOS;
+    boolean current = nowNanos - checkpointStartNanos <= allowedNanos;
+    return current ? Chunk.Effect.CATCHES_UP : Chunk.Effect.COMPLETES_CHECKPOINT;
+  }
+
+  private boolean checkpointIsDue(long nowNanos) {
+    if (stream == null && skipsFullCheckpoints) {
+      return false;
+    }
+    int saved = stream == null ? Rewind.NOTHING : checkpointCovers;
+    return partition.covers() > saved && !storedByBackup.isEmpty() && nowNanos - retryNanos >= 0;
+  }
+
+  private void beginCheckpoint(long nowNanos) {
+    long allowance = MAX_STREAM_TO_STATE * partition.factBytes() + 64L * chunkBytes;
+    if (stream == null || streamBytes > allowance || partition.hasOutlivedCheckpoint()) {
+      lastStreamId = Math.max(lastStreamId + 1, epoch << STREAMS_PER_EPOCH_BITS);
+      stream = new Stream(stage, partition.number(), lastStreamId);
+      streamBytes = 0;
+      chunks = 0;
+      checkpointsCompleted = 0;
+      storedByBackup.replaceAll((_, _) -> 0);
+      partition.checkpointed().forEach(Checkpointed::markAllDirty);
+    }
+    replacesBackup &= checkpointsCompleted == 0;
+    checkpoint = new IncrementalCheckpoint(partition);
+
+    checkpointCovers = partition.covers();
+    checkpointStartNanos = nowNanos;
+  }
+
+  private void requestStatus(Stream current, long nowNanos) {
+    storedByBackup.forEach((follower, stored) -> {
+      if (stored < chunks) {
+        post.accept(follower, new CheckpointMessage.StatusRequest(current, chunks, nowNanos));
+      }
+    });
+  }
+
+  /** A reminder from before the last repeat knows nothing of that repeat. */
+  private void resend(NodeId follower, CheckpointMessage.StatusRequest request, long nowNanos) {
+    Long last = repeatedNanos.get(follower);
+    if (last == null || request.atNanos() - last > 0) {
+      repeatedNanos.put(follower, nowNanos);
+      unconfirmed.stream()
+          .filter(chunk -> chunk.number() < request.sent())
+          .forEach(chunk -> send(follower, chunk));
+    }
+  }
+
+  private void send(NodeId follower, Chunk chunk) {
+    int stored = storedByBackup.getOrDefault(follower, 0);
+    if (chunk.number() >= stored) {
+      post.accept(
+          follower,
+          new Chunk(chunk.stream(), chunk.number(), stored, chunk.effect(), chunk.bytes()));
+    }
+  }
+
+  private void forgetConfirmed() {
+    int confirmed = storedByBackup.values().stream().min(Integer::compare).orElse(chunks);
+    unconfirmed.removeIf(chunk -> chunk.number() < confirmed);
+  }
+
+  private void abandon() {
+    stream = null;
+    checkpoint = null;
+    checkpointsCompleted = 0;
+    unconfirmed.clear();
+  }
+}

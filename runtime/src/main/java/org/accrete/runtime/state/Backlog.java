@@ -1,0 +1,230 @@
+package org.accrete.runtime.state;
+
+import static java.lang.foreign.ValueLayout.JAVA_BYTE;
+import static java.lang.foreign.ValueLayout.JAVA_INT_UNALIGNED;
+import static java.util.Objects.requireNonNull;
+
+import java.lang.foreign.MemorySegment;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.ObjIntConsumer;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.Memory;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Rows that have reached a partition and must wait: packed, in order of arrival, and on disk if
+ * memory is short. They are checkpointed, so they hold no generation open.
+ *
+ * <p>Rows for a store are {@link #take}n and merged, and then need not be kept. Rows of an exchange
+ * are fired like any other feed's, and stay in case of a rewind.
+ */
+public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
+  private static final int CHUNK_BYTES_PER_VECTOR_ROW = 256;
+  private static final int ROWS = 0;
+  private static final int LENGTH = 4;
+  private static final int HEADER_BYTES = 8;
+
+  /** Whole batches, each after a header. */
+  private static final class Chunk {
+    final MemorySegment block;
+    final long firstRow;
+    long endRow;
+    long written;
+
+    Chunk(MemorySegment block, long firstRow) {
+      this.block = block;
+      this.firstRow = firstRow;
+      endRow = firstRow;
+    }
+  }
+
+  /** Stands at one batch. Moving on to the next is cheap. */
+  private final class Reader {
+    private @Nullable Chunk chunk;
+    private long offset;
+    long firstRow;
+
+    /** Moves to the batch that holds the row, and gives it with its header. */
+    MemorySegment seek(long row) {
+      Chunk at = chunk;
+      if (at == null || row < firstRow || row >= at.endRow) {
+        at = requireNonNull(chunks.floorEntry(row)).getValue();
+        memory.pager().prefetch(at.block);
+        chunk = at;
+        offset = 0;
+        firstRow = at.firstRow;
+      }
+      while (true) {
+        int length = HEADER_BYTES + at.block.get(JAVA_INT_UNALIGNED, offset + LENGTH);
+        MemorySegment batch = at.block.asSlice(offset, length);
+        if (row < firstRow + rowsOf(batch)) {
+          return batch;
+        }
+        firstRow += rowsOf(batch);
+        offset += length;
+      }
+    }
+  }
+
+  private final List<Type> types;
+  private final Memory memory;
+  private final ScratchBuffers scratch;
+  private final NavigableMap<Long, Chunk> chunks = new TreeMap<>();
+  private final Reader reader = new Reader();
+  private final Reader saver = new Reader();
+  private long size;
+  private long bytes;
+  private long taken;
+  private long saved;
+  private long cutEnd;
+  private long savedAndTaken;
+
+  public Backlog(List<Type> types, Memory memory, ScratchBuffers scratch) {
+    this.types = types;
+    this.memory = memory;
+    this.scratch = scratch;
+  }
+
+  /** Appends at most a vector of rows that are packed already. */
+  public void add(int rows, ByteBuffer packed) {
+    int length = packed.remaining();
+    Chunk last = withRoomFor(HEADER_BYTES + length);
+    MemorySegment batch = last.block.asSlice(last.written, HEADER_BYTES + length);
+    batch.set(JAVA_INT_UNALIGNED, ROWS, rows);
+    batch.set(JAVA_INT_UNALIGNED, LENGTH, length);
+    batch.asSlice(HEADER_BYTES).copyFrom(MemorySegment.ofBuffer(packed));
+    last.written += batch.byteSize();
+    size += rows;
+    last.endRow = size;
+  }
+
+  public void add(long[][] columns, int count) {
+    ByteSink packed = new ByteSink();
+    for (int column = 0; column < types.size(); column++) {
+      ColumnCodec.write(packed, types.get(column), columns[column], count, scratch.symbols);
+    }
+    add(count, ByteBuffer.wrap(packed.take()));
+  }
+
+  @Override
+  public long size() {
+    return size;
+  }
+
+  /** The rows that have not been taken. */
+  public long waiting() {
+    return size - taken;
+  }
+
+  public long bytes() {
+    return bytes;
+  }
+
+  @Override
+  public int read(long from, int limit, long[][] columns) {
+    MemorySegment batch = reader.seek(from);
+    int skipped = (int) (from - reader.firstRow);
+    int count = Math.min(limit, rowsOf(batch) - skipped);
+    long[][] unpacked = unpack(batch);
+    for (int column = 0; column < types.size(); column++) {
+      System.arraycopy(unpacked[column], skipped, columns[column], 0, count);
+    }
+    return count;
+  }
+
+  /** Hands the oldest waiting batch to its store, and says how many rows that was. */
+  public int take(ObjIntConsumer<long[][]> store) {
+    MemorySegment batch = reader.seek(taken);
+    int rows = rowsOf(batch);
+    store.accept(unpack(batch), rows);
+    savedAndTaken += taken < saved ? rows : 0;
+    discard(taken + rows);
+    return rows;
+  }
+
+  /**
+   * How many of the rows in the checkpoint have since been taken. They are its first, and a cut
+   * that begins now will have them in their store.
+   */
+  public long savedAndTaken() {
+    return savedAndTaken;
+  }
+
+  /** Stops waiting for the rows before this one. */
+  public void discard(long endRow) {
+    taken = endRow;
+    saved = Math.max(saved, taken);
+    while (!chunks.isEmpty() && chunks.firstEntry().getValue().endRow <= taken) {
+      free(chunks.pollFirstEntry().getValue());
+    }
+  }
+
+  @Override
+  public void beginCheckpoint() {
+    cutEnd = size;
+  }
+
+  @Override
+  public boolean save(ByteSink out) {
+    if (saved >= cutEnd) {
+      return false;
+    }
+    MemorySegment batch = saver.seek(saved);
+    int length = (int) batch.byteSize() - HEADER_BYTES;
+    out.putInt(rowsOf(batch)).putInt(length).put(batch, HEADER_BYTES, length);
+    saved += rowsOf(batch);
+    return true;
+  }
+
+  @Override
+  public void markAllDirty() {
+    saved = taken;
+    savedAndTaken = 0;
+  }
+
+  @Override
+  public void restore(ByteBuffer section) {
+    int rows = section.getInt();
+    int length = section.getInt();
+    add(rows, section.slice(section.position(), length));
+    section.position(section.position() + length);
+  }
+
+  private long[][] unpack(MemorySegment batch) {
+    byte[] packed = batch.asSlice(HEADER_BYTES).toArray(JAVA_BYTE);
+    return scratch.unpack(ColumnCodec.reader(packed), types, rowsOf(batch));
+  }
+
+  private static int rowsOf(MemorySegment batch) {
+    return batch.get(JAVA_INT_UNALIGNED, ROWS);
+  }
+
+  private Chunk withRoomFor(int batchBytes) {
+    Chunk last = chunks.isEmpty() ? null : chunks.lastEntry().getValue();
+    if (last != null && last.written + batchBytes <= last.block.byteSize()) {
+      return last;
+    } else if (last != null && memory.pager().isUnderPressure()) {
+      memory.pager().pageOut(last.block);
+    }
+    int chunkBytes = Math.max(CHUNK_BYTES_PER_VECTOR_ROW * scratch.vectorRows, batchBytes);
+    Chunk fresh = new Chunk(memory.allocate(chunkBytes), size);
+    chunks.put(size, fresh);
+    bytes += chunkBytes;
+    return fresh;
+  }
+
+  private void free(Chunk chunk) {
+    bytes -= chunk.block.byteSize();
+    memory.free(chunk.block);
+  }
+
+  @Override
+  public void close() {
+    discard(size);
+  }
+}

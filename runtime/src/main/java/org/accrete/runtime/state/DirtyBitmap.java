@@ -1,0 +1,60 @@
+package org.accrete.runtime.state;
+
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.NativeArray;
+
+/** A bit for each fact that has changed since the backup was last sent it. */
+final class DirtyBitmap implements AutoCloseable {
+  private final NativeArray bits;
+  private boolean any;
+  private int next;
+  private int end;
+
+  DirtyBitmap(Memory memory) {
+    bits = new NativeArray(memory);
+  }
+
+  void reserve(int facts) {
+    bits.reserve((facts >>> 6) + 1);
+  }
+
+  void mark(int fact) {
+    bits.set(fact >>> 6, bits.get(fact >>> 6) | 1L << fact);
+    any = true;
+  }
+
+  void markAll(int facts) {
+    for (int fact = 0; fact < facts; fact++) {
+      mark(fact);
+    }
+  }
+
+  /** Starts one pass over the first {@code facts} facts, unless none has changed since the last. */
+  void beginPass(int facts) {
+    next = 0;
+    end = any ? facts : 0;
+    any = false;
+  }
+
+  /** Clears and gives the pass's next marked facts; none once it is over. */
+  int take(int[] facts) {
+    int count = 0;
+    while (next < end && count < facts.length) {
+      long word = bits.get(next >>> 6);
+      long ahead = word >>> next;
+      if (ahead == 0) {
+        next = (next | 63) + 1;
+      } else {
+        next += Long.numberOfTrailingZeros(ahead);
+        bits.set(next >>> 6, word & ~(1L << next));
+        facts[count++] = next++;
+      }
+    }
+    return count;
+  }
+
+  @Override
+  public void close() {
+    bits.close();
+  }
+}

@@ -1,0 +1,24 @@
+package org.accrete.runtime.state;
+
+/**
+ * How far some workers have got through the stores whose values are sums of lengths, in ranks, and
+ * what they have fired there since the last wave.
+ *
+ * @param least the lowest rank that is pending or was fired, whose consequences may be on their way
+ * @param furthest the highest rank that was fired
+ * @param overtaken facts that had fired with a rank within the horizon, and then improved
+ * @param held whether some worker has only facts beyond the horizon
+ */
+public record FrontierStats(long least, long furthest, long fired, long superseded, boolean held) {
+  public static final FrontierStats NONE =
+      new FrontierStats(Long.MAX_VALUE, Long.MIN_VALUE, 0, 0, false);
+
+  public FrontierStats plus(FrontierStats other) {
+    return new FrontierStats(
+        Math.min(least, other.least),
+        Math.max(furthest, other.furthest),
+        fired + other.fired,
+        superseded + other.superseded,
+        held || other.held);
+  }
+}

@@ -1,0 +1,47 @@
+package org.accrete.runtime.state;
+
+/**
+ * The facts of one store or scan, in one partition, that have yet to be fired.
+ *
+ * <p>Every fact is either pending or stamped with the generation in which its firing ended. Facts
+ * that were taken stay pending until {@link #fired}, so a half-done firing is never mistaken for a
+ * whole one.
+ */
+public interface PendingFacts {
+  long count();
+
+  /** Whether some of them may fire now. */
+  default boolean isDue() {
+    return count() > 0;
+  }
+
+  /** Among partitions, the one with the lowest urgency fires first. Only asked if facts pend. */
+  long priority();
+
+  /** Copies up to {@code limit} of the best pending facts, and says how many. */
+  int take(int limit, long[][] columns);
+
+  /** What the last {@link #take} did besides copying facts. */
+  default FactSource.Preparation preparation() {
+    return FactSource.Preparation.NONE;
+  }
+
+  /** Stamps the facts that were last taken. */
+  void fired(int generation);
+
+  /**
+   * Makes pending each fact that is stamped after {@code point}, and says how many those were. It
+   * may remember which of them were stamped no later than {@code ahead}.
+   */
+  long rewind(int point, int ahead);
+
+  /** Whether a rewind to this point would go through all the facts. */
+  default boolean rewindScansFacts(int point) {
+    return false;
+  }
+
+  /** Whether the facts that were last taken are all known to be such. */
+  default boolean takenOnlyForRestored() {
+    return false;
+  }
+}

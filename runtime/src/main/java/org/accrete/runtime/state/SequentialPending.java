@@ -1,0 +1,96 @@
+package org.accrete.runtime.state;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Fires a {@link FactSource} in order. The rows before the cursor are fired and the rest are
+ * pending, so one mark for each generation stands in for a stamp on every row.
+ */
+public final class SequentialPending implements PendingFacts {
+  private static final int MAX_MARKS = 128;
+
+  /** Every row before {@code position} was fired in this generation or an earlier one. */
+  public record Mark(int generation, long position) {}
+
+  private final FactSource source;
+  private final List<Mark> marks = new ArrayList<>();
+  private long position;
+  private int taken;
+
+  /**
+   * Before here, only the partitions that are behind lack any consequences. It outlasts the marks
+   * that showed it, or a second epoch would have the same rows sent to everyone.
+   */
+  private long knownAhead;
+
+  public SequentialPending(FactSource source) {
+    this.source = source;
+  }
+
+  @Override
+  public long count() {
+    return source.size() - position;
+  }
+
+  @Override
+  public long priority() {
+    return source.holdsMemory() ? Long.MIN_VALUE : -count();
+  }
+
+  @Override
+  public FactSource.Preparation preparation() {
+    return source.preparation();
+  }
+
+  @Override
+  public int take(int limit, long[][] columns) {
+    long alike = position < knownAhead ? Math.min(limit, knownAhead - position) : limit;
+    taken = source.read(position, (int) alike, columns);
+    return taken;
+  }
+
+  @Override
+  public void fired(int generation) {
+    position = source.after(position, taken);
+    if (!marks.isEmpty() && marks.getLast().generation() == generation) {
+      marks.removeLast();
+    }
+    marks.add(new Mark(generation, position));
+    if (marks.size() > MAX_MARKS) {
+      // Without its mark, a row looks as if it was fired later than it was, which is safe.
+      for (int i = 0; i < MAX_MARKS / 4; i++) {
+        marks.remove(i);
+      }
+    }
+  }
+
+  @Override
+  public boolean takenOnlyForRestored() {
+    return position < knownAhead;
+  }
+
+  @Override
+  public long rewind(int point, int ahead) {
+    long before = position;
+    marks.removeIf(mark -> mark.generation() > ahead);
+    knownAhead = Math.max(knownAhead, markedPosition());
+    marks.removeIf(mark -> mark.generation() > point);
+    position = markedPosition();
+    return before - position;
+  }
+
+  public List<Mark> marks() {
+    return List.copyOf(marks);
+  }
+
+  public void restore(List<Mark> saved) {
+    marks.clear();
+    marks.addAll(saved);
+    position = markedPosition();
+  }
+
+  private long markedPosition() {
+    return marks.isEmpty() ? 0 : marks.getLast().position();
+  }
+}

@@ -1,0 +1,43 @@
+package org.accrete.runtime.state;
+
+import java.util.List;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.Store;
+
+/**
+ * One partition's share of a {@link Store}. Merging is idempotent and commutative, so a row may
+ * arrive twice, late or out of order.
+ */
+public sealed interface StoreState extends Checkpointed, AutoCloseable
+    permits RowStore, UnionFindStore, AppendOnlyStore, BestValueStore, DerivedCounts {
+  /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
+  static StoreState of(Store.Merge merge, List<Type> types, boolean fires, ScratchBuffers scratch) {
+    return switch (merge) {
+      case SET, COLLECT -> new RowStore(types, merge, scratch);
+      case LINK -> new UnionFindStore(types, scratch);
+      case MIN, MAX -> new BestValueStore(types, merge, fires, scratch);
+      case COUNT -> new CountStore(types, fires, scratch);
+      case TOTAL -> new SlicedCountStore(types, fires, scratch);
+    };
+  }
+
+  /** An empty store as planned. Rows that are merely collected are piled up for their seal. */
+  static StoreState of(Store store, boolean fires, ScratchBuffers scratch) {
+    boolean onlySealed = !fires && store.lookups().isEmpty() && store.seal().isPresent();
+    return store.merge() == Store.Merge.COLLECT && onlySealed
+        ? new AppendOnlyStore(store.types(), store.seal().orElseThrow().key(), scratch)
+        : of(store.merge(), store.types(), fires, scratch);
+  }
+
+  /** Merges at most a vector of rows. The arrays may be overwritten. */
+  void merge(long[][] columns, int count);
+
+  /** What sealing reads. A store that is fired or probed has numbered {@code Rows}. */
+  RowList facts();
+
+  PendingFacts pending();
+
+  @Override
+  void close();
+}

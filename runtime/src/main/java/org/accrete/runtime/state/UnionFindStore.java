@@ -1,0 +1,151 @@
+package org.accrete.runtime.state;
+
+import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.List;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SelectionVectors;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Store;
+import org.accrete.core.table.KeyColumns;
+
+/**
+ * One parent for each vertex, and the pairs of parents that a vertex was offered, which fire. Fed
+ * its own pairs, it is a union-find with splicing that is spread over all partitions; its trees are
+ * shallow whatever the ids, because vertices are ordered by a hash.
+ *
+ * <p>Invariant: the pairs connect all the parents that one vertex was ever offered. So any of those
+ * will do, and a checkpoint holds each vertex only once, however often its parent changes. A cut
+ * ends with the pairs made up to the moment when its last vertex was written.
+ */
+public final class UnionFindStore implements StoreState {
+  private static final long SALT = 0x13198A2E03707344L;
+  private static final int PARENTS = 0;
+  private static final int PAIRS = 1;
+
+  private final List<Type> types;
+  private final long portableBits;
+  private final ScratchBuffers scratch;
+  private final RowStore parents;
+  private final RowStore pairs;
+  private final RowHashIndex index;
+  private boolean savingPairs;
+  private boolean frozen;
+
+  UnionFindStore(List<Type> types, ScratchBuffers scratch) {
+    this.types = types;
+    this.scratch = scratch;
+    portableBits = types.getLast().portableBits();
+    parents = new RowStore(types, Store.Merge.COLLECT, scratch);
+    pairs = new RowStore(types, Store.Merge.SET, scratch);
+    index = new RowHashIndex(parents.facts(), KeyColumns.leading(types, 1), scratch);
+  }
+
+  /**
+   * From now on the parents stay as they are, and offers only make pairs. The store must have been
+   * at a fixpoint: then it has each vertex that any schedule could give a parent, since those are
+   * all but the first of each component.
+   */
+  public void freeze() {
+    frozen = true;
+  }
+
+  @Override
+  public void merge(long[][] columns, int count) {
+    Rows rows = parents.facts();
+    int[] found = scratch.rows;
+    int[] chosen = scratch.chosen;
+    long[] offers = columns[1];
+    if (frozen) {
+      index.find(columns, count, found);
+      if (Arrays.stream(found, 0, count).anyMatch(row -> row == RowHashIndex.ABSENT)) {
+        throw new IllegalStateException("a vertex had no parent when its links were sealed");
+      }
+    } else {
+      int added = index.findOrAdd(columns, count, found);
+      rows.write(1, rows.size() - added, offers, chosen, added);
+    }
+    long[] differences = scratch.values;
+    rows.gather(1, found, count, differences);
+    for (int i = 0; i < count; i++) {
+      differences[i] ^= offers[i];
+    }
+    int disputed = SelectionVectors.nonZero(differences, count, chosen);
+    int made = 0;
+    for (int i = 0; i < disputed; i++) {
+      long offered = offers[chosen[i]];
+      long held = rows.get(found[chosen[i]], 1);
+      if (offered != held) {
+        long earlier = precedes(offered, held) ? offered : held;
+        if (!frozen) {
+          rows.set(found[chosen[i]], 1, earlier);
+        }
+        columns[0][made] = offered ^ held ^ earlier;
+        columns[1][made++] = earlier;
+      }
+    }
+    pairs.merge(columns, made);
+  }
+
+  /** Only symbols can differ and have the same hash. */
+  private boolean precedes(long left, long right) {
+    long leftRank = Hashing.extend(SALT, left & portableBits);
+    long rightRank = Hashing.extend(SALT, right & portableBits);
+    return leftRank == rightRank ? scratch.symbols.compare(left, right) < 0 : leftRank < rightRank;
+  }
+
+  @Override
+  public Rows facts() {
+    return parents.facts();
+  }
+
+  @Override
+  public PendingFacts pending() {
+    return pairs.pending();
+  }
+
+  @Override
+  public void beginCheckpoint() {
+    parents.beginCheckpoint();
+    savingPairs = false;
+  }
+
+  @Override
+  public boolean save(ByteSink out) {
+    if (!savingPairs) {
+      int start = out.size();
+      if (parents.save(out.putInt(PARENTS))) {
+        return true;
+      }
+      out.truncate(start);
+      pairs.beginCheckpoint();
+      savingPairs = true;
+    }
+    return pairs.save(out.putInt(PAIRS));
+  }
+
+  @Override
+  public void markAllDirty() {
+    parents.markAllDirty();
+    pairs.markAllDirty();
+  }
+
+  @Override
+  public void restore(ByteBuffer section) {
+    if (section.getInt() == PAIRS) {
+      pairs.restore(section);
+    } else {
+      int count = section.getInt();
+      merge(scratch.unpack(section, types, count), count);
+    }
+  }
+
+  @Override
+  public void close() {
+    parents.close();
+    pairs.close();
+    index.close();
+  }
+}

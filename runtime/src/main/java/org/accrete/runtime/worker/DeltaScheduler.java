@@ -1,0 +1,250 @@
+package org.accrete.runtime.worker;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.OptionalLong;
+import java.util.function.Function;
+import java.util.function.LongSupplier;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Source;
+import org.accrete.runtime.exchange.Outbox;
+import org.accrete.runtime.operator.AdditiveRecursion;
+import org.accrete.runtime.operator.FragmentedPlan;
+import org.accrete.runtime.operator.HubDetector;
+import org.accrete.runtime.operator.OperatorChain;
+import org.accrete.runtime.operator.PlanFragment;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.state.FactSource;
+import org.accrete.runtime.state.FiringQueue;
+import org.accrete.runtime.state.FrontierStats;
+import org.accrete.runtime.state.PendingFacts;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Chooses what one worker fires next, and sees each firing through.
+ *
+ * <p>Parked rows go first, so that few more join them; then input, since facts derived from part of
+ * it tend to be overtaken. Then the stores take turns, each in the partition that has its best
+ * facts. A firing takes about as many facts as make one step's work, so facts with many
+ * consequences are fired a few at a time, in good order.
+ */
+final class DeltaScheduler {
+  private static final class SourceState {
+    final int number;
+    final List<PlanFragment> fragments;
+
+    /** Made at the first firing, since most exchanges never park a row. */
+    final List<OperatorChain> chains = new ArrayList<>();
+
+    final long[][] facts;
+    int limit = 1;
+    @Nullable HotKeyDebouncer debouncer;
+
+    SourceState(int number, List<PlanFragment> fragments, long[][] facts) {
+      this.number = number;
+      this.fragments = fragments;
+      this.facts = facts;
+    }
+  }
+
+  private static final class Firing {
+    final SourceState origin;
+    final Partition partition;
+    final int facts;
+    int started;
+    long work;
+    OptionalLong heavySinceNanos = OptionalLong.empty();
+
+    Firing(SourceState origin, Partition partition, int facts) {
+      this.origin = origin;
+      this.partition = partition;
+      this.facts = facts;
+    }
+
+    PendingFacts pending() {
+      return partition.firingSources().get(origin.number);
+    }
+  }
+
+  private final List<Partition> partitions;
+  private final Outbox outbox;
+  private final Function<PlanFragment, OperatorChain> chainOf;
+  private final int vectorRows;
+  private final int firingRows;
+  private final long overdueNanos;
+  private final LongSupplier clock;
+  private final List<SourceState> inputs = new ArrayList<>();
+  private final List<SourceState> stores = new ArrayList<>();
+  private final List<FiringQueue> windowedQueues = new ArrayList<>();
+  private int turn;
+  private @Nullable Firing firing;
+  private long fired;
+
+  DeltaScheduler(
+      FragmentedPlan fragmentedPlan,
+      List<Partition> partitions,
+      Outbox outbox,
+      Function<PlanFragment, OperatorChain> chains,
+      int vectorRows,
+      int firingRows,
+      long overdueNanos,
+      LongSupplier clock) {
+    this.partitions = partitions;
+    this.outbox = outbox;
+    chainOf = chains;
+    this.vectorRows = vectorRows;
+    this.firingRows = firingRows;
+    this.overdueNanos = overdueNanos;
+    this.clock = clock;
+    for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
+      Source source = firingSource.source();
+      int number = inputs.size() + stores.size();
+      List<PlanFragment> started = firingSource.fragments();
+      if (source instanceof Source.Fired parked && fragmentedPlan.isIntermediate(parked.store())) {
+        inputs.addFirst(
+            new SourceState(number, started, new long[parked.bindings().size()][vectorRows]));
+      } else if (source instanceof Source.Fired fromStore) {
+        List<Type> types = fragmentedPlan.plan().stores().get(fromStore.store()).readTypes();
+        stores.add(new SourceState(number, started, new long[types.size()][vectorRows]));
+        stores.getLast().debouncer =
+            HubDetector.of(firingSource, types, vectorRows)
+                .map(gauge -> new HotKeyDebouncer(gauge, partitions.size(), clock))
+                .orElse(null);
+        if (AdditiveRecursion.feeds(fragmentedPlan.plan(), fromStore.store())) {
+          partitions.forEach(
+              partition -> windowedQueues.add((FiringQueue) partition.firingSources().get(number)));
+        }
+      } else {
+        int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;
+        inputs.add(new SourceState(number, started, new long[width][vectorRows]));
+      }
+    }
+  }
+
+  /** Facts that are pending, or half fired. */
+  long pending() {
+    long pending = firing == null ? 0 : 1;
+    for (Partition partition : partitions) {
+      pending += partition.pending();
+    }
+    for (SourceState store : stores) {
+      pending += store.debouncer == null ? 0 : store.debouncer.waiting();
+    }
+    return pending;
+  }
+
+  /** Moves the horizon of the stores that have one. */
+  FrontierStats setHorizon(long horizon) {
+    return windowedQueues.stream()
+        .map(each -> each.setHorizon(horizon))
+        .reduce(FrontierStats.NONE, FrontierStats::plus);
+  }
+
+  /** Facts fired in this epoch. */
+  long fired() {
+    return fired;
+  }
+
+  /**
+   * Fires until the budget is spent, credit runs out or nothing is pending among the partitions
+   * given; returns the work.
+   */
+  int fireBest(int budgetRows, List<Partition> among) {
+    int work = 0;
+    while (work < budgetRows && outbox.hasCredit(0) && (firing != null || begin(among))) {
+      int done = advance(budgetRows - work);
+      if (done == 0) {
+        break;
+      }
+      work += done;
+    }
+    return work;
+  }
+
+  private boolean begin(List<Partition> among) {
+    for (SourceState input : inputs) {
+      if (begin(input, among)) {
+        return true;
+      }
+    }
+    for (int tried = 0; tried < stores.size(); tried++) {
+      turn = (turn + 1) % stores.size();
+      if (begin(stores.get(turn), among)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean begin(SourceState origin, List<Partition> among) {
+    HotKeyDebouncer debouncer = origin.debouncer;
+    if (debouncer != null) {
+      debouncer.release();
+    }
+    Partition best = null;
+    long bestUrgency = 0;
+    for (Partition partition : among) {
+      PendingFacts pending = partition.firingSources().get(origin.number);
+      if (pending.isDue() && (best == null || pending.priority() < bestUrgency)) {
+        best = partition;
+        bestUrgency = pending.priority();
+      }
+    }
+    if (best != null) {
+      if (origin.chains.isEmpty()) {
+        origin.fragments.stream().map(chainOf).forEach(origin.chains::add);
+      }
+      PendingFacts pending = best.firingSources().get(origin.number);
+      int facts = pending.take(origin.limit, origin.facts);
+      if (debouncer != null && pending instanceof FiringQueue firingQueue) {
+        facts = debouncer.deferHotKeys(best, firingQueue, origin.facts, facts);
+      }
+      firing = new Firing(origin, best, facts);
+    }
+    return best != null;
+  }
+
+  /**
+   * A firing is stamped only at its end, so a new epoch repeats all of it. One that goes on and on
+   * is therefore cut short, by parking its half-joined rows.
+   */
+  private boolean isOverdue(Firing current) {
+    if (current.work < 2L * firingRows || current.partition.isFinished()) {
+      return false;
+    }
+    long nowNanos = clock.getAsLong();
+    current.heavySinceNanos = OptionalLong.of(current.heavySinceNanos.orElse(nowNanos));
+    return nowNanos - current.heavySinceNanos.getAsLong() >= overdueNanos;
+  }
+
+  /** Takes the firing through its origin's chains, one after another. */
+  private int advance(int budgetRows) {
+    Firing current = firing;
+    if (current == null) {
+      return 0;
+    }
+    List<OperatorChain> chains = current.origin.chains;
+    if (current.started > 0 && !chains.get(current.started - 1).isDone()) {
+      outbox.restrictToRestored(current.pending().takenOnlyForRestored());
+      int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
+      outbox.restrictToRestored(false);
+      current.work += work;
+      if (work > 0 && isOverdue(current)) {
+        chains.get(current.started - 1).materializeRemainder();
+      }
+      return work;
+    } else if (current.started < chains.size() && current.facts > 0) {
+      chains.get(current.started++).start(current.origin.facts, current.facts, current.partition);
+      return 1;
+    }
+    current.pending().fired(outbox.generation());
+    fired += current.facts;
+    long fitting = (long) current.facts * firingRows / (current.work + 1);
+    current.origin.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.origin.limit));
+    firing = null;
+    FactSource.Preparation preparation = current.pending().preparation();
+    chains.getFirst().countJoined(preparation.joined());
+    return Math.max(1, current.facts + preparation.rows());
+  }
+}

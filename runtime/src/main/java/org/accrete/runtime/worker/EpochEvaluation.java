@@ -1,0 +1,347 @@
+package org.accrete.runtime.worker;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Function;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.routing.RoutingPolicy;
+import org.accrete.runtime.exchange.Batch;
+import org.accrete.runtime.exchange.Channel;
+import org.accrete.runtime.exchange.FrameCodec;
+import org.accrete.runtime.exchange.Inbox;
+import org.accrete.runtime.exchange.Outbox;
+import org.accrete.runtime.exchange.RoutingTable;
+import org.accrete.runtime.operator.OperatorChain;
+import org.accrete.runtime.operator.PlanFragment;
+import org.accrete.runtime.partition.Generation;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.progress.termination.BatchCounter;
+import org.accrete.runtime.progress.termination.WorkerActivity;
+import org.accrete.runtime.state.FrontierStats;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's evaluation of one stage in one epoch: merge what arrived, join onward what is
+ * passing through, fire the best pending facts, flush.
+ *
+ * <p>Invariant: whatever follows from a fired fact has reached its partition, or is in transit in
+ * this epoch. A new epoch throws this object away with all that was in transit, and makes the
+ * invariant true again by the rewind with which its successor begins.
+ */
+final class EpochEvaluation implements AutoCloseable {
+  /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
+  private static final int STEPS_PER_FLUSH = 16;
+
+  /** Up to here, a packet to every node costs little beside that many steps. */
+  private static final int FEW_MEMBERS = 16;
+
+  /** A generation that takes this many of the shortest to drain is overdue. */
+  private static final int OVERDUE_GENERATIONS = 20;
+
+  private static final int ROWS_COPIED_PER_ROW_MERGED = 16;
+
+  /** An exchange's channel, and the batch that is passing through its segment. */
+  private static final class ExchangeReader {
+    final int channel;
+    final OperatorChain chain;
+    @Nullable Batch batch;
+
+    ExchangeReader(int channel, OperatorChain chain) {
+      this.channel = channel;
+      this.chain = chain;
+    }
+  }
+
+  private final List<Channel> channels;
+  private final List<Partition> partitions;
+  private final Partition[] byNumber;
+  private final Inbox inbox;
+  private final Outbox outbox;
+  private final SpillScheduler spillScheduler;
+  private final DeltaScheduler deltaScheduler;
+  private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
+  private final ScratchBuffers scratch;
+  private final WorkCounters counters;
+  private final int stepRows;
+  private final long budgetPerFlush;
+  private final ReplayProgress replay;
+  private final long overdueNanos;
+  private int draining = Rewind.NOTHING;
+  private long drainingSinceNanos;
+  private boolean overdue;
+  private long budgetSinceFlush;
+  private long firedAndReported;
+
+  /** The partitions have undergone the rewind, and the {@code arrears} include it. */
+  EpochEvaluation(
+      WorkerContext around,
+      StageAssignment assignment,
+      int worker,
+      Collection<OwnedPartition> owneds,
+      ReplayProgress replay,
+      Memory memory,
+      ScratchBuffers scratch,
+      WorkCounters counters) {
+    this.scratch = scratch;
+    this.counters = counters;
+    partitions = owneds.stream().map(owned -> owned.partition).toList();
+    RuntimeLimits limits =
+        assignment.fragmentedPlan.firesBestFirst()
+            ? around.limits().forBestFirst(assignment.orders.members().size())
+            : around.limits();
+    stepRows = limits.stepRows();
+    budgetPerFlush = (long) stepsPerFlush(assignment.orders.members().size()) * stepRows;
+    overdueNanos = OVERDUE_GENERATIONS * limits.generationNanos();
+    channels = assignment.fragmentedPlan.channels();
+    inbox = assignment.inboxes.get(worker);
+    List<Rewind> rewinds = assignment.order.rewinds();
+    outbox =
+        new Outbox(
+            channels,
+            routes(around, assignment, worker),
+            rewinds.getLast(),
+            limits,
+            memory,
+            assignment.symbols);
+    spillScheduler =
+        new SpillScheduler(around, assignment.fragmentedPlan, owneds, outbox, counters);
+    Function<PlanFragment, OperatorChain> chains =
+        fragment ->
+            new OperatorChain(
+                fragment,
+                limits.vectorRows(),
+                outbox,
+                assignment.symbols,
+                counters.joinedByPipeline);
+    deltaScheduler =
+        new DeltaScheduler(
+            assignment.fragmentedPlan,
+            partitions,
+            outbox,
+            chains,
+            limits.vectorRows(),
+            stepRows,
+            limits.firingNanos(),
+            around.scheduler()::nanos);
+    assignment
+        .fragmentedPlan
+        .fragmentsByExchange()
+        .forEach((channel, fragment) ->
+            exchangeReaders.add(new ExchangeReader(channel, chains.apply(fragment))));
+    byNumber = new Partition[assignment.orders.placement().size()];
+    partitions.forEach(partition -> byNumber[partition.number()] = partition);
+
+    this.replay = replay;
+    outbox.enterGeneration(Generation.first(rewinds.size() - 1));
+    deltaScheduler.setHorizon(Long.MIN_VALUE);
+  }
+
+  /**
+   * A flush is a packet to every node, so with more nodes it takes more work to pay for one. Waves
+   * flush too, which bounds the wait. With relays, links gather small writes by themselves.
+   */
+  private static int stepsPerFlush(int members) {
+    boolean manyLinks = members > FEW_MEMBERS && members <= RoutingPolicy.DEFAULT.directNodes();
+    return STEPS_PER_FLUSH * (manyLinks ? members / 2 : 1);
+  }
+
+  private static RoutingTable routes(WorkerContext around, StageAssignment assignment, int worker) {
+    ClusterOrders orders = assignment.orders;
+    int self = orders.members().indexOf(around.self());
+    return new RoutingTable(
+        new FrameCodec.Header(assignment.order.id(), orders.epoch(), self, worker),
+        orders.members().size(),
+        assignment.owners(),
+        around.workers(),
+        member -> {
+          NodeId hop = around.network().nextHop(orders.members().get(member));
+          return assignment.places().getOrDefault(hop, member);
+        },
+        (frame, member) -> {
+          if (member == self) {
+            assignment.deliver(frame);
+          } else {
+            around.network().send(orders.members().get(member), Network.Traffic.FACTS, frame);
+          }
+        });
+  }
+
+  /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
+  int step(int budgetRows, boolean mayFire) {
+    outbox.collectCredit(inbox);
+    int paging = spillScheduler.step(mayFire);
+    int work = merge(budgetRows);
+    for (Partition partition : spillScheduler.active()) {
+      work += mergeBacklog(partition, budgetRows - work / 2);
+    }
+    work += relay(budgetRows - work);
+    work += runExchanges(budgetRows - work);
+    work += mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
+    budgetSinceFlush += budgetRows;
+    if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
+      budgetSinceFlush = 0;
+      work += outbox.flush();
+    }
+    work += paging;
+    counters.effort += work;
+    counters.bytesSent += outbox.takeBytesSent();
+    return work;
+  }
+
+  private int merge(int budgetRows) {
+    int work = 0;
+    boolean full = spillScheduler.isFull();
+    for (Batch batch; work < budgetRows && !full && (batch = inbox.poll(Inbox.STORES)) != null; ) {
+      Partition partition = destination(batch);
+      if (spillScheduler.isPagedOut(partition)) {
+        work += appendToBacklog(batch);
+      } else {
+        if (partition.accepts(batch.channel())) {
+          partition.merge(batch.channel(), unpack(batch), batch.rows());
+        }
+        outbox.consumed(batch);
+        counters.merged += batch.rows();
+        work += batch.rows();
+      }
+    }
+    return work;
+  }
+
+  private int mergeBacklog(Partition partition, int budgetRows) {
+    int rows = partition.mergeBacklog(budgetRows);
+    counters.merged += rows;
+    return rows;
+  }
+
+  /** Returns the work, which is only a copy. */
+  private int appendToBacklog(Batch batch) {
+    destination(batch).appendToBacklog(batch);
+    outbox.consumed(batch);
+    return 1 + batch.rows() / ROWS_COPIED_PER_ROW_MERGED;
+  }
+
+  private int relay(int budgetRows) {
+    int work = 0;
+    for (Batch batch;
+        work < budgetRows && outbox.mayRelay() && (batch = inbox.pollForRelay()) != null; ) {
+      outbox.relay(batch, unpack(batch));
+      work += batch.rows();
+    }
+    return work;
+  }
+
+  private int runExchanges(int budgetRows) {
+    int work = 0;
+    for (ExchangeReader reader : exchangeReaders) {
+      while (work < budgetRows) {
+        Batch batch = reader.batch == null ? inbox.poll(reader.channel) : reader.batch;
+        if (batch == null) {
+          break;
+        }
+        Partition partition = destination(batch);
+        if (spillScheduler.isPagedOut(partition) || (overdue && !partition.isFinished())) {
+          work += park(reader, batch);
+          continue;
+        } else if (reader.batch == null) {
+          reader.batch = batch;
+          reader.chain.start(unpack(batch), batch.rows(), partition);
+        }
+        work += reader.chain.run(batch.generation(), budgetRows - work);
+        if (!reader.chain.isDone()) {
+          break;
+        }
+        outbox.consumed(batch);
+        reader.batch = null;
+        work++;
+      }
+    }
+    return work;
+  }
+
+  /**
+   * Credit bounds the rows that wait in an exchange, but not the work that they lead to. When that
+   * holds a generation open, or they must wait for their partition's turn, the rows become facts of
+   * this partition, which are checkpointed, fired a few at a time and stamped like any others.
+   * Whatever the batch had already led to is done twice.
+   */
+  private int park(ExchangeReader reader, Batch batch) {
+    reader.chain.abandon();
+    reader.batch = null;
+    return appendToBacklog(batch);
+  }
+
+  private Partition destination(Batch batch) {
+    Partition partition = byNumber[batch.partition()];
+    if (batch.generation() <= partition.covers() && !partition.isFinished()) {
+      // Only a crash at the wrong moment would show this otherwise, as a wrong answer.
+      throw new IllegalStateException("a batch arrived after its generation had drained");
+    }
+    return partition;
+  }
+
+  /** Leaves the batch as it was, so that it can still be parked. */
+  private long[][] unpack(Batch batch) {
+    ByteBuffer columns = batch.columns();
+    return scratch.unpack(
+        columns.duplicate().order(columns.order()), outbox.channelOf(batch).types(), batch.rows());
+  }
+
+  /** Moves on to a wave's generation, and answers the wave. */
+  WorkerActivity answer(int generation, int drained, long nowNanos) {
+    if (generation > outbox.generation()) {
+      draining = generation - 1;
+      drainingSinceNanos = nowNanos;
+    }
+
+    overdue = drained < draining && nowNanos - drainingSinceNanos > overdueNanos;
+    outbox.enterGeneration(generation);
+    BatchCounter batchCounter = outbox.flushAndCount();
+    return new WorkerActivity(pending() == 0, batchCounter.all(), batchCounter.before(generation));
+  }
+
+  /** Whether memory is so short that the partitions must be sealed one after another. */
+  boolean sealsInTurn() {
+    return spillScheduler.beginIfShort();
+  }
+
+  /** Partitions that take turns in memory must make the most of each, so they have no horizon. */
+  FrontierStats setHorizon(long horizon) {
+    FrontierStats frontier =
+        deltaScheduler.setHorizon(spillScheduler.hasBegun() ? Long.MAX_VALUE : horizon);
+    return spillScheduler.hasBegun() ? FrontierStats.NONE : frontier;
+  }
+
+  /** The facts that wait to be fired, and the rows that wait to be merged. */
+  long pending() {
+    return deltaScheduler.pending() + partitions.stream().mapToLong(Partition::backlogRows).sum();
+  }
+
+  /** Brings the arrears up to date, and says up to which epoch they are paid. */
+  long redoneEpoch() {
+    updateReplayProgress();
+    if (deltaScheduler.pending() == 0) {
+      replay.finish();
+    }
+    return replay.redoneEpoch();
+  }
+
+  private void updateReplayProgress() {
+    replay.fired(deltaScheduler.fired() - firedAndReported);
+    firedAndReported = deltaScheduler.fired();
+  }
+
+  @Override
+  public void close() {
+    updateReplayProgress();
+    spillScheduler.close();
+    outbox.close();
+  }
+}

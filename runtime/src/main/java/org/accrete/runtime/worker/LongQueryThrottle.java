@@ -1,0 +1,58 @@
+package org.accrete.runtime.worker;
+
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.RuntimeLimits;
+
+/**
+ * How a worker's heavy stages behave while a lookup runs beside them. Each hop of a lookup waits
+ * for the step in hand, so they take short ones. It also waits for the threads that carry and
+ * commit it, so they leave the core to those for part of the time.
+ */
+final class LongQueryThrottle {
+  private static final int FEW_MEMBERS = 8;
+  private static final int STEP_DIVISOR = 16;
+  private static final int MOST_REST_TO_WORK = 3;
+
+  /** Shorter spells than this would be spent mostly on going to sleep. */
+  private static final long SPELL_NANOS = 300_000;
+
+  /** One slow step, such as a table's doubling, earns no more rest than this. */
+  private static final long LONGEST_SPELL_NANOS = 10 * SPELL_NANOS;
+
+  private final int stepRows;
+  private long workedNanos;
+  private long restFromNanos;
+  private long restForNanos;
+
+  LongQueryThrottle(RuntimeLimits limits) {
+    stepRows = Math.ceilDiv(limits.stepRows(), STEP_DIVISOR);
+  }
+
+  /** Among many nodes a hop's time goes on the network, and resting would only waste the core. */
+  static boolean helps(ClusterOrders orders) {
+    return orders.members().size() <= FEW_MEMBERS;
+  }
+
+  int stepRows() {
+    return stepRows;
+  }
+
+  /** How much longer heavy stages must rest. */
+  long restNanos(long nowNanos) {
+    return restForNanos == 0 ? 0 : Math.max(0, restForNanos - (nowNanos - restFromNanos));
+  }
+
+  /**
+   * Heavy stages keep about the share that they would have if the light ones used all of theirs.
+   */
+  void worked(long fromNanos, long toNanos, int lightStages, int heavyStages) {
+    workedNanos += toNanos - fromNanos;
+    if (workedNanos >= SPELL_NANOS) {
+      restFromNanos = toNanos;
+      long spellNanos = Math.min(workedNanos, LONGEST_SPELL_NANOS);
+      restForNanos =
+          Math.min(spellNanos * lightStages / heavyStages, spellNanos * MOST_REST_TO_WORK);
+      workedNanos = 0;
+    }
+  }
+}

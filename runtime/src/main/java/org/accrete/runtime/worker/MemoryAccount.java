@@ -1,0 +1,38 @@
+package org.accrete.runtime.worker;
+
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.Pager;
+
+/** Counts the memory of one worker's share of one stage, towards the stage's quota. */
+final class MemoryAccount implements Memory {
+  private final Memory memory;
+  private final AtomicLong bytes = new AtomicLong();
+
+  MemoryAccount(Memory memory) {
+    this.memory = memory;
+  }
+
+  long bytes() {
+    return bytes.get();
+  }
+
+  @Override
+  public MemorySegment allocate(long size) {
+    MemorySegment segment = memory.allocate(size);
+    bytes.addAndGet(size);
+    return segment;
+  }
+
+  @Override
+  public void free(MemorySegment segment) {
+    bytes.addAndGet(-segment.byteSize());
+    memory.free(segment);
+  }
+
+  @Override
+  public Pager pager() {
+    return memory.pager();
+  }
+}

@@ -1,0 +1,83 @@
+package org.accrete.runtime.worker;
+
+import java.util.Collection;
+import java.util.List;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.memory.Pager;
+import org.accrete.runtime.port.Rewind;
+
+/**
+ * The chores of a new epoch that go through whole partitions: restoring, rewinding, and a first
+ * checkpoint for a new follower. Done where a partition lies on disk, each would take a page at a
+ * time. So when memory is short, they are done for one partition after another, in memory.
+ */
+final class OutOfCoreRecovery {
+  /** A stage that would fit this many times over is left where it is. */
+  private static final int SMALL_STAGES = 4;
+
+  private final Pager pager;
+  private final Collection<OwnedPartition> partitions;
+
+  OutOfCoreRecovery(Pager pager, Collection<OwnedPartition> owneds) {
+    this.pager = pager;
+    this.partitions = owneds;
+  }
+
+  /**
+   * Whether memory is short, and these partitions are enough to matter. A small stage that took
+   * turns would spend its time waiting for the visits of large ones.
+   */
+  boolean isShort() {
+    return pager.isUnderPressure()
+        && partitions.stream().mapToLong(each -> each.workingSet.bytes()).sum()
+            > pager.capacityBytes() / SMALL_STAGES;
+  }
+
+  /** Does a step of restoring, and says whether there was one. */
+  boolean restore() {
+    OwnedPartition next =
+        partitions.stream().filter(each -> !each.isRestored()).findFirst().orElse(null);
+    if (next == null) {
+      return false;
+    } else if (isShort() && makeRoomFor(next)) {
+      return true;
+    }
+    next.restore();
+    if (next.isRestored() && isShort()) {
+      // The rewind will probably not concern it, and then need not read it in again.
+      next.partition.requeue();
+    }
+    return true;
+  }
+
+  /** Rewinds every partition, and says how many facts that makes pending again. */
+  long rewind(List<Rewind> rewinds) {
+    long again = 0;
+    for (OwnedPartition owned : partitions) {
+      if (isShort() && owned.partition.rewindScansFacts(rewinds)) {
+        owned.workingSet.beginPagingIn(false);
+        for (boolean moving = true; moving; ) {
+          moving = makeRoomFor(owned) || owned.pageIn();
+        }
+      }
+      again += owned.partition.rewind(rewinds);
+    }
+    return again;
+  }
+
+  /** Sends at most one piece of the partition's checkpoint, and says whether it did. */
+  boolean checkpoint(OwnedPartition owned, ByteSink buffer, long nowNanos) {
+    if (owned.checkpointSender.needsFullCheckpoint(nowNanos) && isShort()) {
+      if (partitions.stream().anyMatch(each -> each.checkpointSender.isWritingFullCheckpoint())) {
+        return false;
+      }
+      owned.workingSet.prefetch();
+    }
+    return owned.checkpointSender.step(buffer, nowNanos);
+  }
+
+  /** Pages out some of the others, and says whether there was any to move. */
+  private boolean makeRoomFor(OwnedPartition owned) {
+    return partitions.stream().filter(each -> each != owned).anyMatch(OwnedPartition::pageOut);
+  }
+}

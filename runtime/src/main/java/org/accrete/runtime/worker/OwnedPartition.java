@@ -1,0 +1,290 @@
+package org.accrete.runtime.worker;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.TableFile;
+import org.accrete.core.table.Unread;
+import org.accrete.core.wire.Codec;
+import org.accrete.runtime.output.PartBuilder;
+import org.accrete.runtime.output.PartPublisher;
+import org.accrete.runtime.output.SealJob;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageOrder;
+import org.accrete.runtime.recovery.CheckpointMessage;
+import org.accrete.runtime.recovery.CheckpointRestorer;
+import org.accrete.runtime.recovery.CheckpointSender;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A partition in a worker's care, from taking it over to giving it up: restoring it, streaming its
+ * checkpoints, taking its snapshots and sealing it.
+ */
+final class OwnedPartition implements AutoCloseable {
+  /**
+   * In generations. Saving the rows of one pass costs more than sending the lost ones again, so
+   * only a pass that has gone on for this long is checkpointed.
+   */
+  private static final int MOVING_GRACE = 80;
+
+  private static final int SEALING_GRACE = 20;
+
+  final Partition partition;
+  final CheckpointSender checkpointSender;
+  final WorkingSet workingSet;
+
+  /** Whether it may have had a past elsewhere, which needs an epoch after the stage's first. */
+  final boolean takenOver;
+
+  private final WorkerContext context;
+  private final List<InputPart> inputs;
+  private final PartBuilder partBuilder;
+  private final PartPublisher publisher;
+
+  /** The nodes that have followed it since the stage began. */
+  private final List<NodeId> originalBackups = new ArrayList<>();
+
+  private StageAssignment assignment;
+  private @Nullable CheckpointRestorer restorer;
+  private @Nullable SealJob sealJob;
+  private @Nullable SealJob snapshot;
+  private long snapshotTable;
+  private boolean awaitsSealing;
+  private volatile boolean closed;
+
+  private OwnedPartition(
+      WorkerContext around,
+      StageAssignment assignment,
+      Partition partition,
+      List<InputPart> inputs,
+      WorkingSet workingSet) {
+    this.workingSet = workingSet;
+    this.inputs = inputs;
+    this.context = around;
+    this.assignment = assignment;
+    this.partition = partition;
+    inputs.stream()
+        .filter(input -> assignment.fragmentedPlan.probes(input.table()))
+        .forEach(input -> workingSet.probes(input.bytes));
+    long stage = assignment.order.id();
+    partBuilder = new PartBuilder(around.memory(), assignment.symbols);
+    publisher =
+        new PartPublisher(
+            around.parts(), around.scheduler()::compute, around.limits().fewRows(), () -> !closed);
+    checkpointSender =
+        new CheckpointSender(
+            stage,
+            partition,
+            around.limits().checkpointChunkBytes(),
+            around.scheduler().nanos(),
+            this::post);
+    takenOver = !assignment.mayFire();
+
+    if (takenOver) {
+      restorer = new CheckpointRestorer(around.checkpoints(), stage, partition);
+    } else {
+      originalBackups.addAll(placedBackups());
+      postponeCheckpointsOfNewPass();
+    }
+    update(assignment);
+  }
+
+  /** Takes a partition over, unless some of its input is not on this node yet. */
+  static Optional<OwnedPartition> open(
+      WorkerContext around,
+      StageAssignment assignment,
+      int number,
+      ScratchBuffers shared,
+      Memory memory) {
+    List<InputPart> inputs = new ArrayList<>();
+    WorkingSet workingSet = new WorkingSet(memory);
+    ScratchBuffers scratch = new ScratchBuffers(shared, workingSet);
+    return openAll(around, assignment, assignment.order.inputs(), number, inputs::add)
+        .map(files ->
+            new Partition(
+                number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols))
+        .map(partition -> new OwnedPartition(around, assignment, partition, inputs, workingSet));
+  }
+
+  /** Asks for every part, even after one is found missing, so that all are fetched at once. */
+  private static <K> Optional<Map<K, List<TableFile>>> openAll(
+      WorkerContext around,
+      StageAssignment assignment,
+      Map<K, List<Part>> tables,
+      int number,
+      Consumer<InputPart> each) {
+    Map<K, List<TableFile>> opened = new HashMap<>();
+    boolean whole = true;
+    for (Map.Entry<K, List<Part>> table : tables.entrySet()) {
+      List<TableFile> files = new ArrayList<>();
+      for (Part part : table.getValue()) {
+        if (part.partition() == number) {
+          Unread unread = assignment.fragmentedPlan.unread(part.table());
+          Optional<InputPart> open = InputPart.open(around.parts(), part, unread);
+          open.ifPresent(
+              each.andThen(
+                  file -> files.add(TableFile.open(file.bytes, unread, assignment.symbols))));
+          whole &= open.isPresent();
+        }
+      }
+      opened.put(table.getKey(), files);
+    }
+    return whole ? Optional.of(opened) : Optional.empty();
+  }
+
+  void update(StageAssignment latest) {
+    if (latest.epoch() != assignment.epoch()) {
+      snapshot = null;
+      if (sealJob != null) {
+        sealJob.markUnconfirmed();
+      }
+    }
+    assignment = latest;
+    List<NodeId> followers = placedBackups();
+    originalBackups.retainAll(followers);
+    checkpointSender.setBackups(
+        latest.epoch(),
+        followers.stream()
+            .filter(node -> node.equals(followers.getFirst()) || mayMoveTo(node))
+            .toList(),
+        latest.epoch() > latest.order.rewinds().getFirst().epoch());
+  }
+
+  private List<NodeId> placedBackups() {
+    return assignment.orders.placement().get(partition.number()).backups();
+  }
+
+  /**
+   * A stage that only moves rows can gain nothing by moving them again. So a node that joins in the
+   * middle of one gets no checkpoints, and its handover waits for the next stage.
+   */
+  private boolean mayMoveTo(NodeId node) {
+    return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
+  }
+
+  void requireIntactInput() {
+    inputs.forEach(InputPart::requireIntact);
+  }
+
+  boolean isRestored() {
+    return restorer == null;
+  }
+
+  /** Restores a piece, if any is left. */
+  void restore() {
+    if (restorer != null && !restorer.step()) {
+      restorer = null;
+      postponeCheckpointsOfNewPass();
+    }
+  }
+
+  /** The rows that a visit could deal with. */
+  long waiting(boolean mayFire) {
+    return partition.backlogRows() + (mayFire ? partition.pending() : 0);
+  }
+
+  boolean pageIn() {
+    return !isBeingSealed() && workingSet.pageIn();
+  }
+
+  boolean pageOut() {
+    return !isBeingSealed() && workingSet.pageOut();
+  }
+
+  /** The stage has reached its fixpoint: starts sealing, at once or else in its next visit. */
+  Optional<SealJob> seal(boolean inTurn) {
+    if (sealJob == null && !awaitsSealing) {
+      partition.finish();
+      postponeCheckpoints(SEALING_GRACE);
+      if (assignment.fragmentedPlan.onlyMovesRows()) {
+        // Sealing them is the quicker way to get the same rows onto a second disk.
+        checkpointSender.skipFullCheckpoints();
+      }
+      awaitsSealing = true;
+    }
+    if (!inTurn) {
+      beginSealing();
+    }
+    if (sealJob != null) {
+      sealJob.republish(context.scheduler().nanos());
+    }
+    return Optional.ofNullable(sealJob);
+  }
+
+  boolean awaitsSealing() {
+    return awaitsSealing;
+  }
+
+  /** Does nothing unless it {@link #awaitsSealing}. */
+  void beginSealing() {
+    if (awaitsSealing) {
+      requireIntactInput();
+      StageOrder order = assignment.order;
+      awaitsSealing = false;
+      sealJob =
+          SealJob.ofFinal(
+              order.plan().stores(), partition, order.firstTable(), partBuilder, publisher);
+    }
+  }
+
+  /** Whether other threads may be reading the partition. */
+  boolean isBeingSealed() {
+    return sealJob != null && !sealJob.finished().isDone();
+  }
+
+  /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
+  Optional<SealJob> snapshot(StageOrder.Snapshot request) {
+    if (snapshot == null || snapshotTable != request.firstTable()) {
+      requireIntactInput();
+      snapshotTable = request.firstTable();
+      snapshot =
+          openAll(context, assignment, request.previous(), partition.number(), _ -> {})
+              .map(previous ->
+                  SealJob.ofSnapshot(
+                      assignment.order.plan().stores(),
+                      partition,
+                      request.firstTable(),
+                      previous,
+                      partBuilder,
+                      publisher))
+              .orElse(null);
+    }
+    return Optional.ofNullable(snapshot);
+  }
+
+  private void postponeCheckpointsOfNewPass() {
+    if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHING) {
+      postponeCheckpoints(MOVING_GRACE);
+    }
+  }
+
+  private void postponeCheckpoints(int generations) {
+    checkpointSender.postpone(
+        context.scheduler().nanos(), generations * context.limits().generationNanos());
+  }
+
+  private void post(NodeId follower, CheckpointMessage message) {
+    byte[] frame = Codec.encode(CheckpointMessage.class, message);
+    context.network().send(follower, Network.Traffic.CHECKPOINTS, frame);
+  }
+
+  @Override
+  @SuppressWarnings("FutureReturnValueIgnored")
+  public void close() {
+    closed = true;
+    if (sealJob == null) {
+      partition.close();
+    } else {
+      sealJob.finished().whenComplete((_, _) -> partition.close());
+    }
+  }
+}

@@ -1,0 +1,139 @@
+package org.accrete.runtime.worker;
+
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.exchange.FrameCodec;
+import org.accrete.runtime.exchange.Inbox;
+import org.accrete.runtime.operator.FragmentedPlan;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.StageOrder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One stage on one node under one set of orders: which worker has which partition, and where frames
+ * for it go. Immutable, so that workers and the network's threads can share it.
+ *
+ * <p>A partition stays with its worker for as long as this node owns it. Each epoch has new
+ * inboxes, which is how an old epoch's messages are dropped.
+ */
+public final class StageAssignment {
+  private static final int ELSEWHERE = -1;
+
+  final ClusterOrders orders;
+  final StageOrder order;
+  final FragmentedPlan fragmentedPlan;
+  final SymbolDictionary symbols;
+  final List<Inbox> inboxes;
+  private final int[] workerOf;
+  private final int[] owners;
+  private final boolean mayFire;
+  private final Map<NodeId, Integer> places = new HashMap<>();
+
+  /**
+   * {@code wakers} has one entry for each worker; {@code before} is this stage's last assignment.
+   */
+  public StageAssignment(
+      NodeId self,
+      ClusterOrders orders,
+      StageOrder order,
+      List<Runnable> wakers,
+      @Nullable StageAssignment before) {
+    this.orders = orders;
+    this.order = order;
+    orders.members().forEach(member -> places.put(member, places.size()));
+    fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
+    symbols = before == null ? new SymbolDictionary() : before.symbols;
+
+    if (before != null && before.epoch() == orders.epoch()) {
+      inboxes = before.inboxes;
+      workerOf = before.workerOf;
+      owners = before.owners;
+    } else {
+      inboxes = wakers.stream().map(wake -> new Inbox(fragmentedPlan.channels(), wake)).toList();
+      workerOf = assignToWorkers(self, before);
+      owners = ownersAmongMembers();
+    }
+    mayFire =
+        order.rewinds().getLast().epoch() == orders.epoch()
+            && Arrays.stream(owners).noneMatch(owner -> owner == ELSEWHERE);
+  }
+
+  /**
+   * A node that leaves the members forgets its stages, and begins them with new symbols when it is
+   * back. A busy worker may see only that second assignment, and must not mix its own symbols with
+   * those.
+   */
+  boolean isContinuedBy(@Nullable StageAssignment next) {
+    return next != null && next.symbols == symbols;
+  }
+
+  public long epoch() {
+    return orders.epoch();
+  }
+
+  public int workerOf(int partition) {
+    return workerOf[partition];
+  }
+
+  /** Takes a frame of facts of this epoch. */
+  public void deliver(byte[] frame) {
+    FrameCodec.deliver(frame, partition -> inboxes.get(workerOf[partition]), inboxes::get);
+  }
+
+  List<Integer> partitionsOf(int worker) {
+    return IntStream.range(0, workerOf.length).filter(p -> workerOf[p] == worker).boxed().toList();
+  }
+
+  /** Whether this epoch's rewind has been committed, and every partition has an owner in it. */
+  boolean mayFire() {
+    return mayFire;
+  }
+
+  /** Each partition's owner, by its place among the members. To be read only. */
+  int[] owners() {
+    return owners;
+  }
+
+  /** Where each member comes in the epoch's list. */
+  Map<NodeId, Integer> places() {
+    return places;
+  }
+
+  private int[] ownersAmongMembers() {
+
+    return orders.placement().stream()
+        .mapToInt(replicas -> places.getOrDefault(replicas.owner(), ELSEWHERE))
+        .toArray();
+  }
+
+  private int[] assignToWorkers(NodeId self, @Nullable StageAssignment before) {
+    int[] dealt = new int[orders.placement().size()];
+    Arrays.fill(dealt, ELSEWHERE);
+    int[] owned =
+        IntStream.range(0, dealt.length)
+            .filter(partition -> orders.placement().get(partition).owner().equals(self))
+            .toArray();
+    int[] loads = new int[inboxes.size()];
+    for (int partition : owned) {
+      if (before != null && before.workerOf[partition] != ELSEWHERE) {
+        dealt[partition] = before.workerOf[partition];
+        loads[dealt[partition]]++;
+      }
+    }
+    for (int partition : owned) {
+      if (dealt[partition] == ELSEWHERE) {
+        dealt[partition] = 0;
+        for (int worker = 1; worker < loads.length; worker++) {
+          dealt[partition] = loads[worker] < loads[dealt[partition]] ? worker : dealt[partition];
+        }
+        loads[dealt[partition]]++;
+      }
+    }
+    return dealt;
+  }
+}

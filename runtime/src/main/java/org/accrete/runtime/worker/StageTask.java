@@ -1,0 +1,194 @@
+package org.accrete.runtime.worker;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.Supplier;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.progress.WaveMessage.Wave;
+import org.accrete.runtime.progress.WaveReport;
+import org.accrete.runtime.recovery.CheckpointMessage;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One worker's share of one stage, through all its epochs. In each it first gets its partitions
+ * ready, and then, once the rewind is committed, evaluates.
+ *
+ * <p>Whatever goes wrong in here fails this stage and leaves the worker and its other stages alone.
+ */
+final class StageTask implements AutoCloseable {
+  /** By then a node whose disk is full has lost its partitions, if the cluster can spare it. */
+  private static final long FULL_DISK_PATIENCE_NANOS = 5_000_000_000L;
+
+  private static final int LIGHT_GENERATIONS = 10;
+
+  private record Failure(String reason, boolean forFullDisk, long atNanos) {}
+
+  private final WorkerContext context;
+  private final int worker;
+  private final MemoryAccount memory;
+  private final ScratchBuffers scratch;
+  private final WorkCounters counters;
+  private final ByteSink buffer;
+  private final Map<Integer, OwnedPartition> partitions = new TreeMap<>();
+  private final ReplayProgress replay = new ReplayProgress();
+  private final OutOfCoreRecovery recovery;
+  private final WaveHandler waveHandler;
+  private final long bornNanos;
+  private StageAssignment assignment;
+  private List<Integer> assigned;
+  private @Nullable EpochEvaluation evaluation;
+  private @Nullable Failure failure;
+
+  /** The {@code buffer} is the worker's, and holds nothing between steps. */
+  StageTask(WorkerContext around, int worker, StageAssignment assignment, ByteSink buffer) {
+    this.context = around;
+    this.worker = worker;
+    this.assignment = assignment;
+    this.buffer = buffer;
+    bornNanos = around.scheduler().nanos();
+    assigned = assignment.partitionsOf(worker);
+    memory = new MemoryAccount(around.memory());
+    scratch = new ScratchBuffers(memory, assignment.symbols, around.limits().vectorRows());
+    counters = new WorkCounters(assignment.order.plan().pipelines().size());
+    recovery = new OutOfCoreRecovery(memory.pager(), partitions.values());
+    waveHandler = new WaveHandler(around, partitions.values(), counters, memory);
+  }
+
+  StageAssignment assignment() {
+    return assignment;
+  }
+
+  void update(StageAssignment latest) {
+    if (latest.epoch() != assignment.epoch()) {
+      endEvaluation();
+      assigned = latest.partitionsOf(worker);
+      partitions.values().stream()
+          .filter(owned -> !assigned.contains(owned.partition.number()))
+          .forEach(OwnedPartition::close);
+      partitions.keySet().retainAll(assigned);
+      failure = failure != null && failure.forFullDisk() && assigned.isEmpty() ? null : failure;
+    }
+    assignment = latest;
+    partitions.values().forEach(owned -> owned.update(latest));
+  }
+
+  /** Whether the stage is young and has done little here, as a lookup has. */
+  boolean isLight(long nowNanos) {
+    return counters.effort < context.limits().stepRows()
+        && nowNanos - bornNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
+  }
+
+  /** Whether it has yet to get back to where it was before a fault. */
+  boolean isReplaying() {
+    return evaluation == null ? !assignment.mayFire() : replay.isReplaying();
+  }
+
+  int step(int budgetRows) {
+    long startNanos = context.scheduler().nanos();
+    int work =
+        guarded(
+            () -> evaluation == null ? prepare() : evaluate(evaluation, budgetRows, startNanos), 0);
+    counters.busyNanos += work == 0 ? 0 : context.scheduler().nanos() - startNanos;
+    return work;
+  }
+
+  WaveReport answer(Wave wave) {
+    if (wave.id().epoch() != assignment.epoch()) {
+      return WaveReport.NONE;
+    } else if (evaluation == null) {
+      step(context.limits().stepRows());
+    }
+    WaveReport report =
+        guarded(() -> waveHandler.answer(wave, assignment, isReady(), evaluation), WaveReport.NONE);
+    if (failure == null) {
+      return report;
+    }
+    boolean mayPass =
+        failure.forFullDisk()
+            && context.scheduler().nanos() - failure.atNanos() < FULL_DISK_PATIENCE_NANOS;
+    return mayPass ? WaveReport.NONE : WaveReport.failed(failure.reason());
+  }
+
+  void receive(NodeId from, CheckpointMessage reply) {
+    OwnedPartition owned = partitions.get(reply.stream().partition());
+    if (owned != null) {
+      owned.checkpointSender.receive(from, reply, context.scheduler().nanos());
+    }
+  }
+
+  private boolean isReady() {
+    return partitions.size() == assigned.size()
+        && partitions.values().stream().allMatch(OwnedPartition::isRestored);
+  }
+
+  private int prepare() {
+    for (int number : assigned) {
+      if (!partitions.containsKey(number)) {
+        OwnedPartition.open(context, assignment, number, scratch, memory)
+            .ifPresent(owned -> partitions.put(number, owned));
+      }
+    }
+    if (recovery.restore()) {
+      return context.limits().stepRows();
+    } else if (!isReady() || !assignment.mayFire()) {
+      return 0;
+    }
+    List<Rewind> rewinds = assignment.order.rewinds();
+    replay.rewound(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), recovery.rewind(rewinds));
+    evaluation =
+        new EpochEvaluation(
+            context, assignment, worker, partitions.values(), replay, memory, scratch, counters);
+    return 1;
+  }
+
+  private int evaluate(EpochEvaluation current, int budgetRows, long nowNanos) {
+    int work = 0;
+    boolean lagging = false;
+    for (OwnedPartition owned : partitions.values()) {
+      work += recovery.checkpoint(owned, buffer, nowNanos) ? context.limits().stepRows() : 0;
+      lagging |= owned.checkpointSender.lags(nowNanos);
+    }
+    work += current.step(budgetRows, !lagging);
+    if (work > 0 && assignment.symbols.heapBytes() > context.limits().symbolBytes()) {
+      throw new MemoryExhausted("its symbols no longer fit in the node's heap");
+    }
+    return work;
+  }
+
+  private <T> T guarded(Supplier<T> action, T otherwise) {
+    if (failure != null) {
+      return otherwise;
+    }
+    try {
+      return action.get();
+    } catch (RuntimeException e) {
+      boolean forFullDisk = MemoryExhausted.isForDisk(e);
+      if (forFullDisk) {
+        context.parts().diskRefused(String.valueOf(e.getMessage()));
+      }
+      failure =
+          new Failure(waveHandler.explain(e, assignment), forFullDisk, context.scheduler().nanos());
+      buffer.truncate(0);
+      close();
+      return otherwise;
+    }
+  }
+
+  private void endEvaluation() {
+    Optional.ofNullable(evaluation).ifPresent(EpochEvaluation::close);
+    evaluation = null;
+  }
+
+  @Override
+  public void close() {
+    endEvaluation();
+    partitions.values().forEach(OwnedPartition::close);
+    partitions.clear();
+  }
+}

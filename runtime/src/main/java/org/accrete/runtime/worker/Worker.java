@@ -1,0 +1,178 @@
+package org.accrete.runtime.worker;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.function.Consumer;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.NodeId;
+import org.accrete.runtime.progress.WaveMessage.Echo;
+import org.accrete.runtime.progress.WaveMessage.Wave;
+import org.accrete.runtime.progress.WaveReport;
+import org.accrete.runtime.recovery.CheckpointMessage;
+
+/**
+ * One thread's worth of evaluation. It alone touches its partitions, so nothing in them is locked.
+ *
+ * <p>It shares its time between analysts, and each analyst's between their stages: the stage that
+ * has had least goes next. A stage that has been idle gains no claim by it, but it does go first.
+ */
+public final class Worker implements Agent {
+  /** A stage that is making up for a fault gets this many shares, since that time is promised. */
+  private static final int REDOING_SHARES = 4;
+
+  /** A longer step was probably a pause of the whole process, which is not the stage's doing. */
+  private static final long LONGEST_CHARGE_NANOS = 20_000_000;
+
+  private static final class ScheduledTask {
+    final StageTask task;
+    long virtualTime;
+
+    ScheduledTask(StageTask task, long had) {
+      this.task = task;
+      this.virtualTime = had;
+    }
+  }
+
+  private final WorkerContext context;
+  private final int number;
+  private final Consumer<Echo> echoes;
+  private final LongQueryThrottle throttle;
+  private final ByteSink buffer = new ByteSink();
+
+  /** Waves and checkpoint replies: at most a few for each stage and partition. */
+  private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
+
+  private final Map<Long, ScheduledTask> byStage = new TreeMap<>();
+  private final List<ScheduledTask> tasks = new ArrayList<>();
+  private volatile Map<Long, StageAssignment> latest = Map.of();
+  private Map<Long, StageAssignment> applied = Map.of();
+  private long served;
+  private boolean resting;
+
+  public Worker(WorkerContext around, int number, Consumer<Echo> echoes) {
+    this.context = around;
+    this.number = number;
+    this.echoes = echoes;
+    throttle = new LongQueryThrottle(around.limits());
+  }
+
+  /** Takes the assignments of all the stages that should be running, by stage. */
+  public void update(Map<Long, StageAssignment> assignments) {
+    latest = assignments;
+  }
+
+  public void offer(Wave wave) {
+    mailbox.add(() -> {
+      ScheduledTask scheduled = byStage.get(wave.id().stage());
+      echoes.accept(
+          new Echo(wave.id(), scheduled == null ? WaveReport.NONE : scheduled.task.answer(wave)));
+    });
+  }
+
+  public void offer(NodeId from, CheckpointMessage reply) {
+    mailbox.add(() -> {
+      ScheduledTask scheduled = byStage.get(reply.stream().stage());
+      if (scheduled != null) {
+        scheduled.task.receive(from, reply);
+      }
+    });
+  }
+
+  @Override
+  public int step() {
+    int work = 0;
+    for (Runnable errand; (errand = mailbox.poll()) != null; work++) {
+      adoptLatest();
+      errand.run();
+    }
+    adoptLatest();
+    return work + runNextTask();
+  }
+
+  @Override
+  public long maxSleepNanos() {
+    if (resting) {
+      return Math.max(1, throttle.restNanos(context.scheduler().nanos()));
+    }
+    return tasks.isEmpty() ? 1_000_000_000L : Agent.super.maxSleepNanos();
+  }
+
+  private int runNextTask() {
+    tasks.sort(Comparator.comparingLong(scheduled -> scheduled.virtualTime));
+    resting = false;
+    long nowNanos = context.scheduler().nanos();
+    int light = 0;
+    for (ScheduledTask scheduled : tasks) {
+      light += scheduled.task.isLight(nowNanos) ? 1 : 0;
+    }
+    for (ScheduledTask scheduled : tasks) {
+      scheduled.virtualTime = Math.max(scheduled.virtualTime, served);
+      boolean redoing = scheduled.task.isReplaying();
+      boolean yields =
+          light > 0
+              && !redoing
+              && !scheduled.task.isLight(nowNanos)
+              && LongQueryThrottle.helps(scheduled.task.assignment().orders);
+      if (yields && throttle.restNanos(nowNanos) > 0) {
+        resting = true;
+        continue;
+      }
+      long fromNanos = context.scheduler().nanos();
+      int work = scheduled.task.step(yields ? throttle.stepRows() : context.limits().stepRows());
+      if (work > 0) {
+        long toNanos = context.scheduler().nanos();
+        if (yields) {
+          throttle.worked(nowNanos, toNanos, light, tasks.size() - light);
+        }
+        served = scheduled.virtualTime;
+        // One stage's rows may cost a hundred times another's, so all but lookups pay by time.
+        long nanos = scheduled.task.isLight(nowNanos) ? 0 : toNanos - fromNanos;
+        long cost = work + Math.min(nanos, LONGEST_CHARGE_NANOS);
+        scheduled.virtualTime +=
+            cost * stagesOfSameAnalyst(scheduled) * (redoing ? 1 : REDOING_SHARES);
+        return work;
+      }
+    }
+    return 0;
+  }
+
+  private int stagesOfSameAnalyst(ScheduledTask scheduled) {
+    String analyst = scheduled.task.assignment().order.analyst();
+    int stages = 0;
+    for (ScheduledTask other : tasks) {
+      stages += other.task.assignment().order.analyst().equals(analyst) ? 1 : 0;
+    }
+    return stages;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  private void adoptLatest() {
+    Map<Long, StageAssignment> assignments = latest;
+    if (assignments == applied) {
+      return;
+    }
+    applied = assignments;
+    for (ScheduledTask scheduled : tasks) {
+      StageAssignment before = scheduled.task.assignment();
+      if (!before.isContinuedBy(assignments.get(before.order.id()))) {
+        scheduled.task.close();
+        byStage.remove(before.order.id());
+      }
+    }
+    assignments.forEach((stage, assignment) ->
+        byStage
+            .computeIfAbsent(
+                stage,
+                _ -> new ScheduledTask(new StageTask(context, number, assignment, buffer), served))
+            .task
+            .update(assignment));
+    tasks.clear();
+    tasks.addAll(byStage.values());
+  }
+}

@@ -1,0 +1,21 @@
+package org.accrete.runtime.worker;
+
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.CheckpointStorage;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.runtime.port.RuntimeLimits;
+
+/** Everything outside the engine that one node's workers use. */
+public record WorkerContext(
+    NodeId self,
+    int workers,
+    RuntimeLimits limits,
+    Scheduler scheduler,
+    Network network,
+    Memory memory,
+    MemoryAdmission admission,
+    PartStorage parts,
+    CheckpointStorage checkpoints) {}

@@ -1,0 +1,108 @@
+package org.accrete.runtime.worker;
+
+import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.SequencedSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.accrete.core.memory.Memory;
+
+/**
+ * What one partition touches at random: the blocks of its stores, and the tables that it probes. It
+ * moves them into memory and out again a step at a time.
+ */
+final class WorkingSet implements Memory {
+  private static final long STEP_BYTES = 4 << 20;
+
+  /** Systems read no further ahead than about this, however much they are asked to. */
+  private static final long READ_AHEAD_BYTES = 128 << 10;
+
+  private final Memory memory;
+  private final List<MemorySegment> tables = new ArrayList<>();
+  private final SequencedSet<MemorySegment> inside = new LinkedHashSet<>();
+  private final SequencedSet<MemorySegment> outside = new LinkedHashSet<>();
+  private long bytes;
+  private int tablesRead;
+  private long position;
+
+  WorkingSet(Memory memory) {
+    this.memory = memory;
+  }
+
+  synchronized void probes(MemorySegment table) {
+    tables.add(table);
+    bytes += table.byteSize();
+  }
+
+  synchronized long bytes() {
+    return bytes;
+  }
+
+  @Override
+  public synchronized MemorySegment allocate(long size) {
+    MemorySegment block = memory.allocate(size);
+    inside.add(block);
+    bytes += size;
+    return block;
+  }
+
+  @Override
+  public synchronized void free(MemorySegment block) {
+    inside.remove(block);
+    outside.remove(block);
+    bytes -= block.byteSize();
+    memory.free(block);
+  }
+
+  /** Starts over, since a block that was wanted in memory may have found no room there. */
+  synchronized void beginPagingIn(boolean withTables) {
+    outside.addAll(inside);
+    inside.clear();
+    tablesRead = withTables ? 0 : tables.size();
+    position = 0;
+  }
+
+  /** Says whether there was anything left to move. */
+  synchronized boolean pageIn() {
+    return move(outside, inside, memory.pager()::pageIn) || readTables();
+  }
+
+  /** Says whether there was anything left to move. */
+  synchronized boolean pageOut() {
+    return move(inside, outside, memory.pager()::pageOut);
+  }
+
+  /** Has the system read what is on disk into its cache. */
+  synchronized void prefetch() {
+    inside.forEach(memory.pager()::prefetch);
+    outside.forEach(memory.pager()::prefetch);
+  }
+
+  private static boolean move(
+      SequencedSet<MemorySegment> from, Set<MemorySegment> to, Consumer<MemorySegment> how) {
+    boolean any = !from.isEmpty();
+    for (long moved = 0; moved < STEP_BYTES && !from.isEmpty(); ) {
+      MemorySegment block = from.removeFirst();
+      to.add(block);
+      how.accept(block);
+      moved += block.byteSize();
+    }
+    return any;
+  }
+
+  private boolean readTables() {
+    if (tablesRead == tables.size()) {
+      return false;
+    }
+    MemorySegment table = tables.get(tablesRead);
+    long end = Math.min(table.byteSize(), position + STEP_BYTES);
+    for (; table.isMapped() && position < end; position += READ_AHEAD_BYTES) {
+      table.asSlice(position, Math.min(READ_AHEAD_BYTES, end - position)).load();
+    }
+    tablesRead += end == table.byteSize() ? 1 : 0;
+    position = end == table.byteSize() ? 0 : end;
+    return true;
+  }
+}

@@ -1,0 +1,43 @@
+package org.accrete.runtime.output;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.math.BigDecimal;
+import java.math.MathContext;
+import java.util.Random;
+import org.accrete.core.columns.Type;
+import org.junit.jupiter.api.Test;
+
+class ExactSumTest {
+  @Test
+  void floatsOfAnySizeAreSummedInPartsAndRoundedOnce() {
+    Random random = new Random(1);
+    for (int trial = 0; trial < 3000; trial++) {
+      int lowest = random.nextInt(-1130, 900);
+      int terms = random.nextInt(1, 12);
+      BigDecimal expected = BigDecimal.ZERO;
+      ExactSum total = new ExactSum(Type.FLOAT);
+      for (int term = 0; term < terms; term++) {
+        double value = Math.scalb((double) (random.nextLong() >> 10), lowest + random.nextInt(60));
+        expected = expected.add(new BigDecimal(value));
+        ExactSum part = new ExactSum(Type.FLOAT);
+        part.add(Double.doubleToLongBits(value));
+        for (int limb = 0; limb < part.limbs() - 1; limb++) {
+          total.addLimb(limb, part.limb(limb));
+        }
+      }
+      assertEquals(expected.doubleValue(), total.dividedBy(1));
+      BigDecimal mean = expected.divide(BigDecimal.valueOf(terms), new MathContext(1200));
+      assertEquals(mean.doubleValue(), total.dividedBy(terms));
+    }
+  }
+
+  @Test
+  void aSumMayPassThroughOverflowOnItsWay() {
+    ExactSum sum = new ExactSum(Type.NUMBER);
+    for (long value : new long[] {Long.MAX_VALUE, Long.MAX_VALUE, Long.MIN_VALUE, -5}) {
+      sum.add(value);
+    }
+    assertEquals(Long.MAX_VALUE - 6, sum.integer().longValueExact());
+  }
+}

@@ -1,0 +1,73 @@
+package org.accrete.runtime.progress;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.function.LongUnaryOperator;
+import org.accrete.runtime.state.FrontierStats;
+import org.junit.jupiter.api.Test;
+
+class DeltaSteppingWindowTest {
+  private static final int FACTS_PER_RANK = 100;
+
+  private final DeltaSteppingWindow horizon = new DeltaSteppingWindow(4, 24, 100_000_000, 0);
+  private long nanos;
+  private long least;
+
+  @Test
+  void theWindowSettlesWhereAFifthOfTheFiringsAreInVain() {
+    long window = sweep(300, width -> Math.min(width, width * width / 1_000) * FACTS_PER_RANK);
+    assertEquals(200, (double) window, 60);
+  }
+
+  @Test
+  void withoutWasteTheWindowOpensWide() {
+    assertTrue(sweep(80, _ -> 0) > 1_000_000);
+  }
+
+  @Test
+  void aFrontThatKeepsFallingIsLetGo() {
+    for (int wave = 0; wave < 20; wave++) {
+      observe(new FrontierStats(-100L * wave, 0, 10_000, 10_000, true));
+    }
+    assertEquals(Long.MAX_VALUE, horizon.horizon());
+  }
+
+  @Test
+  void theBestPendingFactIsAlwaysWithinReach() {
+    for (long rank :
+        new long[] {Long.MIN_VALUE, -5, 1L << 62, Long.MAX_VALUE - 1, Long.MAX_VALUE}) {
+      observe(new FrontierStats(rank, Long.MIN_VALUE, 0, 10_000, true));
+      assertTrue(horizon.horizon() >= rank);
+    }
+  }
+
+  @Test
+  void wavesAreNotHurriedForAStageWithoutLengthsOrOneThatStandsStill() {
+    observe(FrontierStats.NONE);
+    assertFalse(horizon.binds());
+    for (int wave = 0; wave < 10; wave++) {
+      observe(new FrontierStats(7, Long.MIN_VALUE, 0, 0, true));
+    }
+    assertFalse(horizon.binds());
+  }
+
+  /** Every wave finds the last window fired. Returns the final window. */
+  private long sweep(int waves, LongUnaryOperator wasteByWidth) {
+    observe(new FrontierStats(least, Long.MIN_VALUE, 0, 0, true));
+    for (int wave = 0; wave < waves && horizon.horizon() < Integer.MAX_VALUE; wave++) {
+      long width = horizon.horizon() - least + 1;
+      least += width;
+      observe(
+          new FrontierStats(
+              least, least, width * FACTS_PER_RANK, wasteByWidth.applyAsLong(width), true));
+    }
+    return horizon.horizon() - least;
+  }
+
+  private void observe(FrontierStats frontier) {
+    nanos += 1_000_000;
+    horizon.observe(frontier, nanos);
+  }
+}

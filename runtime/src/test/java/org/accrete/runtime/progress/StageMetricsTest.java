@@ -1,0 +1,63 @@
+package org.accrete.runtime.progress;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.Replicas;
+import org.accrete.runtime.output.StageOutput;
+import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.progress.WaveReport.NodeUsage;
+import org.accrete.runtime.progress.termination.WorkerActivity;
+import org.junit.jupiter.api.Test;
+
+class StageMetricsTest {
+  private static final NodeId LEADER = new NodeId("a:1");
+  private static final NodeId LOST = new NodeId("b:1");
+  private static final NodeId SUCCESSOR = new NodeId("c:1");
+
+  private final StageMetrics metrics = new StageMetrics(0, Map.of());
+
+  @Test
+  void aSuccessorCountsTheWorkOfTheLastLeaderAndOfNodesLostBefore() {
+    joined(metrics, Map.of(LEADER, did(100), LOST, did(20), SUCCESSOR, did(3)));
+    ClusterOrders orders =
+        new ClusterOrders(
+            2,
+            LEADER,
+            List.of(LEADER, SUCCESSOR),
+            List.of(new Replicas(SUCCESSOR, List.of())),
+            List.of());
+    StageMetrics next = new StageMetrics(0, metrics.usageForNextLeader(orders));
+
+    assertEquals(124, joined(next, Map.of(SUCCESSOR, did(4))));
+    assertEquals(125, joined(next, Map.of(SUCCESSOR, did(4), LEADER, did(101))));
+  }
+
+  @Test
+  void aNodeThatReturnsAddsToWhatItDidBefore() {
+    joined(metrics, Map.of(LEADER, did(100), LOST, did(20)));
+
+    assertEquals(123, joined(metrics, Map.of(LEADER, did(100), LOST, did(3))));
+  }
+
+  private static NodeUsage did(long joins) {
+    return new NodeUsage(List.of(joins), 0, joins, joins, 0, 0, List.of());
+  }
+
+  private static long joined(StageMetrics metrics, Map<NodeId, NodeUsage> usage) {
+    WaveReport report =
+        new WaveReport(
+            WaveReport.PartitionCounts.NONE,
+            WorkerActivity.NONE,
+            WaveReport.NONE.workload(),
+            usage,
+            StageOutput.NONE,
+            Optional.empty(),
+            Optional.empty());
+    return metrics.record(1, StageProgress.Phase.RUNNING, report).joined();
+  }
+}

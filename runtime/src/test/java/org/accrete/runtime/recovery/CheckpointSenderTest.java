@@ -1,0 +1,155 @@
+package org.accrete.runtime.recovery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Store;
+import org.accrete.runtime.operator.FragmentedPlan;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.recovery.CheckpointMessage.Chunk;
+import org.accrete.runtime.recovery.CheckpointMessage.Missing;
+import org.accrete.runtime.recovery.CheckpointMessage.StatusRequest;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.junit.jupiter.api.Test;
+
+/** A cut of one piece has been sent, and its follower has said nothing for half a minute. */
+class CheckpointSenderTest {
+  private static final long SECOND = 1_000_000_000;
+  private static final NodeId FOLLOWER = new NodeId("follower:1");
+  private static final NodeId REPLACEMENT = new NodeId("follower:2");
+
+  private final List<CheckpointMessage> sent = new ArrayList<>();
+  private final Partition partition;
+  private final CheckpointSender checkpointSender;
+  private long nowNanos;
+
+  CheckpointSenderTest() {
+    SymbolDictionary symbols = new SymbolDictionary();
+    Store store =
+        new Store(
+            "set",
+            List.of(Type.NUMBER),
+            Store.Merge.SET,
+            new Route.Hashed(List.of(0)),
+            List.of(),
+            Optional.empty());
+    FragmentedPlan empty =
+        new FragmentedPlan(new StagePlan("empty", List.of(), List.of(store), List.of()));
+    partition =
+        new Partition(
+            0,
+            empty,
+            Map.of(),
+            new ScratchBuffers(new NativeMemory(), symbols, 16),
+            new NativeMemory(),
+            symbols);
+    partition.drained(1);
+    checkpointSender =
+        new CheckpointSender(1, partition, 1024, nowNanos, (_, message) -> sent.add(message));
+    checkpointSender.setBackups(1, List.of(FOLLOWER), false);
+    pass(30);
+  }
+
+  @Test
+  void aFollowerThatWasOnlySlowGetsThePieceOnce() {
+    answerReminders(1);
+    int messages = sent.size();
+    pass(30);
+
+    assertEquals(1, sentOf(Chunk.class).size());
+    assertEquals(messages, sent.size());
+  }
+
+  @Test
+  void aLostPieceIsRepeatedOnceHoweverManyRemindersHadQueuedUp() {
+    answerReminders(0);
+    assertEquals(2, sentOf(Chunk.class).size());
+
+    pass(3);
+    answerReminders(0);
+    assertEquals(3, sentOf(Chunk.class).size());
+  }
+
+  @Test
+  void firingWaitsForASlowBackupButNotForTheFirstCopyToItsReplacement() {
+    assertTrue(checkpointSender.lags(nowNanos));
+    checkpointSender.setBackups(2, List.of(REPLACEMENT), true);
+    pass(30);
+    assertFalse(checkpointSender.lags(nowNanos));
+
+    confirmAndCutAgain(REPLACEMENT);
+    assertTrue(checkpointSender.lags(nowNanos));
+  }
+
+  @Test
+  void aFollowerHasCaughtUpWithAQuickFirstCutButNotWithASlowOne() {
+    assertEquals(Chunk.Effect.CATCHES_UP, lastPiece().effect());
+    for (long row = 0; row < 1_000; row++) {
+      partition.merge(0, new long[][] {{Long.reverse(row) + row}}, 1);
+    }
+    checkpointSender.setBackups(2, List.of(REPLACEMENT), true);
+    for (pass(1); lastPiece().effect() == Chunk.Effect.NONE; pass(1)) {
+      confirm(REPLACEMENT);
+    }
+    assertEquals(Chunk.Effect.COMPLETES_CHECKPOINT, lastPiece().effect());
+
+    confirmAndCutAgain(REPLACEMENT);
+    assertEquals(Chunk.Effect.CATCHES_UP, lastPiece().effect());
+  }
+
+  @Test
+  void withoutWholeCopiesAStreamGoesOnButNoneBegins() {
+    checkpointSender.skipFullCheckpoints();
+    confirmAndCutAgain(FOLLOWER);
+    assertEquals(2, sentOf(Chunk.class).size());
+
+    checkpointSender.setBackups(2, List.of(REPLACEMENT), true);
+    pass(30);
+    assertEquals(2, sentOf(Chunk.class).size());
+  }
+
+  private Chunk lastPiece() {
+    return sentOf(Chunk.class).getLast();
+  }
+
+  private void confirm(NodeId follower) {
+    Chunk last = lastPiece();
+    checkpointSender.receive(
+        follower, new CheckpointMessage.Stored(last.stream(), last.number() + 1), nowNanos);
+  }
+
+  private void confirmAndCutAgain(NodeId follower) {
+    confirm(follower);
+    partition.drained(partition.covers() + 1);
+    pass(30);
+  }
+
+  private void answerReminders(int stored) {
+    for (StatusRequest request : sentOf(StatusRequest.class)) {
+      checkpointSender.receive(FOLLOWER, new Missing(request.stream(), stored, request), nowNanos);
+    }
+  }
+
+  private <T> List<T> sentOf(Class<T> type) {
+    return sent.stream().filter(type::isInstance).map(type::cast).toList();
+  }
+
+  private void pass(int seconds) {
+    for (int second = 0; second < seconds; second++) {
+      nowNanos += SECOND;
+      checkpointSender.step(new ByteSink(), nowNanos);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package org.accrete.runtime.recovery;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import org.accrete.core.columns.ByteSink;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.memory.NativeMemory;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Store;
+import org.accrete.runtime.operator.FragmentedPlan;
+import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.state.ScratchBuffers;
+import org.junit.jupiter.api.Test;
+
+/** Rows 0, 1, 2 and so on arrive in a backlog, and are merged and saved at odd moments. */
+final class IncrementalCheckpointTest {
+  private static final int VECTOR = 8;
+
+  private final Partition partition = empty();
+  private final List<byte[]> stream = new ArrayList<>();
+  private long arrived;
+
+  @Test
+  void everyPrefixOfAStreamHoldsAllThatArrivedBeforeItsLastWholeCutBegan() {
+    Random random = new Random(1);
+    long covered = 0;
+    for (int cuts = 0; cuts < 60; cuts++) {
+      arrive(random.nextInt(12));
+      long begunAt = arrived;
+      IncrementalCheckpoint checkpoint = new IncrementalCheckpoint(partition);
+      for (boolean closed = false; !closed; ) {
+        arrive(random.nextInt(2));
+        partition.mergeBacklog(random.nextInt(6) == 0 ? random.nextInt(40 * VECTOR) : 0);
+        closed = writePiece(checkpoint);
+        covered = closed ? begunAt : covered;
+        assertEquals(covered, restoredRows().filter(below(covered)).count());
+      }
+    }
+  }
+
+  @Test
+  void rowsThatWereMergedBeforeTheLastCutDoNotWaitAgainAfterARestore() {
+    arrive(100);
+    writeCut();
+    partition.mergeBacklog(30 * VECTOR);
+    writeCut();
+    try (Partition restored = restored()) {
+      assertEquals(70 * VECTOR, restored.backlogRows());
+    }
+  }
+
+  @Test
+  void aCheckpointIsOutlivedOnceItsRowsHaveMergedIntoFarFewerFacts() {
+    for (int batch = 0; batch < 100; batch++) {
+      partition.appendToBacklog(0, new long[1][VECTOR], VECTOR);
+    }
+    writeCut();
+    assertFalse(partition.hasOutlivedCheckpoint());
+    partition.mergeBacklog(Integer.MAX_VALUE);
+    assertTrue(partition.hasOutlivedCheckpoint());
+  }
+
+  private void arrive(int batches) {
+    for (int batch = 0; batch < batches; batch++, arrived += VECTOR) {
+      long[][] rows = {LongStream.range(arrived, arrived + VECTOR).toArray()};
+      partition.appendToBacklog(0, rows, VECTOR);
+    }
+  }
+
+  private void writeCut() {
+    IncrementalCheckpoint checkpoint = new IncrementalCheckpoint(partition);
+    for (boolean closed = false; !closed; ) {
+      closed = writePiece(checkpoint);
+    }
+  }
+
+  private boolean writePiece(IncrementalCheckpoint checkpoint) {
+    ByteSink piece = new ByteSink();
+    boolean closed = checkpoint.writeChunk(piece, 64);
+    stream.add(piece.take());
+    return closed;
+  }
+
+  private Partition restored() {
+    Partition restored = empty();
+    stream.forEach(piece -> IncrementalCheckpoint.apply(piece, restored));
+    return restored;
+  }
+
+  private LongStream restoredRows() {
+    try (Partition restored = restored()) {
+      restored.mergeBacklog(Integer.MAX_VALUE);
+      RowList facts = restored.stores().getFirst().facts();
+      long[] rows = new long[facts.size()];
+      facts.read(0, 0, rows.length, rows);
+      return Arrays.stream(rows);
+    }
+  }
+
+  private static LongPredicate below(long end) {
+    return row -> row < end;
+  }
+
+  private static Partition empty() {
+    Store set =
+        new Store(
+            "set",
+            List.of(Type.NUMBER),
+            Store.Merge.SET,
+            new Route.Hashed(List.of(0)),
+            List.of(),
+            Optional.empty());
+    FragmentedPlan fragmentedPlan =
+        new FragmentedPlan(new StagePlan("stage", List.of(), List.of(set), List.of()));
+    SymbolDictionary symbols = new SymbolDictionary();
+    NativeMemory memory = new NativeMemory();
+    return new Partition(
+        0, fragmentedPlan, Map.of(), new ScratchBuffers(memory, symbols, VECTOR), memory, symbols);
+  }
+}

@@ -1,0 +1,102 @@
+package org.accrete.server;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.security.Credentials;
+import org.accrete.server.security.NodeTls;
+import org.accrete.server.security.Tls;
+import org.accrete.server.security.TokenSigner;
+
+/** Where a node listens and what guards it, checked before anything is started. */
+record ListenerConfig(InetSocketAddress address, TokenSigner tokens, Optional<NodeTls> tls) {
+  private static final Pattern ADDRESS = Pattern.compile("(.+):([0-9]{1,5})");
+
+  static ListenerConfig of(ServerSettings settings) throws StartFailure {
+    InetSocketAddress listen = resolved(settings.listen());
+    checkNames(settings);
+    boolean loopback = listen.getAddress().isLoopbackAddress();
+    boolean encrypted =
+        switch (settings.encryption()) {
+          case OFF_LOOPBACK -> !loopback;
+          case ALWAYS -> true;
+          case INSECURE_PLAINTEXT -> false;
+        };
+    Credentials credentials = new Credentials(settings.credentials());
+    try {
+      if (loopback && !encrypted) {
+        Credentials.create(credentials.folder());
+      } else if (!credentials.exist() || (encrypted && !credentials.haveTls())) {
+        throw new StartFailure(
+            """
+            listening on %s needs credentials, and %s has none.
+            Run 'accrete credentials FOLDER' once, copy FOLDER to every machine, and start each \
+            node with --credentials FOLDER.\
+            """
+                .formatted(settings.listen(), credentials.folder()));
+      }
+      return new ListenerConfig(
+          listen,
+          credentials.tokens(),
+          encrypted ? Optional.of(Tls.forNode(credentials)) : Optional.empty());
+    } catch (IOException | IllegalArgumentException e) {
+      throw new StartFailure(
+          "cannot use the credentials in %s (%s); copy them again from another node"
+              .formatted(credentials.folder(), e.getMessage()));
+    }
+  }
+
+  String url(NodeId node) {
+    return (tls.isPresent() ? "https://" : "http://") + node + "/";
+  }
+
+  private static void checkNames(ServerSettings settings) throws StartFailure {
+    List<String> coordinators = settings.coordinators();
+    for (String coordinator : coordinators) {
+      parsed(coordinator);
+    }
+    if (coordinators.isEmpty()
+        || coordinators.size() > 5
+        || Set.copyOf(coordinators).size() < coordinators.size()) {
+      throw new StartFailure(
+          "--coordinators needs 1 to 5 different addresses, not " + coordinators);
+    }
+    InetSocketAddress advertised = resolved(settings.advertise());
+    if (advertised.getAddress().isAnyLocalAddress()) {
+      throw new StartFailure(
+          "other nodes cannot reach " + settings.advertise() + "; name this one with --advertise");
+    }
+    if (coordinators.contains(settings.advertise())) {
+      return;
+    }
+    for (String coordinator : coordinators) {
+      if (parsed(coordinator).equals(advertised)) {
+        throw new StartFailure(
+            "this node is the coordinator %s under another name; add --advertise %s"
+                .formatted(coordinator, coordinator));
+      }
+    }
+  }
+
+  private static InetSocketAddress resolved(String text) throws StartFailure {
+    InetSocketAddress address = parsed(text);
+    if (address.isUnresolved()) {
+      throw new StartFailure("cannot find the host in " + text + "; check its spelling");
+    }
+    return address;
+  }
+
+  private static InetSocketAddress parsed(String text) throws StartFailure {
+    Matcher parts = ADDRESS.matcher(text);
+    int port = parts.matches() ? Integer.parseInt(parts.group(2)) : 0;
+    if (port < 1 || port > 65535) {
+      throw new StartFailure("'" + text + "' is not an address; write HOST:PORT");
+    }
+    return new InetSocketAddress(parts.group(1), port);
+  }
+}

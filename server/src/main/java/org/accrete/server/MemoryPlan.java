@@ -1,0 +1,50 @@
+package org.accrete.server;
+
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * How {@code --memory} is shared out, so that it bounds the whole process. Mapped files are not
+ * counted: the system takes their pages back when it needs them.
+ *
+ * @param heapBytes frames in flight, blocks being loaded, symbols and the catalogue
+ * @param directBytes socket buffers
+ * @param budgetBytes the engine's {@code Memory}
+ */
+public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
+  private static final long MEBIBYTE = 1 << 20;
+
+  /** Compiled code, class metadata, thread stacks and the collector's own tables. */
+  private static final long RUNTIME_BYTES = 160 * MEBIBYTE;
+
+  public static MemoryPlan of(long totalBytes) {
+    long heap = Math.clamp(totalBytes / 4, 128 * MEBIBYTE, 8192 * MEBIBYTE);
+    long direct = Math.clamp(totalBytes / 16, 96 * MEBIBYTE, 1024 * MEBIBYTE);
+    long budget = Math.max(totalBytes - heap - direct - RUNTIME_BYTES, 32 * MEBIBYTE);
+    return new MemoryPlan(heap, direct, budget);
+  }
+
+  /** What the JVM of a node with this many worker threads should be started with. */
+  public List<String> jvmFlags(int threads) {
+    List<String> usual =
+        List.of(
+            "-Xmx" + heapBytes / MEBIBYTE + "m",
+            "-XX:MaxDirectMemorySize=" + directBytes / MEBIBYTE + "m",
+            "-XX:+UseG1GC",
+            // The node counts processors again to choose its threads, and must come to the same
+            // number.
+            "-XX:ActiveProcessorCount=" + threads,
+            // Looking up a name holds a carrier thread, and must not hold up every other dial.
+            "-Djdk.virtualThreadScheduler.parallelism=" + Math.max(2, threads),
+            // Each loop over a vector is compiled once, and not again inside each of its callers.
+            "-XX:FreqInlineSize=70",
+            "-XX:InlineSmallCode=700",
+            "--enable-native-access=ALL-UNNAMED",
+            "--sun-misc-unsafe-memory-access=allow");
+    // On the only core the optimising compiler takes its time from the worker, so code must be ten
+    // times as hot to be worth it.
+    List<String> frugal =
+        List.of("-XX:Tier4InvocationThreshold=50000", "-XX:Tier4CompileThreshold=150000");
+    return threads > 1 ? usual : Stream.concat(usual.stream(), frugal.stream()).toList();
+  }
+}

@@ -1,0 +1,74 @@
+package org.accrete.server;
+
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.time.InstantSource;
+import java.util.Optional;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.logging.Logger;
+import org.accrete.control.Node;
+import org.accrete.control.port.Consensus;
+import org.accrete.control.port.Tuning;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.process.BuildId;
+import org.accrete.server.process.DataFolder;
+import org.accrete.server.process.Halt;
+import org.accrete.server.process.ThreadScheduler;
+import org.accrete.server.routes.PartRowReader;
+import org.accrete.storage.local.BudgetedMemory;
+import org.accrete.storage.local.FileDisk;
+
+/** The deterministic node on real threads, a real disk and real memory. */
+record NodeRuntime(
+    Node node,
+    ThreadScheduler threads,
+    BudgetedMemory memory,
+    PartRowReader reader,
+    ExecutorService readers)
+    implements AutoCloseable {
+
+  /** Nothing runs until the threads are released. */
+  static NodeRuntime assemble(
+      ServerSettings settings, DataFolder folder, Network network, Optional<Consensus> consensus)
+      throws IOException {
+    NodeId self = new NodeId(settings.advertise());
+    ThreadScheduler threads = new ThreadScheduler(settings.threads(), Halt::because);
+    FileDisk disk = new FileDisk(folder.tables(), Halt::withoutDisk);
+    BudgetedMemory memory =
+        new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
+    Node node =
+        new Node(
+            new org.accrete.control.ControlSettings(
+                self,
+                BuildId.current(),
+                settings.hostId(),
+                settings.threads(),
+                new SecureRandom().nextLong(),
+                settings.coordinatorIds(),
+                ProcessHandle.current().pid(),
+                folder.root().toString(),
+                settings.partitions(),
+                settings.memoryBytes(),
+                Tuning.DEFAULT.forCluster(settings.expectedNodes(), settings.timeoutMultiplier())),
+            threads,
+            InstantSource.system(),
+            network,
+            disk,
+            memory,
+            consensus,
+            Logger.getLogger(Node.class.getName())::info);
+    ExecutorService readers =
+        Executors.newFixedThreadPool(
+            2 * settings.threads(), Thread.ofPlatform().name("reader-", 0).daemon().factory());
+    return new NodeRuntime(
+        node, threads, memory, new PartRowReader(node.service(), self, network, readers), readers);
+  }
+
+  @Override
+  public void close() {
+    readers.shutdownNow();
+    threads.close();
+  }
+}

@@ -1,0 +1,202 @@
+package org.accrete.server.consensus;
+
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.logging.Logger;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Codec;
+
+/**
+ * Asks the other coordinators how they stand, ten times a second, and acts on the answers: as
+ * leader it admits the unproven, and as follower it calls an election without waiting for Ratis's
+ * timeout.
+ *
+ * <p>Only speed depends on the suspicions here. An election is called only if a quorum lacks a
+ * leader, so one bad link deposes nobody, and only by the best placed, so votes do not split.
+ */
+final class ElectionMonitor {
+  private static final Logger LOG = Logger.getLogger(ElectionMonitor.class.getName());
+  private static final Duration SILENCE = Duration.ofMillis(1200);
+  private static final Duration LONGEST_LAG = Duration.ofSeconds(4);
+  private static final long ROUND_NANOS = 100_000_000;
+  private static final long HURRIED_ROUND_NANOS = 10_000_000;
+  private static final long FRESH_NANOS = 3 * ROUND_NANOS;
+
+  private static final String SEE = "; see 'A coordinator that is gone' in docs/operations.md";
+
+  private record Heard(CoordinatorStatus status, long atNanos) {}
+
+  private final CoordinatorPeers peers;
+  private final RatisServer server;
+  private final Map<NodeId, Heard> heard = new ConcurrentHashMap<>();
+  private final Set<NodeId> broken = ConcurrentHashMap.newKeySet();
+  private final Map<NodeId, CompletableFuture<?>> asking = new HashMap<>();
+  private final Map<NodeId, CompletableFuture<?>> admitting = new HashMap<>();
+  private volatile long awakeSinceNanos = System.nanoTime();
+  private volatile long lastRoundNanos = System.nanoTime();
+  private final LeaderDiskLag diskLag = new LeaderDiskLag();
+  private volatile boolean leaderLags;
+  private Optional<NodeId> reported = Optional.empty();
+
+  ElectionMonitor(CoordinatorPeers peers, RatisServer server) {
+    this.peers = peers;
+    this.server = server;
+  }
+
+  RatisServer server() {
+    return server;
+  }
+
+  CoordinatorStatus status() {
+    return server.status(leaderLags || server.leader().map(this::isLost).orElse(true));
+  }
+
+  /** What may be keeping the group from having a leader, in words for the operator. */
+  Optional<String> obstacle() {
+    Map<NodeId, CoordinatorStatus> all = fresh();
+    all.put(peers.self(), status());
+    List<NodeId> empty =
+        all.entrySet().stream()
+            .filter(each -> each.getValue().lastTerm() == 0)
+            .map(Map.Entry::getKey)
+            .toList();
+    List<NodeId> missing = missing();
+    if (empty.size() >= peers.quorums().majority() && empty.size() < all.size()) {
+      return Optional.of("the coordinators " + empty + " have lost their logs" + SEE);
+    } else if (missing.isEmpty()) {
+      return Optional.empty();
+    }
+    String silent = "the coordinators " + missing + " do not answer";
+    return Optional.of(
+        server.restartGuard().proven()
+            ? silent
+            : "%s, and %s has restarted and cannot vote until they do. Start them, if need be with empty disks%s"
+                .formatted(silent, peers.self(), SEE));
+  }
+
+  /** Notes a broken link, and says whether that is news of a coordinator. */
+  boolean unreachable(NodeId node) {
+    return peers.others().contains(node) && broken.add(node);
+  }
+
+  /** Takes the node for lost if it has not answered for so long, and says whether that is news. */
+  boolean overdue(NodeId node, long silentNanos) {
+    Heard last = heard.get(node);
+    return last != null && System.nanoTime() - last.atNanos() >= silentNanos && unreachable(node);
+  }
+
+  /** Does one round, and says how soon the next is due. */
+  long round() throws IOException {
+    long now = System.nanoTime();
+    if (now - lastRoundNanos > SILENCE.toNanos() / 2) {
+      awakeSinceNanos = now; // The silence was our own.
+    }
+    lastRoundNanos = now;
+    peers.others().forEach(other -> once(asking, other, () -> ask(other)));
+    stepDownIfDeposed();
+    Optional<NodeId> leader = server.leader();
+    leaderLags = leader.map(fresh()::get).filter(it -> lags(it, now)).isPresent();
+    CoordinatorStatus own = status();
+    if (leader.isPresent() && !leader.equals(reported)) {
+      reported = leader;
+      LOG.info(leader.get() + " leads the coordinators in term " + own.term());
+    }
+    if (server.leads()) {
+      admit(peers.self(), own);
+      fresh().forEach(this::admit);
+    } else if (shouldStand(own) && server.standForElection()) {
+      String fault = leaderLags ? " is held up by its disk" : " is lost";
+      LOG.info(leader.map(lost -> lost + fault).orElse("no leader") + ": calling an election");
+    }
+    boolean settling =
+        (own.leaderless() || !own.proven()) && missing().size() < peers.quorums().majority();
+    return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
+  }
+
+  private boolean lags(CoordinatorStatus leader, long now) {
+    return diskLag.observe(leader, status(), now) > LONGEST_LAG.toNanos() * peers.slack();
+  }
+
+  /** Ends when it is time to ask again. An answer that comes later still counts. */
+  private CompletableFuture<?> ask(NodeId other) {
+    return peers
+        .ask(other, new ConsensusRequest.GetStatus(), SILENCE.multipliedBy(peers.slack()))
+        .thenAccept(answer -> {
+          CoordinatorStatus status = Codec.decode(CoordinatorStatus.class, answer);
+          heard.put(other, new Heard(status, System.nanoTime()));
+          broken.remove(other);
+          server.restartGuard().witness(other, status.term());
+        })
+        .copy()
+        .orTimeout(SILENCE.toNanos() / 3, TimeUnit.NANOSECONDS);
+  }
+
+  private void stepDownIfDeposed() throws IOException {
+    for (Map.Entry<NodeId, CoordinatorStatus> other : fresh().entrySet()) {
+      long term = other.getValue().term();
+      if (server.leader().equals(Optional.of(peers.self())) && term > server.term()) {
+        server.learnTerm(other.getKey(), term);
+      }
+    }
+  }
+
+  private void admit(NodeId node, CoordinatorStatus status) {
+    if (!status.proven() && status.term() == server.term()) {
+      once(admitting, node, () -> server.append(RatisStateMachine.admission(status.openingId())));
+    }
+  }
+
+  private boolean shouldStand(CoordinatorStatus own) {
+    Map<NodeId, CoordinatorStatus> willing = new TreeMap<>(fresh());
+    willing.put(peers.self(), own);
+    willing.values().removeIf(each -> !each.leaderless());
+    if (willing.size() < peers.quorums().unprovenVotes()) {
+      willing.values().removeIf(each -> !each.proven());
+    }
+    return willing.size() >= peers.quorums().majority()
+        && willing.values().stream().allMatch(CoordinatorStatus::witnessed)
+        && Collections.max(willing.entrySet(), Map.Entry.comparingByValue(CoordinatorStatus.BY_LOG))
+            .getKey()
+            .equals(peers.self());
+  }
+
+  private Map<NodeId, CoordinatorStatus> fresh() {
+    Map<NodeId, CoordinatorStatus> fresh = new TreeMap<>();
+    heard.forEach((node, last) -> {
+      if (System.nanoTime() - last.atNanos() < FRESH_NANOS && !broken.contains(node)) {
+        fresh.put(node, last.status());
+      }
+    });
+    return fresh;
+  }
+
+  private List<NodeId> missing() {
+    return peers.others().stream().filter(this::isLost).toList();
+  }
+
+  private boolean isLost(NodeId node) {
+    Heard last = heard.get(node);
+    long since = last == null ? awakeSinceNanos : Math.max(awakeSinceNanos, last.atNanos());
+    return !node.equals(peers.self())
+        && (broken.contains(node) || lastRoundNanos - since > SILENCE.toNanos() * peers.slack());
+  }
+
+  /** Starts something for a node unless the last one is still under way. */
+  private static void once(
+      Map<NodeId, CompletableFuture<?>> running,
+      NodeId node,
+      Supplier<CompletableFuture<?>> start) {
+    running.compute(node, (_, last) -> last == null || last.isDone() ? start.get() : last);
+  }
+}

@@ -1,0 +1,39 @@
+package org.accrete.server.consensus;
+
+import org.apache.ratis.conf.Parameters;
+import org.apache.ratis.rpc.RpcFactory;
+import org.apache.ratis.rpc.RpcType;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.RaftServerRpc;
+import org.apache.ratis.server.ServerFactory;
+
+/** Plugs {@link LinkRpc} into Ratis, which makes this class from its name. */
+public final class LinkRpcType implements RpcType {
+  private static final String KEY = "accrete.rpc";
+
+  static Parameters parameters(LinkRpc rpc) {
+    Parameters parameters = new Parameters();
+    parameters.put(KEY, rpc, LinkRpc.class);
+    return parameters;
+  }
+
+  @Override
+  public String name() {
+    return LinkRpcType.class.getName();
+  }
+
+  @Override
+  public RpcFactory newFactory(Parameters parameters) {
+    return new ServerFactory() {
+      @Override
+      public RaftServerRpc newRaftServerRpc(RaftServer server) {
+        return parameters.getNonNull(KEY, LinkRpc.class);
+      }
+
+      @Override
+      public RpcType getRpcType() {
+        return LinkRpcType.this;
+      }
+    };
+  }
+}

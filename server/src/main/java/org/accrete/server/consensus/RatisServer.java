@@ -1,0 +1,213 @@
+package org.accrete.server.consensus;
+
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Codec;
+import org.accrete.server.rpc.RpcChannel;
+import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.InstallSnapshotRequestProto;
+import org.apache.ratis.proto.RaftProtos.RaftGroupIdProto;
+import org.apache.ratis.proto.RaftProtos.RaftRpcRequestProto;
+import org.apache.ratis.proto.RaftProtos.ReadIndexRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
+import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
+import org.apache.ratis.protocol.ClientId;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.storage.RaftStorage.StartupOption;
+import org.apache.ratis.statemachine.SnapshotInfo;
+
+/** One life of a coordinator's Ratis server: from opening its log until it stops or fails. */
+final class RatisServer implements AutoCloseable {
+  private final ClientId client = ClientId.randomId();
+  private final AtomicLong callNumbers = new AtomicLong();
+  private final RestartGuard restartGuard;
+  private final RatisStateMachine reader;
+  private final boolean hadLog;
+  private final RaftServer server;
+  private final RaftServer.Division division;
+
+  /** Fails if the log is damaged or the disk is full. */
+  RatisServer(LogFolder folder, CoordinatorPeers peers, AppliedState applied) throws IOException {
+    restartGuard = new RestartGuard(peers.quorums());
+    reader = new RatisStateMachine(applied, restartGuard);
+    hadLog = folder.hadLog();
+    server =
+        RaftServer.newBuilder()
+            .setServerId(RatisIds.id(peers.self()))
+            .setGroup(RatisIds.group(peers))
+            .setStateMachine(reader)
+            .setProperties(RatisSettings.of(folder.log(), peers))
+            .setParameters(LinkRpcType.parameters(new LinkRpc(peers, restartGuard)))
+            .setOption(StartupOption.RECOVER)
+            .build();
+    try {
+      server.start();
+      division = server.getDivision(RatisIds.GROUP);
+    } catch (IOException | RuntimeException e) {
+      server.close();
+      throw new IOException(e);
+    }
+  }
+
+  RestartGuard restartGuard() {
+    return restartGuard;
+  }
+
+  long term() {
+    return division.getInfo().getCurrentTerm();
+  }
+
+  boolean leads() {
+    return division.getInfo().isLeaderReady();
+  }
+
+  Optional<NodeId> leader() {
+    return Optional.ofNullable(division.getInfo().getLeaderId())
+        .map(id -> RatisIds.node(id.toByteString()));
+  }
+
+  /** Throws the reason, if this life is over. */
+  void mustBeAlive() throws IOException {
+    Optional<Throwable> failure = reader.failure();
+    if (failure.isPresent() || !division.getInfo().isAlive()) {
+      throw new IOException("its server stopped", failure.orElse(null));
+    }
+  }
+
+  CoordinatorStatus status(boolean leaderless) {
+    TermIndex last = lastEntry();
+    return new CoordinatorStatus(
+        restartGuard.openingId(),
+        restartGuard.witnessed(),
+        restartGuard.proven(),
+        term(),
+        last.getTerm(),
+        last.getIndex(),
+        division.getRaftLog().getFlushIndex(),
+        leaderless);
+  }
+
+  CompletableFuture<Void> append(Message entry) {
+    return submit(RaftClientRequest.writeRequestType(), entry);
+  }
+
+  CompletableFuture<Void> read() {
+    return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
+  }
+
+  /**
+   * Stands for election now, as if the last leader had handed over. Ratis declines if an election
+   * has been held since the last entry, and then its own timeouts take over.
+   */
+  boolean standForElection() throws IOException {
+    return server
+        .startLeaderElection(
+            StartLeaderElectionRequestProto.newBuilder()
+                .setServerRequest(from(leader().map(RatisIds::id).orElse(server.getId())))
+                .setLeaderLastEntry(lastEntry().toProto())
+                .build())
+        .getServerReply()
+        .getSuccess();
+  }
+
+  /** Steps down into a later term, as on hearing a candidate whose log is too short to vote for. */
+  void learnTerm(NodeId source, long term) throws IOException {
+    server.requestVote(
+        RequestVoteRequestProto.newBuilder()
+            .setServerRequest(from(RatisIds.id(source)))
+            .setCandidateTerm(term)
+            .build());
+  }
+
+  byte[] vote(byte[] message) throws IOException {
+    RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
+    // A pre-vote binds nobody, and its answer is how a candidate learns the latest term.
+    requireCurrentTerm(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm());
+    if (hadLog && request.getCandidateLastEntry().getTerm() <= 0) {
+      throw new IOException("this cluster had a log, and must not start again without one");
+    }
+    boolean proven = restartGuard.proven();
+    ConsensusRequest.Ballot ballot =
+        new ConsensusRequest.Ballot(server.requestVote(request).toByteArray(), proven);
+    return Codec.encode(ConsensusRequest.Ballot.class, ballot);
+  }
+
+  byte[] appendEntries(byte[] message) throws IOException {
+    AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
+    requireCurrentTerm(request.getLeaderTerm());
+    return server.appendEntries(request).toByteArray();
+  }
+
+  byte[] installSnapshot(byte[] message) throws IOException {
+    InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
+    requireCurrentTerm(request.getLeaderTerm());
+    if (reader.isReloading()) {
+      // Ratis would take it, forget to load it, and wait for ever for the entries that it covers.
+      throw new IOException("still loading the last snapshot");
+    }
+    return server.installSnapshot(request).toByteArray();
+  }
+
+  byte[] readIndex(byte[] message) throws IOException {
+    return RpcChannel.await(server.readIndexAsync(ReadIndexRequestProto.parseFrom(message)))
+        .toByteArray();
+  }
+
+  @Override
+  public void close() throws IOException {
+    server.close();
+  }
+
+  /** Once proven, Ratis's own term is high enough, and it tells stale leaders to step down. */
+  private void requireCurrentTerm(long term) throws IOException {
+    if (!restartGuard.proven() && !restartGuard.mayFollow(term)) {
+      throw new IOException("not yet sure that term " + term + " is the latest");
+    }
+  }
+
+  private RaftRpcRequestProto.Builder from(RaftPeerId sender) {
+    return RaftRpcRequestProto.newBuilder()
+        .setRequestorId(sender.toByteString())
+        .setReplyId(server.getId().toByteString())
+        .setRaftGroupId(RaftGroupIdProto.newBuilder().setId(RatisIds.GROUP.toByteString()));
+  }
+
+  private TermIndex lastEntry() {
+    TermIndex last = division.getRaftLog().getLastEntryTermIndex();
+    SnapshotInfo snapshot = reader.getLatestSnapshot();
+    return last != null
+        ? last
+        : snapshot != null ? snapshot.getTermIndex() : TermIndex.PROTO_DEFAULT;
+  }
+
+  private CompletableFuture<Void> submit(RaftClientRequest.Type type, Message message) {
+    RaftClientRequest request =
+        RaftClientRequest.newBuilder()
+            .setClientId(client)
+            .setServerId(server.getId())
+            .setGroupId(RatisIds.GROUP)
+            .setCallId(callNumbers.incrementAndGet())
+            .setType(type)
+            .setMessage(message)
+            .build();
+    try {
+      return server
+          .submitClientRequestAsync(request)
+          .thenAccept(reply -> {
+            if (!reply.isSuccess()) {
+              throw new CompletionException(reply.getException());
+            }
+          });
+    } catch (IOException | RuntimeException e) {
+      return CompletableFuture.failedFuture(e);
+    }
+  }
+}

@@ -1,0 +1,145 @@
+package org.accrete.server.consensus;
+
+import java.io.File;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.ratis.proto.RaftProtos.LogEntryProto;
+import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftGroupId;
+import org.apache.ratis.server.RaftServer;
+import org.apache.ratis.server.protocol.TermIndex;
+import org.apache.ratis.server.raftlog.RaftLog;
+import org.apache.ratis.server.storage.RaftStorage;
+import org.apache.ratis.statemachine.StateMachineStorage;
+import org.apache.ratis.statemachine.TransactionContext;
+import org.apache.ratis.statemachine.impl.BaseStateMachine;
+import org.apache.ratis.statemachine.impl.SimpleStateMachineStorage;
+import org.apache.ratis.statemachine.impl.SingleFileSnapshotInfo;
+import org.apache.ratis.thirdparty.com.google.protobuf.ByteString;
+import org.apache.ratis.util.LifeCycle;
+import org.apache.ratis.util.MD5FileUtil;
+import org.jspecify.annotations.Nullable;
+
+/** Ratis's state machine: hands committed entries on, and keeps checksummed snapshots. */
+final class RatisStateMachine extends BaseStateMachine {
+  private static final byte CHANGE = 0;
+  private static final byte ADMISSION = 1;
+
+  /** Ratis gives no sign when it has finished with a reload, a few statements after we have. */
+  private static final long SETTLING_NANOS = 500_000_000;
+
+  private final SimpleStateMachineStorage snapshots = new SimpleStateMachineStorage();
+  private final AppliedState applied;
+  private final RestartGuard restartGuard;
+  private volatile boolean paused;
+  private volatile long settledNanos = System.nanoTime();
+  private volatile @Nullable Throwable failure;
+
+  RatisStateMachine(AppliedState applied, RestartGuard restartGuard) {
+    this.applied = applied;
+    this.restartGuard = restartGuard;
+  }
+
+  /** An entry for the node's state machine. */
+  static Message change(byte[] entry) {
+    return message(ByteBuffer.allocate(1 + entry.length).put(CHANGE).put(entry));
+  }
+
+  /** An entry that proves, to the coordinator whose life it names, that it has caught up. */
+  static Message admission(long life) {
+    return message(ByteBuffer.allocate(1 + Long.BYTES).put(ADMISSION).putLong(life));
+  }
+
+  /** Why the log can no longer be written, if so. */
+  Optional<Throwable> failure() {
+    return Optional.ofNullable(failure);
+  }
+
+  /** Whether a leader's snapshot is still being loaded. */
+  boolean isReloading() {
+    return paused || System.nanoTime() - settledNanos < 0;
+  }
+
+  @Override
+  public void initialize(RaftServer server, RaftGroupId group, RaftStorage storage)
+      throws IOException {
+    super.initialize(server, group, storage);
+    snapshots.init(storage);
+    reinitialize();
+    SingleFileSnapshotInfo snapshot = snapshots.getLatestSnapshot();
+    LogGapCheck.refuse(storage, snapshot == null ? RaftLog.INVALID_LOG_INDEX : snapshot.getIndex());
+  }
+
+  @Override
+  public CompletableFuture<Message> applyTransaction(TransactionContext transaction) {
+    LogEntryProto entry = transaction.getLogEntry();
+    ByteString data = entry.getStateMachineLogEntry().getLogData();
+    ByteString body = data.substring(1);
+    if (data.byteAt(0) == ADMISSION) {
+      restartGuard.admit(body.asReadOnlyByteBuffer().getLong());
+    } else {
+      applied.apply(entry.getIndex(), body.toByteArray());
+    }
+    updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public CompletableFuture<Message> query(Message request) {
+    return CompletableFuture.completedFuture(Message.EMPTY);
+  }
+
+  @Override
+  public long takeSnapshot() throws IOException {
+    TermIndex last = getLastAppliedTermIndex();
+    Optional<byte[]> state = applied.snapshot(last.getIndex());
+    if (state.isEmpty()) {
+      return RaftLog.INVALID_LOG_INDEX;
+    }
+    File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
+    SnapshotFile.write(file.toPath(), state.get());
+    MD5FileUtil.computeAndSaveMd5ForFile(file);
+    snapshots.loadLatestSnapshot();
+    return last.getIndex();
+  }
+
+  /** Ratis pauses a state machine while it installs a leader's snapshot, then reinitialises it. */
+  @Override
+  public void pause() {
+    paused = true;
+  }
+
+  @Override
+  public void reinitialize() throws IOException {
+    SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
+    if (snapshot != null) {
+      applied.restore(snapshot.getIndex(), SnapshotFile.read(snapshot.getFile().getPath()));
+      setLastAppliedTermIndex(snapshot.getTermIndex());
+    }
+    if (paused) {
+      settledNanos = System.nanoTime() + SETTLING_NANOS;
+      paused = false;
+    }
+  }
+
+  @Override
+  public LifeCycle.State getLifeCycleState() {
+    return paused ? LifeCycle.State.PAUSED : LifeCycle.State.RUNNING;
+  }
+
+  @Override
+  public StateMachineStorage getStateMachineStorage() {
+    return snapshots;
+  }
+
+  @Override
+  public void notifyLogFailed(Throwable cause, @Nullable LogEntryProto entry) {
+    failure = cause;
+  }
+
+  private static Message message(ByteBuffer written) {
+    return Message.valueOf(ByteString.copyFrom(written.array()));
+  }
+}

@@ -1,0 +1,129 @@
+package org.accrete.server.http;
+
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.handler.codec.http.DefaultFullHttpResponse;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultHttpResponse;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.HttpVersion;
+import java.io.IOException;
+import java.util.Optional;
+import java.util.concurrent.TimeUnit;
+import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.Problem;
+
+/** One connection's requests, answered in turn. Anything malformed closes it, and nothing else. */
+@SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
+final class HttpConnection {
+  private static final String BEARER = "Bearer ";
+  private static final long WRITE_PATIENCE_SECONDS = 60;
+
+  /** Netty copies what it writes into direct memory, of which a slow reader may hold this much. */
+  private static final int WRITE_BYTES = 256 << 10;
+
+  /** Only the console's own files may run, and no script of it may turn a string into markup. */
+  private static final String CONSOLE_POLICY =
+      "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none';"
+          + " require-trusted-types-for 'script'";
+
+  private final Channel channel;
+  private final BlockingRequestReader reader;
+  private final RequestHandler handler;
+  private final BodyBudget budget;
+
+  HttpConnection(
+      Channel channel, BlockingRequestReader reader, RequestHandler handler, BodyBudget budget) {
+    this.channel = channel;
+    this.reader = reader;
+    this.handler = handler;
+    this.budget = budget;
+  }
+
+  void run() {
+    try {
+      boolean more = true;
+      while (more) {
+        more = exchange(reader.request());
+      }
+    } catch (IOException | InterruptedException _) {
+      // The client has gone or the node is closing: there is nobody to tell.
+    } finally {
+      channel.close();
+    }
+  }
+
+  /** Answers one request, and says whether another may follow. */
+  private boolean exchange(HttpRequest request) throws IOException, InterruptedException {
+    long length = HttpUtil.getContentLength(request, 0L);
+    if (length > BodyBudget.MAX_BODY_BYTES || HttpUtil.isTransferEncodingChunked(request)) {
+      String limit = "a request needs a Content-Length of at most 64 MiB; send smaller blocks";
+      write(HttpReply.of(Problem.Kind.INVALID, limit));
+      return false;
+    }
+    if (HttpUtil.is100ContinueExpected(request)) {
+      send(new DefaultFullHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.CONTINUE));
+    }
+    String authorization = request.headers().get(HttpHeaderNames.AUTHORIZATION, "");
+    String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
+    // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
+    String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
+    write(reply(new RequestHandler.Head(request.method().name(), target, token), (int) length));
+    return HttpUtil.isKeepAlive(request);
+  }
+
+  private HttpReply reply(RequestHandler.Head head, int length)
+      throws IOException, InterruptedException {
+    Optional<HttpReply> refusal = handler.answerFromHeaders(head);
+    if (refusal.isPresent() || !budget.acquire(length)) {
+      reader.body(new byte[0]);
+      return refusal.orElseGet(
+          () -> HttpReply.of(Problem.Kind.UNAVAILABLE, "this node is busy with other uploads"));
+    }
+    try {
+      byte[] body = new byte[length];
+      reader.body(body);
+      return handler.answer(head, body);
+    } finally {
+      budget.release(length);
+    }
+  }
+
+  private void write(HttpReply reply) throws IOException, InterruptedException {
+    byte[] body = reply.body();
+    HttpResponse response =
+        new DefaultHttpResponse(HttpVersion.HTTP_1_1, HttpResponseStatus.valueOf(reply.status()));
+    response
+        .headers()
+        .set(HttpHeaderNames.CONTENT_TYPE, reply.contentType())
+        .set(HttpHeaderNames.CONTENT_LENGTH, body.length)
+        .set(HttpHeaderNames.CACHE_CONTROL, "no-store")
+        .set("x-content-type-options", "nosniff")
+        .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
+        .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONSOLE_POLICY)
+        // A console goes on at other nodes. There are no cookies, so a stranger's page gains
+        // nothing.
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
+        .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization")
+        .set(HttpHeaderNames.ACCESS_CONTROL_MAX_AGE, 600);
+    channel.write(response);
+    int at = 0;
+    for (; body.length - at > WRITE_BYTES; at += WRITE_BYTES) {
+      send(new DefaultHttpContent(Unpooled.wrappedBuffer(body, at, WRITE_BYTES)));
+    }
+    send(new DefaultLastHttpContent(Unpooled.wrappedBuffer(body, at, body.length - at)));
+  }
+
+  private void send(Object piece) throws IOException, InterruptedException {
+    ChannelFuture sent = channel.writeAndFlush(piece);
+    if (!sent.await(WRITE_PATIENCE_SECONDS, TimeUnit.SECONDS) || !sent.isSuccess()) {
+      throw new IOException("the client is not reading");
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package org.accrete.server.process;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BiConsumer;
+import org.accrete.core.env.Agent;
+
+/**
+ * One agent on one thread, which spins briefly when the agent runs out of work and then sleeps.
+ *
+ * <p>No wake-up is lost: a waker sets {@code woken} before it reads {@code asleep}, and the thread
+ * sets {@code asleep} before it reads {@code woken}, so at least one sees the other.
+ */
+final class AgentThread {
+  /**
+   * About what it costs to sleep and be woken: spinning longer wastes a shared core. On the only
+   * core it would just keep out the thread that has work to give.
+   */
+  private static final long SPIN_NANOS =
+      Runtime.getRuntime().availableProcessors() > 1 ? 30_000 : 0;
+
+  private final Agent agent;
+  private final Thread thread;
+  private final AtomicBoolean woken = new AtomicBoolean();
+  private volatile boolean asleep;
+  private volatile boolean stopped;
+
+  AgentThread(String name, Agent agent, BiConsumer<String, Throwable> onDefect) {
+    this.agent = agent;
+    thread =
+        Thread.ofPlatform()
+            .name(name)
+            .daemon()
+            .uncaughtExceptionHandler((_, failure) -> onDefect.accept(name, failure))
+            .unstarted(this::run);
+  }
+
+  void start() {
+    thread.start();
+  }
+
+  void wake() {
+    if (!woken.getAndSet(true) && asleep) {
+      LockSupport.unpark(thread);
+    }
+  }
+
+  void stop() {
+    stopped = true;
+    LockSupport.unpark(thread);
+  }
+
+  void join() throws InterruptedException {
+    thread.join();
+  }
+
+  private void run() {
+    if (!agent.isUrgent()) {
+      ThreadPriority.lower();
+    }
+    while (!stopped) {
+      woken.set(false);
+      if (agent.step() == 0) {
+        idle();
+      }
+    }
+  }
+
+  private void idle() {
+    long start = System.nanoTime();
+    while (!woken.get() && System.nanoTime() - start < SPIN_NANOS) {
+      Thread.onSpinWait();
+    }
+    asleep = true;
+    if (!woken.get()) {
+      LockSupport.parkNanos(agent.maxSleepNanos());
+    }
+    asleep = false;
+  }
+}

@@ -1,0 +1,45 @@
+package org.accrete.server.process;
+
+import java.io.IOException;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+
+/**
+ * Ends the process at once. A cluster recovers from a dead node, but not from one that answers
+ * heartbeats with a broken agent inside.
+ */
+public final class Halt {
+  private static final Logger LOG = Logger.getLogger(Halt.class.getName());
+
+  /** {@code EX_SOFTWARE}, which a service manager answers with a restart. */
+  private static final int EXIT_CODE = 70;
+
+  private Halt() {}
+
+  /** For threads that libraries start, which would otherwise die unnoticed. */
+  public static void whenAnyThreadRunsOutOfMemory() {
+    Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
+      if (failure instanceof OutOfMemoryError) {
+        because(thread.getName(), failure);
+      }
+      LOG.log(Level.WARNING, "thread " + thread.getName() + " failed", failure);
+    });
+  }
+
+  public static void because(String where, Throwable failure) {
+    halt("a defect in " + where + "; please report this", failure);
+  }
+
+  /** Staying would fail every load and query that gives this node something to keep. */
+  public static void withoutDisk(IOException failure) {
+    halt("the data folder is gone or broken; start the node again on a sound disk", failure);
+  }
+
+  private static void halt(String reason, Throwable failure) {
+    try {
+      LOG.log(Level.SEVERE, "stopping: " + reason, failure);
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package org.accrete.server.process;
+
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiConsumer;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.Scheduler;
+
+/** The production scheduler: a thread for each agent, and a pool each for computing and disks. */
+public final class ThreadScheduler implements Scheduler, AutoCloseable {
+  /** Enough to keep a disk's queue full, and to let one fsync pass a long write. */
+  private static final int DISK_THREADS = 16;
+
+  private final List<AgentThread> agents = new CopyOnWriteArrayList<>();
+  private final BiConsumer<String, Throwable> onDefect;
+  private final ExecutorService computing;
+  private final ExecutorService waiting;
+  private boolean running;
+  private volatile boolean closed;
+
+  /** {@code onDefect} hears of anything that an agent or a task throws, and where. */
+  public ThreadScheduler(int workers, BiConsumer<String, Throwable> onDefect) {
+    this.onDefect =
+        (where, failure) -> {
+          if (!closed) {
+            onDefect.accept(where, failure);
+          }
+        };
+    computing = pool("compute-", workers);
+    waiting = pool("disk-", DISK_THREADS);
+  }
+
+  @Override
+  public synchronized Runnable start(String name, Agent agent) {
+    AgentThread thread = new AgentThread(name, agent, onDefect);
+    agents.add(thread);
+    if (running) {
+      thread.start();
+    }
+    return thread::wake;
+  }
+
+  /** Agents are held until this call, so that none runs before the node is put together. */
+  public synchronized void startAgents() {
+    running = true;
+    agents.forEach(AgentThread::start);
+  }
+
+  @Override
+  public void compute(Runnable task) {
+    computing.execute(task);
+  }
+
+  @Override
+  public void blocking(Runnable task) {
+    waiting.execute(task);
+  }
+
+  @Override
+  public long nanos() {
+    return System.nanoTime();
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    agents.forEach(AgentThread::stop);
+    try {
+      for (AgentThread agent : agents) {
+        agent.join();
+      }
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    computing.close();
+    waiting.close();
+  }
+
+  /** Callers bound the tasks that they have outstanding. After closing, tasks are dropped. */
+  private ExecutorService pool(String name, int size) {
+    return new ThreadPoolExecutor(
+        size,
+        size,
+        0,
+        TimeUnit.SECONDS,
+        new LinkedBlockingQueue<>(),
+        ThreadPriority.lowered(
+            Thread.ofPlatform()
+                .name(name, 0)
+                .daemon()
+                .uncaughtExceptionHandler(
+                    (thread, failure) -> onDefect.accept(thread.getName(), failure))
+                .factory()),
+        new ThreadPoolExecutor.DiscardPolicy());
+  }
+}

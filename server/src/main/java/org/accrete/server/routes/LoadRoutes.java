@@ -1,0 +1,106 @@
+package org.accrete.server.routes;
+
+import static org.accrete.server.routes.Futures.await;
+
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.LoadApi;
+import org.accrete.client.api.Schema;
+import org.accrete.control.api.BlockOrigin;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.rows.Heading;
+import org.accrete.workloads.GeneratorSpec;
+
+/** Loads: rows that clients send, and rows that this node reads or generates itself. */
+final class LoadRoutes {
+  /** A task numbers its blocks from its split's number times this. */
+  private static final int BLOCKS_PER_SPLIT = Integer.MAX_VALUE / LoadTaskPlanner.MAX_SPLITS;
+
+  private final ClusterService service;
+  private final ClusterRoutes cluster;
+  private final LoadTaskPlanner tasks;
+  private final ConcurrencyLimit limit;
+
+  LoadRoutes(ClusterService service, ClusterRoutes cluster, LocalNode localNode) {
+    this.service = service;
+    this.cluster = cluster;
+    tasks = new LoadTaskPlanner(localNode.self(), localNode.allowedFolders());
+    limit = new ConcurrencyLimit(localNode.blocksAtOnce());
+  }
+
+  void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/loads", this::begin);
+    routeTable.add(
+        "POST",
+        "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
+        request -> limit.run(() -> put(request)));
+    routeTable.add(
+        "POST", "/api/v1/loads/{load}/tasks", request -> limit.run(() -> runTask(request)));
+    routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
+    routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
+    routeTable.add(
+        "POST",
+        "/api/v1/sources/generated",
+        request -> tasks.plan(request.json(GeneratorSpec.class)));
+    routeTable.add(
+        "POST",
+        "/api/v1/sources/files",
+        request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
+  }
+
+  private LoadApi begin(RouteRequest request) {
+    LoadApi.Begin begin = request.json(LoadApi.Begin.class);
+    cluster.mustHaveFormed();
+    List<Heading> headings = begin.relations().stream().map(Schema::heading).toList();
+    LoadRequest load =
+        new LoadRequest(begin.requestId(), begin.dataset(), headings, begin.append());
+    return new LoadApi(Long.toString(await(service.beginLoad(request.caller(), load))));
+  }
+
+  private LoadApi.Receipt put(RouteRequest request) {
+    RowBlock rows = RowBlock.decodeInput(request.body(), new SymbolDictionary());
+    int block = (int) request.number("block", 0, Integer.MAX_VALUE);
+    int splits = (int) request.number("splits", 1, Integer.MAX_VALUE);
+    int split = (int) request.number("split", 0, Math.max(0, splits - 1));
+    store(request, request.text("relation"), block, new BlockOrigin(split, splits), rows);
+    return new LoadApi.Receipt(1, rows.rows());
+  }
+
+  private LoadApi.Receipt runTask(RouteRequest request) {
+    LoadTaskPlanner.Split split = tasks.open(request.json(LoadApi.Task.class));
+    AtomicInteger blocks = new AtomicInteger();
+    AtomicLong rows = new AtomicLong();
+    split.read(block -> {
+      if (blocks.get() == BLOCKS_PER_SPLIT) {
+        throw Refusal.badRequest(
+            "a file of " + split.relation() + " is too large to read in one piece; split it");
+      }
+      int number = split.number() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
+      store(request, split.relation(), number, split.provenance(), block);
+      rows.addAndGet(block.rows());
+    });
+    return new LoadApi.Receipt(blocks.get(), rows.get());
+  }
+
+  private void store(
+      RouteRequest request, String relation, int block, BlockOrigin origin, RowBlock rows) {
+    await(service.putBlock(request.caller(), request.id("load"), relation, block, origin, rows));
+  }
+
+  private DatasetInfo commit(RouteRequest request) {
+    long blocks = request.json(LoadApi.Commit.class).blocks();
+    return ClusterViews.dataset(
+        await(service.commitLoad(request.caller(), request.id("load"), blocks)));
+  }
+
+  private Object abort(RouteRequest request) {
+    await(service.abortLoad(request.caller(), request.id("load")));
+    return RouteTable.DONE;
+  }
+}

@@ -1,0 +1,31 @@
+package org.accrete.server.routes;
+
+import java.util.Optional;
+import java.util.function.Supplier;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.security.AllowedFolders;
+import org.accrete.storage.local.BudgetedMemory;
+
+/**
+ * What the routes need to know about the node that serves them.
+ *
+ * @param url where this node's console is
+ * @param expectedNodes how many must be up before the first table fixes the partitions
+ * @param obstacle why no leader can be elected or reached, if this node knows
+ */
+public record LocalNode(
+    NodeId self,
+    String url,
+    int threads,
+    BudgetedMemory memory,
+    int expectedNodes,
+    AllowedFolders allowedFolders,
+    Supplier<Optional<String>> obstacle) {
+
+  /** A decoded block, its encoding and the table made of it. */
+  private static final long BYTES_PER_BLOCK = 96 << 20;
+
+  int blocksAtOnce() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / BYTES_PER_BLOCK, 1, 2 * threads);
+  }
+}

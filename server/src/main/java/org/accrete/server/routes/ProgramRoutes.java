@@ -1,0 +1,47 @@
+package org.accrete.server.routes;
+
+import java.util.List;
+import org.accrete.client.api.ProgramSignature;
+import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.Schema;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.Refusal;
+import org.accrete.server.library.RuleLibrary;
+
+/** What can be said of programs without asking the leader: their errors, and the library. */
+final class ProgramRoutes {
+  private ProgramRoutes() {}
+
+  static void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/check", ProgramRoutes::check);
+    routeTable.add("GET", "/api/v1/rules", _ -> RuleLibrary.listing());
+    routeTable.add("GET", "/api/v1/rules/{name}", request -> find(request.text("name")));
+  }
+
+  private static ProgramSignature check(RouteRequest request) {
+    ProgramText given = request.json(ProgramText.class);
+    Program program = Compiler.compile(given.name(), given.text());
+    return new ProgramSignature(schemas(program.inputs()), schemas(program.outputs()));
+  }
+
+  private static ProgramText find(String name) {
+    return RuleLibrary.find(name)
+        .orElseThrow(() ->
+            Refusal.notFound(
+                "the library has no " + name + ", only " + String.join(", ", RuleLibrary.names())));
+  }
+
+  private static List<Schema> schemas(List<Relation> relations) {
+    return relations.stream().map(ProgramRoutes::schema).toList();
+  }
+
+  private static Schema schema(Relation relation) {
+    return new Schema(
+        relation.name(),
+        relation.columns().stream()
+            .map(column -> new Schema.Column(column.name(), column.type()))
+            .toList());
+  }
+}

@@ -1,0 +1,142 @@
+package org.accrete.server.routes;
+
+import static org.accrete.server.routes.Futures.await;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.client.api.SnapshotInfo;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Fact;
+import org.accrete.compiler.program.Program;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.query.QueryState;
+
+/** A query's life: explaining, submitting, watching, cancelling and forgetting it. */
+final class QueryRoutes {
+  private static final double MAX_WAIT_SECONDS = 60;
+
+  /** A forgotten negative cycle never grows, so only time can end it. */
+  private static final double USUAL_TIME_LIMIT_SECONDS = 24 * 3600;
+
+  private final ClusterService service;
+  private final ClusterRoutes cluster;
+  private final ResultCache results;
+
+  QueryRoutes(ClusterService service, ClusterRoutes cluster, ResultCache results) {
+    this.service = service;
+    this.cluster = cluster;
+    this.results = results;
+  }
+
+  void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/explain", this::explain);
+    routeTable.add("POST", "/api/v1/queries", this::submit);
+    routeTable.add("GET", "/api/v1/queries", _ -> list());
+    routeTable.add("GET", "/api/v1/queries/{query}", this::status);
+    routeTable.add("DELETE", "/api/v1/queries/{query}", this::forget);
+    routeTable.add("POST", "/api/v1/queries/{query}/cancel", this::cancel);
+    routeTable.add("GET", "/api/v1/queries/{query}/program", this::program);
+    routeTable.add("POST", "/api/v1/queries/{query}/snapshots", this::snapshot);
+  }
+
+  private QuerySubmission.Explanation explain(RouteRequest request) {
+    return new QuerySubmission.Explanation(await(service.explain(query(request))));
+  }
+
+  private QueryStatus submit(RouteRequest request) {
+    QueryRequest query = query(request);
+    cluster.mustHaveFormed();
+    return view(await(service.submit(request.caller(), query)));
+  }
+
+  private QueryStatus.Listing list() {
+    return new QueryStatus.Listing(
+        await(service.queries()).reversed().stream()
+            .map(status -> QueryViews.status(status, Optional.empty()))
+            .toList());
+  }
+
+  private QueryStatus status(RouteRequest request) {
+    double seconds = request.optional("wait").map(Double::parseDouble).orElse(0.0);
+    Duration patience = Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
+    long query = request.id("query");
+    return view(
+        await(patience.isPositive() ? service.await(query, patience) : service.status(query)));
+  }
+
+  private QueryStatus cancel(RouteRequest request) {
+    return view(await(service.cancel(request.caller(), request.id("query"))));
+  }
+
+  private Object forget(RouteRequest request) {
+    await(service.forget(request.caller(), request.id("query")));
+    return RouteTable.DONE;
+  }
+
+  private ProgramText program(RouteRequest request) {
+    long query = request.id("query");
+    return new ProgramText(
+        await(service.status(query)).programName(), await(service.program(query)));
+  }
+
+  private SnapshotInfo snapshot(RouteRequest request) {
+    ResultCache.CachedResult taken = results.takeSnapshot(request.id("query"));
+    return new SnapshotInfo(taken.answer().complete(), taken.answer().sequence(), taken.outputs());
+  }
+
+  private QueryStatus view(org.accrete.control.api.QueryReport status) {
+    boolean complete = status.state() == QueryState.COMPLETE;
+    return QueryViews.status(
+        status, complete ? Optional.of(results.result(status.id())) : Optional.empty());
+  }
+
+  /** Compiles here, so that a bad program is refused with its places and troubles no leader. */
+  private static QueryRequest query(RouteRequest request) {
+    QuerySubmission given = request.json(QuerySubmission.class);
+    Program program = Compiler.compile(given.program().name(), given.program().text());
+    return new QueryRequest(
+        Objects.requireNonNullElseGet(given.requestId(), () -> UUID.randomUUID().toString()),
+        given.program().name(),
+        given.program().text(),
+        Optional.ofNullable(given.dataset()),
+        facts(given, program),
+        Optional.ofNullable(given.saveAs()),
+        (long)
+            Math.ceil(
+                1000
+                    * Objects.requireNonNullElse(
+                        given.timeLimitSeconds(), USUAL_TIME_LIMIT_SECONDS)),
+        Objects.requireNonNullElse(given.memoryLimitBytes(), 0L));
+  }
+
+  private static Map<String, List<byte[]>> facts(QuerySubmission given, Program program) {
+    Map<String, List<byte[]>> blocks = new TreeMap<>();
+    BiConsumer<String, byte[]> add =
+        (relation, rows) -> blocks.computeIfAbsent(relation, _ -> new ArrayList<>()).add(rows);
+    Stream.ofNullable(given.blocks())
+        .flatMap(List::stream)
+        .forEach(block -> add.accept(block.relation(), block.rows()));
+    Stream.ofNullable(given.facts())
+        .flatMap(List::stream)
+        .map(text -> Compiler.fact(program, text))
+        .collect(Collectors.groupingBy(Fact::relation))
+        .forEach((name, facts) ->
+            add.accept(
+                name, Fact.block(program.relation(name), facts, new SymbolDictionary()).encode()));
+    return blocks;
+  }
+}

@@ -1,0 +1,83 @@
+package org.accrete.server.routes;
+
+import static org.accrete.server.routes.Futures.await;
+
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.Schema;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.columns.Digest;
+
+/** Results and snapshots. They never change, so a node asks the leader once for all their pages. */
+final class ResultCache {
+  private static final long FINAL = -1;
+
+  /** An answer, with the program whose directives say what to show of it. */
+  record CachedResult(QueryResult answer, Program program) {
+    static CachedResult of(QueryResult result) {
+      return new CachedResult(result, Compiler.compile("program", result.program()));
+    }
+
+    Map<String, OutputInfo> outputs() {
+      Map<String, OutputInfo> outputs = new LinkedHashMap<>();
+      for (Relation declared : program.outputs()) {
+        QueryResult.Relation found = relation(declared.name());
+        String digest = Digest.format(found.digest());
+        outputs.put(
+            declared.name(),
+            new OutputInfo(
+                found.rows(), digest, Schema.of(found.heading()).columns(), declared.outputs()));
+      }
+      return outputs;
+    }
+
+    /** Only a status has these rows: a relation that is just counted is not in an answer. */
+    Map<String, Long> sizes(Map<String, OutputInfo> counted) {
+      Map<String, Long> sizes = new LinkedHashMap<>();
+      program.relations().stream()
+          .filter(Relation::printSize)
+          .map(Relation::name)
+          .forEach(name -> sizes.put(name, Objects.requireNonNull(counted.get(name)).rows()));
+      return sizes;
+    }
+
+    QueryResult.Relation relation(String name) {
+      return answer.relations().stream()
+          .filter(relation -> relation.heading().relation().equals(name))
+          .findFirst()
+          .orElseThrow(
+              () -> Refusal.notFound("query " + answer.query() + " has no output " + name));
+    }
+  }
+
+  private record Name(long query, long sequence) {}
+
+  private final ClusterService service;
+  private final LruCache<Name, CachedResult> cache = new LruCache<>();
+
+  ResultCache(ClusterService service) {
+    this.service = service;
+  }
+
+  CachedResult result(long query) {
+    return cache.get(new Name(query, FINAL), () -> CachedResult.of(await(service.result(query))));
+  }
+
+  CachedResult snapshot(long query, long sequence) {
+    return cache.get(
+        new Name(query, sequence), () -> CachedResult.of(await(service.snapshot(query, sequence))));
+  }
+
+  CachedResult takeSnapshot(long query) {
+    CachedResult taken = CachedResult.of(await(service.snapshot(query)));
+    cache.put(new Name(query, taken.answer().sequence()), taken);
+    return taken;
+  }
+}

@@ -1,0 +1,55 @@
+package org.accrete.server.routes;
+
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.client.api.Json;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
+
+/**
+ * A request that has found its route.
+ *
+ * @param values of the route's variables and of the query string, by name
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record RouteRequest(Caller caller, Map<String, String> values, byte[] body) {
+
+  Optional<String> optional(String name) {
+    return Optional.ofNullable(values.get(name));
+  }
+
+  String text(String name) {
+    return optional(name).orElseThrow(() -> Refusal.badRequest("the request lacks " + name));
+  }
+
+  long number(String name, long fallback, long most) {
+    String text = optional(name).orElse(Long.toString(fallback));
+    if (!text.matches("[0-9]{1,18}") || Long.parseLong(text) > most) {
+      throw Refusal.badRequest(name + " must be a whole number from 0 to " + most);
+    }
+    return Long.parseLong(text);
+  }
+
+  /** The number of the query or load that the variable of that name identifies. */
+  long id(String name) {
+    String text = text(name);
+    if (!text.matches("[0-9]{1,18}")) {
+      throw Refusal.notFound("there is no " + name + " " + text);
+    }
+    return Long.parseLong(text);
+  }
+
+  <T> T json(Class<T> shape) {
+    try {
+      return Json.decode(shape, body);
+    } catch (IllegalArgumentException e) {
+      throw Refusal.badRequest("the request's body is not as expected: " + e.getMessage());
+    }
+  }
+
+  void mustBeOperator(String action) {
+    if (!caller.operator()) {
+      throw new Refusal(Refusal.Kind.FORBIDDEN, "only the operator may " + action);
+    }
+  }
+}

@@ -1,0 +1,24 @@
+package org.accrete.server.transport;
+
+import org.accrete.core.env.NodeId;
+
+/** Hears about trouble with peers, and says how links are used. On any thread, without blocking. */
+public interface LinkListener {
+  /**
+   * Frames sent to this peer before now may have been lost. A call follows every loss but that of
+   * {@code PARTS} frames from a full queue.
+   */
+  void linkBroken(NodeId peer);
+
+  /** The peer's machine answered that nothing listens on its port, so its process is gone. */
+  void peerRefused(NodeId peer);
+
+  /** Whether a link to the peer should stay open while it is idle. */
+  boolean isNeighbour(NodeId peer);
+
+  /** Whether this node must for now keep to a budget of packets. */
+  boolean isCrowded();
+
+  /** The longest that facts may be held back, to share a packet with others. */
+  long longestRestNanos();
+}

@@ -1,0 +1,105 @@
+package org.accrete.server.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.core.env.Network.Traffic;
+
+/**
+ * The frames that one link has yet to write. Any thread adds; the link's event loop takes.
+ *
+ * <p>Senders bound what they have in flight, so the limits here are reached only when a peer has
+ * gone silent. Then new frames are refused, those that can be shed first.
+ */
+final class SendQueue {
+  private static final int WRITE_BYTES = 128 << 10;
+  private static final int OVERHEAD_BYTES = 64;
+  private static final long NODE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 2;
+  private static final long LINK_LIMIT_BYTES = Math.min(256 << 20, NODE_LIMIT_BYTES / 2);
+
+  /** What a link may hold however much the others do. */
+  private static final long LINK_RESERVE_BYTES = 256 << 10;
+
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Queued(Traffic traffic, byte[] frame) {}
+
+  private final Queue<Queued> frames = new ConcurrentLinkedQueue<>();
+  private final AtomicLong bytes = new AtomicLong();
+  private final AtomicLong nodeBytes;
+
+  /** How much of the first frame has been taken; negative while its header has not. */
+  private int taken = -1;
+
+  /** Counts what it holds in {@code nodeBytes} too, which a node's links share. */
+  SendQueue(AtomicLong nodeBytes) {
+    this.nodeBytes = nodeBytes;
+  }
+
+  /**
+   * Downloads and checkpoint streams mend their own gaps, so losing their frames costs no epoch.
+   */
+  static boolean isSheddable(Traffic traffic) {
+    return traffic == Traffic.PARTS || traffic == Traffic.CHECKPOINTS;
+  }
+
+  boolean offer(Traffic traffic, byte[] frame) {
+    long held = bytes.get();
+    long nodeLimit = isSheddable(traffic) ? NODE_LIMIT_BYTES / 2 : NODE_LIMIT_BYTES;
+    if (held > LINK_LIMIT_BYTES || (held > LINK_RESERVE_BYTES && nodeBytes.get() > nodeLimit)) {
+      return false;
+    }
+    account((long) frame.length + OVERHEAD_BYTES);
+    frames.add(new Queued(traffic, frame));
+    return true;
+  }
+
+  /** Whether more frames could share a write with those that wait. */
+  boolean isSmall() {
+    return bytes.get() < WRITE_BYTES / 2;
+  }
+
+  boolean isEmpty() {
+    return frames.isEmpty();
+  }
+
+  /** The next bytes for the socket: many small frames together, or a slice of a large one. */
+  ByteBuf take(ByteBufAllocator allocator) {
+    ByteBuf out = allocator.ioBuffer((int) Math.min(WRITE_BYTES, bytes.get()));
+    for (Queued next;
+        out.writableBytes() >= PeerHandshake.FRAME_HEADER_BYTES
+            && (next = frames.peek()) != null; ) {
+      if (taken < 0) {
+        out.writeInt(next.frame().length).writeByte(next.traffic().ordinal());
+        taken = 0;
+      }
+      int count = Math.min(out.writableBytes(), next.frame().length - taken);
+      out.writeBytes(next.frame(), taken, count);
+      taken += count;
+      if (taken == next.frame().length) {
+        removeFirst();
+      }
+    }
+    return out;
+  }
+
+  /** Drops everything, and says whether there was anything. */
+  boolean clear() {
+    boolean any = !isEmpty();
+    while (!isEmpty()) {
+      removeFirst();
+    }
+    return any;
+  }
+
+  private void removeFirst() {
+    account(-((long) frames.remove().frame().length + OVERHEAD_BYTES));
+    taken = -1;
+  }
+
+  private void account(long change) {
+    bytes.addAndGet(change);
+    nodeBytes.addAndGet(change);
+  }
+}

@@ -1,0 +1,158 @@
+package org.accrete.server.transport;
+
+import io.netty.bootstrap.Bootstrap;
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.PooledByteBufAllocator;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.WriteBufferWaterMark;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollChannelOption;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollServerSocketChannel;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.ConnectException;
+import java.net.InetSocketAddress;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.process.ThreadPriority;
+import org.accrete.server.security.NodeTls;
+
+/**
+ * The event loops, and every socket option. Linux's epoll is used where it is available.
+ *
+ * <p>One turn of a loop with hundreds of busy links can outlast a heartbeat's patience. So the
+ * urgent lane has a loop to itself, and connections are taken, and clients served, on yet others.
+ */
+final class Sockets implements AutoCloseable {
+  private static final boolean EPOLL = Epoll.isAvailable();
+  private static final int BACKLOG = 4096;
+  private static final int CONNECT_TIMEOUT_MILLIS = 2000;
+
+  private static final int KEEPALIVE_SECONDS = 30;
+  private static final WriteBufferWaterMark WRITE_BUFFER =
+      new WriteBufferWaterMark(64 << 10, 256 << 10);
+  private static final AdaptiveRecvByteBufAllocator READ_BUFFERS =
+      new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, 256 << 10);
+
+  /**
+   * On a small node Netty's default allocator makes and clears a fresh buffer for each large read.
+   */
+  private static final ByteBufAllocator BUFFERS = PooledByteBufAllocator.DEFAULT;
+
+  private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
+
+  private final EventLoopGroup acceptLoops = loops(named("door"), LOOPS);
+  private final EventLoopGroup urgentLoop = loops(named("urgent"), 1);
+  private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("network")), LOOPS);
+  private final Optional<NodeTls> tls;
+  private final int slack;
+
+  Sockets(Optional<NodeTls> tls, int slack) {
+    this.slack = slack;
+    this.tls = tls;
+  }
+
+  private static ThreadFactory named(String name) {
+    return new DefaultThreadFactory(name, true);
+  }
+
+  private static EventLoopGroup loops(ThreadFactory threads, int count) {
+    return new MultiThreadIoEventLoopGroup(
+        count, threads, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+  }
+
+  EventLoop loopFor(Lane lane) {
+    return (lane == Lane.URGENT ? urgentLoop : bulkLoops).next();
+  }
+
+  /** The address of a {@code HOST:PORT}. It may wait for a name server. */
+  static InetSocketAddress resolve(NodeId node) {
+    int colon = node.address().lastIndexOf(':');
+    return new InetSocketAddress(
+        node.address().substring(0, Math.max(0, colon)),
+        Integer.parseInt(node.address().substring(colon + 1)));
+  }
+
+  ChannelFuture dial(EventLoop loop, InetSocketAddress address, Lane lane, ChannelHandler handler) {
+    Bootstrap dialler =
+        new Bootstrap()
+            .group(loop)
+            .channel(EPOLL ? EpollSocketChannel.class : NioSocketChannel.class)
+            .disableResolver()
+            .option(ChannelOption.ALLOCATOR, BUFFERS)
+            .option(ChannelOption.TCP_NODELAY, true)
+            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, slack * CONNECT_TIMEOUT_MILLIS)
+            .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
+            .handler(secured(true, () -> handler));
+    if (EPOLL) {
+      dialler.option(EpollChannelOption.TCP_USER_TIMEOUT, slack * lane.silenceMillis);
+    }
+    return dialler.connect(address);
+  }
+
+  void listen(InetSocketAddress address, Supplier<ChannelHandler> handlers) throws IOException {
+    ServerBootstrap server =
+        new ServerBootstrap()
+            .group(acceptLoops)
+            .channel(EPOLL ? EpollServerSocketChannel.class : NioServerSocketChannel.class)
+            .option(ChannelOption.SO_BACKLOG, BACKLOG)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childOption(ChannelOption.ALLOCATOR, BUFFERS)
+            .childOption(ChannelOption.TCP_NODELAY, true)
+            .childOption(ChannelOption.SO_KEEPALIVE, true)
+            .childOption(ChannelOption.RECVBUF_ALLOCATOR, READ_BUFFERS)
+            .childHandler(secured(false, handlers));
+    if (EPOLL) {
+      server.childOption(EpollChannelOption.TCP_KEEPIDLE, KEEPALIVE_SECONDS);
+      server.childOption(EpollChannelOption.TCP_KEEPINTVL, KEEPALIVE_SECONDS);
+    }
+    ChannelFuture bound = server.bind(address).awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      IOException failure = new BindException(bound.cause().getMessage());
+      failure.initCause(bound.cause());
+      throw failure;
+    }
+  }
+
+  /** Tells a refusal from a timeout or a missing route, which say nothing about the process. */
+  static boolean isRefusal(Throwable cause) {
+    return cause instanceof ConnectException
+        && String.valueOf(cause.getMessage()).contains("refused");
+  }
+
+  @Override
+  public void close() {
+    for (EventLoopGroup group : List.of(acceptLoops, urgentLoop, bulkLoops)) {
+      group.shutdownGracefully(0, 1, TimeUnit.SECONDS).awaitUninterruptibly();
+    }
+  }
+
+  private ChannelHandler secured(boolean dialling, Supplier<ChannelHandler> handlers) {
+    return new ChannelInitializer<>() {
+      @Override
+      protected void initChannel(Channel channel) {
+        tls.ifPresent(secure -> channel.pipeline().addLast(secure.handler(dialling, BUFFERS)));
+        channel.pipeline().addLast(handlers.get());
+      }
+    };
+  }
+}

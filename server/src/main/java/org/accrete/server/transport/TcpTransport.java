@@ -1,0 +1,141 @@
+package org.accrete.server.transport;
+
+import io.netty.channel.ChannelPipeline;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.security.NodeTls;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real {@link Network}, on the one port that a node shares between its peers and its clients.
+ */
+public final class TcpTransport implements Network, AutoCloseable {
+  /** Longer than any lane lets data go unacknowledged. */
+  private static final Duration LONGEST_IDLE = Duration.ofSeconds(15);
+
+  /** With its acknowledgement, a packet costs the two ends up to a tenth of a millisecond. */
+  private static final int WRITES_PER_CORE_SECOND = 1_000;
+
+  private record Destination(NodeId peer, Lane lane) {}
+
+  private record Listening(Receiver receiver, PeerLink.Shared shared) {}
+
+  private final Duration longestIdle;
+  private final PeerHandshake handshake;
+  private final BuildMismatches buildMismatches;
+  private final Sockets sockets;
+  private final Map<Destination, PeerLink> links = new ConcurrentHashMap<>();
+  private final LongAdder bytesSent = new LongAdder();
+  private final WriteRateLimiter budget =
+      new WriteRateLimiter(
+          WRITES_PER_CORE_SECOND * Runtime.getRuntime().availableProcessors(), System.nanoTime());
+  private volatile @Nullable Listening listening;
+
+  /**
+   * Opens nothing until {@link #listen}.
+   *
+   * @param peerSecret what a peer must show before any of its frames is read
+   * @param build and what it must run
+   * @param tls if present, every connection in either direction uses it
+   * @param slack how many times the usual silence a connection is allowed
+   */
+  public TcpTransport(
+      NodeId self, String peerSecret, String build, Optional<NodeTls> tls, int slack) {
+    this(self, peerSecret, build, new Sockets(tls, slack), LONGEST_IDLE.multipliedBy(slack));
+  }
+
+  TcpTransport(
+      NodeId self, String peerSecret, String build, Sockets sockets, Duration longestIdle) {
+    this.longestIdle = longestIdle;
+    this.handshake = new PeerHandshake(self, peerSecret, build);
+    this.buildMismatches =
+        new BuildMismatches(handshake, peer -> send(peer, Traffic.CONTROL, new byte[0]));
+    this.sockets = sockets;
+  }
+
+  /**
+   * Takes the port. Frames sent before this call are dropped unreported, which is harmless: no peer
+   * can have reached this node to give it work.
+   *
+   * @param receiver whatever it throws closes the connection that the frame came by
+   * @param guests adds handlers for a connection that is not a peer's, after TLS
+   * @throws java.net.BindException if the address is taken or is not this machine's
+   */
+  public void listen(
+      InetSocketAddress address,
+      Receiver receiver,
+      LinkListener watcher,
+      Consumer<ChannelPipeline> guests)
+      throws IOException {
+    listening =
+        new Listening(
+            receiver,
+            new PeerLink.Shared(
+                sockets, handshake, watcher, new AtomicLong(), bytesSent, budget, longestIdle));
+
+    sockets.listen(
+        address,
+        () ->
+            new ProtocolDetector(
+                handshake,
+                buildMismatches,
+                peer -> new FrameReader(peer, receiver, sockets),
+                guests));
+  }
+
+  @Override
+  public void send(NodeId to, Traffic traffic, byte[] frame) {
+    if (frame.length > MAX_FRAME_BYTES) {
+      throw new IllegalArgumentException(
+          "a frame of " + traffic + " cannot be " + frame.length + " bytes long");
+    }
+    Listening now = listening;
+    if (now == null) {
+      return;
+    }
+    if (to.equals(handshake.sender())) {
+      now.receiver().receive(to, traffic, frame);
+      return;
+    }
+    links
+        .computeIfAbsent(
+            new Destination(to, Lane.of(traffic)),
+            key -> new PeerLink(now.shared(), to, key.lane()))
+        .send(traffic, frame);
+  }
+
+  /**
+   * Closes the connections to a process that is gone. A machine that loses power resets none, and
+   * each would swallow frames meant for its next process, at the price of an epoch.
+   */
+  public void disconnect(NodeId peer) {
+    for (Lane lane : Lane.values()) {
+      Optional.ofNullable(links.get(new Destination(peer, lane))).ifPresent(PeerLink::disconnect);
+    }
+  }
+
+  /** Names a peer that is refused for running another build, if there is one. */
+  public Optional<String> obstacle() {
+    return buildMismatches.complaint();
+  }
+
+  /** Everything written to peers so far, before TLS. */
+  public long bytesSent() {
+    return bytesSent.sum();
+  }
+
+  @Override
+  public void close() {
+    sockets.close();
+  }
+}

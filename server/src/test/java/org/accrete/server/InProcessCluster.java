@@ -1,0 +1,150 @@
+package org.accrete.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.logging.Level;
+import java.util.stream.Stream;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.HttpReply;
+import org.accrete.client.api.Json;
+import org.accrete.server.process.Logs;
+import org.accrete.server.security.Credentials;
+import org.accrete.server.security.Tls;
+
+/** Whole nodes in this process, on real sockets, spoken to over HTTP as a client would. */
+final class InProcessCluster implements AutoCloseable {
+  private final List<ServerSettings> settings = new ArrayList<>();
+  private final Map<Integer, NodeProcess> running = new HashMap<>();
+  private final HttpClient http;
+  private final String scheme;
+  private final String operator;
+
+  InProcessCluster(Path root, int count, ServerSettings.Encryption encryption) throws Exception {
+    boolean tls = encryption == ServerSettings.Encryption.ALWAYS;
+    Path keys = root.resolve("credentials");
+    Credentials credentials = tls ? Credentials.createWithTls(keys) : Credentials.create(keys);
+    operator = credentials.operatorToken();
+    scheme = tls ? "https://" : "http://";
+    HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
+    http = (tls ? client.sslContext(Tls.forClient(credentials.certificate())) : client).build();
+    List<String> addresses = freeAddresses(count);
+    Files.createDirectories(root.resolve("allowed"));
+    for (String address : addresses) {
+      settings.add(
+          settings(root, address, addresses.subList(0, count < 3 ? 1 : 3), count, encryption));
+      running.put(running.size(), NodeProcess.start(settings.getLast()));
+      Logs.configure(Level.SEVERE);
+    }
+    Instant deadline = Instant.now().plusSeconds(120);
+    while (!get(0, "/api/v1/cluster", ClusterStatus.class).ready()) {
+      assertTrue(Instant.now().isBefore(deadline), "the cluster did not form");
+      Thread.sleep(20);
+    }
+  }
+
+  static ServerSettings settings(
+      Path root,
+      String address,
+      List<String> coordinators,
+      int count,
+      ServerSettings.Encryption encryption) {
+    return new ServerSettings(
+        root.resolve(address.replace(':', '-')),
+        address,
+        address,
+        coordinators,
+        address,
+        1,
+        1L << 30,
+        count,
+        6,
+        root.resolve("credentials"),
+        encryption,
+        Stream.of(root.resolve("allowed")).filter(Files::exists).toList());
+  }
+
+  static List<String> freeAddresses(int count) throws IOException {
+    List<ServerSocket> held = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+    }
+    for (ServerSocket socket : held) {
+      socket.close();
+    }
+    return held.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
+  }
+
+  String operator() {
+    return operator;
+  }
+
+  String address(int node) {
+    return settings.get(node).advertise();
+  }
+
+  void stop(int node) {
+    Objects.requireNonNull(running.remove(node)).close();
+  }
+
+  <T> T get(int node, String target, Class<T> shape) throws Exception {
+    return succeed(send(node, operator, "GET", target, new byte[0]), shape);
+  }
+
+  <T> T post(int node, String target, Object body, Class<T> shape) throws Exception {
+    return succeed(send(node, operator, "POST", target, body), shape);
+  }
+
+  /** Repeats while the answer is 503, as every client must. */
+  HttpReply send(int node, String token, String method, String target, Object body)
+      throws Exception {
+    HttpRequest request =
+        HttpRequest.newBuilder(URI.create(scheme + address(node) + target))
+            .header("Authorization", "Bearer " + token)
+            .method(
+                method,
+                BodyPublishers.ofByteArray(body instanceof byte[] raw ? raw : Json.encode(body)))
+            .build();
+    Instant deadline = Instant.now().plusSeconds(120);
+    while (true) {
+      HttpResponse<byte[]> response = http.send(request, BodyHandlers.ofByteArray());
+      if (response.statusCode() != 503 || Instant.now().isAfter(deadline)) {
+        return new HttpReply(response.statusCode(), "", response.body());
+      }
+      Thread.sleep(20);
+    }
+  }
+
+  static <T> T succeed(HttpReply reply, Class<T> shape) {
+    assertEquals(200, reply.status(), () -> text(reply));
+    return Json.decode(shape, reply.body());
+  }
+
+  static String text(HttpReply reply) {
+    return new String(reply.body(), UTF_8);
+  }
+
+  @Override
+  public void close() {
+    running.values().parallelStream().forEach(NodeProcess::close);
+    http.close();
+  }
+}

@@ -1,0 +1,84 @@
+package org.accrete.server.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.logging.Level;
+import org.accrete.server.process.Logs;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Execution(ExecutionMode.CONCURRENT)
+class LeaderLossTest {
+  @TempDir Path root;
+
+  @BeforeAll
+  static void quiet() {
+    Logs.configure(Level.SEVERE);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {3, 5})
+  void everyLeaderInTurnIsReplacedAndReturns(int size) {
+    try (TestCoordinators group = new TestCoordinators(root, size)) {
+      for (String entry : List.of("a", "b", "c")) {
+        int leader = group.leader();
+        group.stop(leader);
+        group.commit(entry);
+        group.start(leader);
+        group.awaitCaughtUp();
+      }
+      for (int member = 0; member < size; member++) {
+        assertEquals(List.of("a", "b", "c"), group.confirmed(member));
+      }
+    }
+  }
+
+  @Test
+  void aLeaderThatIsCutOffNeitherCommitsNorConfirms() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("before");
+      int deposed = group.leader();
+      group.cutOff(deposed);
+      CompletableFuture<Void> write = group.consensus(deposed).propose("lost".getBytes(UTF_8));
+      CompletableFuture<Void> read = group.consensus(deposed).confirm();
+      group.commit("after");
+      assertFalse(TestCoordinators.succeeds(CompletableFuture.anyOf(write, read)));
+      group.heal();
+      assertEquals(List.of("before", "after"), group.confirmed(deposed));
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3, 5})
+  void theWholeGroupRestarts(int size) {
+    try (TestCoordinators group = new TestCoordinators(root, size)) {
+      group.commit("kept");
+    }
+    try (TestCoordinators group = new TestCoordinators(root, size)) {
+      assertEquals(List.of("kept"), group.confirmed(group.leader()));
+    }
+  }
+
+  @Test
+  void twoOfThreeRestart() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("kept");
+      int leader = group.leader();
+      List<Integer> restarted = List.of(leader, (leader + 1) % 3);
+      restarted.forEach(group::stop);
+      restarted.forEach(group::start);
+      group.commit("new");
+      assertEquals(List.of("kept", "new"), group.confirmed(leader));
+    }
+  }
+}

@@ -1,0 +1,182 @@
+package org.accrete.server.consensus;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.accrete.control.port.Consensus;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+
+/** Real Ratis servers on real folders, joined by a network that a test can cut. */
+final class TestCoordinators implements AutoCloseable {
+  private static final Duration PATIENCE = Duration.ofSeconds(90);
+
+  /** A state machine that lists its entries. */
+  private final class Entries implements Consensus.StateMachine {
+    final List<String> applied = new CopyOnWriteArrayList<>();
+
+    @Override
+    public void apply(byte[] entry) {
+      applied.add(new String(entry, UTF_8));
+    }
+
+    @Override
+    public byte[] snapshot() {
+      return String.join(",", applied).getBytes(UTF_8);
+    }
+
+    @Override
+    public void restore(byte[] snapshot) {
+      beforeRestore.run();
+      applied.clear();
+      applied.addAll(List.of(new String(snapshot, UTF_8).split(",")));
+    }
+  }
+
+  private record Member(RaftConsensus consensus, Entries entries) {}
+
+  private final Path root;
+  private final List<NodeId> ids;
+  private final Map<Integer, Member> running = new ConcurrentHashMap<>();
+  private final List<RaftConsensus> lives = new ArrayList<>();
+  private final Set<Integer> cut = ConcurrentHashMap.newKeySet();
+
+  /** Runs on a member's own thread whenever it is about to load a snapshot. */
+  volatile Runnable beforeRestore = () -> {};
+
+  TestCoordinators(Path root, int size) {
+    this.root = root;
+    ids = IntStream.range(0, size).mapToObj(i -> new NodeId("coordinator" + i + ":1")).toList();
+    IntStream.range(0, size).forEach(this::start);
+    awaitCaughtUp();
+  }
+
+  Path folder(int member) {
+    return root.resolve("member" + member);
+  }
+
+  void start(int member) {
+    start(member, folder(member));
+  }
+
+  /** Takes the member's place at once. Its earlier life, if any, is heard no more. */
+  void start(int member, Path folder) {
+    Entries entries = new Entries();
+    Network network = (to, _, frame) -> deliver(member, entries, ids.indexOf(to), frame);
+    RaftConsensus consensus = new RaftConsensus(folder, ids.get(member), ids, network, 1);
+    lives.add(consensus);
+    running.put(member, new Member(consensus, entries));
+    consensus.start(entries);
+  }
+
+  void stop(int member) {
+    Member stopped = Objects.requireNonNull(running.remove(member));
+    reportBroken(member);
+    stopped.consensus().close();
+  }
+
+  void reportBroken(int member) {
+    running.values().forEach(other -> other.consensus().unreachable(ids.get(member)));
+  }
+
+  /** Silently drops everything to and from a member. */
+  void cutOff(int member) {
+    cut.add(member);
+  }
+
+  void reconnect(int member) {
+    cut.remove(member);
+  }
+
+  void heal() {
+    cut.clear();
+  }
+
+  RaftConsensus consensus(int member) {
+    return Objects.requireNonNull(running.get(member)).consensus();
+  }
+
+  List<String> entries(int member) {
+    return Objects.requireNonNull(running.get(member)).entries().applied;
+  }
+
+  /** The leader among the members that are not cut off. */
+  Optional<Integer> findLeader() {
+    return running.keySet().stream()
+        .filter(member -> !cut.contains(member) && consensus(member).leadingTerm().isPresent())
+        .findFirst();
+  }
+
+  int leader() {
+    AtomicInteger leader = new AtomicInteger();
+    await("a leader", () -> findLeader().map(leader::getAndSet).isPresent());
+    return leader.get();
+  }
+
+  /** Proposes until the entry is committed, which may repeat it. */
+  void commit(String entry) {
+    await(entry, () -> succeeds(consensus(leader()).propose(entry.getBytes(UTF_8))));
+  }
+
+  void awaitCaughtUp() {
+    await("catching up", () -> running.values().stream().allMatch(m -> m.consensus().caughtUp()));
+  }
+
+  /** What a member has applied after a linearizable read, without repeats. */
+  List<String> confirmed(int member) {
+    await("a read", () -> succeeds(consensus(member).confirm()));
+    return entries(member).stream().distinct().toList();
+  }
+
+  static boolean succeeds(CompletableFuture<?> future) {
+    return future.orTimeout(4, TimeUnit.SECONDS).handle((_, failure) -> failure == null).join();
+  }
+
+  static void await(String what, BooleanSupplier condition) {
+    Instant deadline = Instant.now().plus(PATIENCE);
+    while (!condition.getAsBoolean()) {
+      assertTrue(Instant.now().isBefore(deadline), "gave up waiting for " + what);
+      LockSupport.parkNanos(2_000_000);
+    }
+  }
+
+  @Override
+  public void close() {
+    running.clear();
+    try (ExecutorService closing = Executors.newVirtualThreadPerTaskExecutor()) {
+      lives.forEach(life -> closing.execute(life::close));
+    }
+  }
+
+  private void deliver(int from, Entries life, int to, byte[] frame) {
+    Member sender = running.get(from);
+    Member receiver = running.get(to);
+    if (sender == null || sender.entries() != life || cut.contains(from) || cut.contains(to)) {
+      return;
+    }
+    if (receiver == null) {
+      sender.consensus().unreachable(ids.get(to));
+    } else {
+      receiver.consensus().receive(ids.get(from), frame);
+    }
+  }
+}

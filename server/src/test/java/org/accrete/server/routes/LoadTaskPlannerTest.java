@@ -1,0 +1,130 @@
+package org.accrete.server.routes;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
+import java.time.Instant;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.client.api.LoadApi;
+import org.accrete.client.api.ProgramText;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.security.AllowedFolders;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** One node cuts files into tasks. Another, for which the files are rewritten, runs them. */
+class LoadTaskPlannerTest {
+  private static final String ROW = "1000001\n";
+  private static final String OTHER_ROW = "2000002\n";
+
+  /** Two files of this many rows are as much as is compared whole. */
+  private static final int SMALL = 1 << 20;
+
+  private static final int LARGE = 3 * SMALL;
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {0, 32_767, 32_768, 777_777, SMALL - 1})
+  void anyOneRowOfASmallInputIsCompared(int row) throws IOException {
+    write("a", ROW.repeat(SMALL - 5), 0);
+    write("b", ROW.repeat(SMALL), 0);
+    List<LoadApi.Task> tasks = cut();
+    write("b", ROW.repeat(row) + OTHER_ROW + ROW.repeat(SMALL - row - 1), 0);
+    assertRefused(tasks, "on nodes second:1 and first:1 differ in content");
+  }
+
+  @Test
+  void equalCopiesOfASmallInputMayHaveAnyTimes() throws IOException {
+    write("a", ROW.repeat(SMALL), 0);
+    List<LoadApi.Task> tasks = cut();
+    write("a", ROW.repeat(SMALL), 60);
+    assertEquals(SMALL, run(tasks));
+  }
+
+  @Test
+  void samplesOfALargeInputAreTrustedOnlyIfItsTimesAgree() throws IOException {
+    write("a", ROW.repeat(LARGE), 0);
+    List<LoadApi.Task> tasks = cut();
+    write("a", ROW.repeat(LARGE), 0);
+    assertEquals(LARGE, run(tasks));
+    write("a", ROW.repeat(LARGE), 1);
+    assertEquals(Refusal.Kind.CONFLICT, assertThrows(Refusal.class, () -> run(tasks)).kind());
+  }
+
+  @Test
+  void everyByteOfALargeInputIsComparedOnRequest() throws IOException {
+    write("a", ROW.repeat(LARGE), 0);
+    List<LoadApi.Task> tasks = cut(true);
+    write("a", ROW.repeat(LARGE), 1);
+    assertEquals(LARGE, run(tasks));
+    write("a", ROW.repeat(LARGE - 1) + OTHER_ROW, 0);
+    assertRefused(tasks, "differ in content");
+  }
+
+  @Test
+  void aSixtyFourthOfALargeInputIsSampledWhereverItLies() throws IOException {
+    write("a", ROW.repeat(LARGE), 0);
+    List<LoadApi.Task> tasks = cut();
+    int changed = LARGE / 64 + 1;
+    for (int row : List.of(0, 1_234_567, LARGE - changed)) {
+      write(
+          "a", ROW.repeat(row) + OTHER_ROW.repeat(changed) + ROW.repeat(LARGE - row - changed), 0);
+      assertRefused(tasks, "differ in content");
+    }
+  }
+
+  @Test
+  void aMissingFileIsNoticed() throws IOException {
+    write("a", ROW, 0);
+    List<LoadApi.Task> tasks = cut();
+    Files.delete(folder.resolve("a.facts"));
+    assertRefused(tasks, "differ in number or size");
+  }
+
+  private void write(String name, String text, long second) throws IOException {
+    Path file = Files.writeString(folder.resolve(name + ".facts"), text);
+    Files.setLastModifiedTime(file, FileTime.from(Instant.ofEpochSecond(second)));
+  }
+
+  private List<LoadApi.Task> cut() throws IOException {
+    return cut(false);
+  }
+
+  private List<LoadApi.Task> cut(boolean everyByte) throws IOException {
+    ProgramText schema =
+        new ProgramText("r.dl", ".decl r(x: number)\n.input r(filename=\"*.facts\")");
+    return node("first:1")
+        .plan(new LoadApi.ServerFiles(schema, folder.toString(), everyByte))
+        .tasks();
+  }
+
+  private long run(List<LoadApi.Task> tasks) throws IOException {
+    LoadTaskPlanner second = node("second:1");
+    AtomicLong rows = new AtomicLong();
+    tasks.forEach(task -> second.open(task).read(block -> rows.addAndGet(block.rows())));
+    return rows.get();
+  }
+
+  private void assertRefused(List<LoadApi.Task> tasks, String words) throws IOException {
+    LoadTaskPlanner second = node("second:1");
+    for (LoadApi.Task task : tasks) {
+      Refusal refusal = assertThrows(Refusal.class, () -> second.open(task));
+      assertEquals(Refusal.Kind.FAILED, refusal.kind());
+      assertTrue(refusal.toString().contains(words), refusal::toString);
+    }
+  }
+
+  private LoadTaskPlanner node(String address) throws IOException {
+    return new LoadTaskPlanner(new NodeId(address), AllowedFolders.of(List.of(folder)));
+  }
+}

@@ -1,0 +1,34 @@
+package org.accrete.server.security;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+
+import java.time.Instant;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.api.Caller;
+import org.junit.jupiter.api.Test;
+
+class TokenSignerTest {
+  private static final Instant NOW = Instant.ofEpochSecond(1_800_000_000);
+
+  private final TokenSigner tokens = TokenSigner.random();
+
+  @Test
+  void aTokenNamesItsHolderUntilItExpires() {
+    String token = tokens.mint("v.rubin", Optional.of(NOW.plusSeconds(1)));
+    assertEquals(Optional.of(new Caller("v.rubin", false)), tokens.check(token, NOW));
+    assertEquals(Optional.empty(), tokens.check(token, NOW.plusSeconds(1)));
+    assertEquals(Optional.of(Caller.OPERATOR), tokens.check(tokens.operator(), NOW));
+  }
+
+  @Test
+  void anAlteredOrForeignTokenIsWorthless() {
+    String token = tokens.mint("ada", Optional.of(NOW.minusSeconds(1)));
+    String signature = token.substring(token.lastIndexOf('.'));
+    for (String forged :
+        List.of(
+            "", "ada.0" + signature, "operator.0" + signature, TokenSigner.random().operator())) {
+      assertEquals(Optional.empty(), tokens.check(forged, NOW), forged);
+    }
+  }
+}

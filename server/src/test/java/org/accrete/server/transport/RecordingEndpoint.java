@@ -1,0 +1,95 @@
+package org.accrete.server.transport;
+
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.security.NodeTls;
+
+/** A transport on loopback that records what it hears, and echoes to guests. */
+final class RecordingEndpoint implements LinkListener, AutoCloseable {
+  @SuppressWarnings("ArrayRecordComponent")
+  record Received(NodeId from, Traffic traffic, byte[] frame) {}
+
+  final BlockingQueue<Received> received = new LinkedBlockingQueue<>();
+  final BlockingQueue<NodeId> broken = new LinkedBlockingQueue<>();
+  final BlockingQueue<NodeId> refused = new LinkedBlockingQueue<>();
+  final Set<NodeId> strangers = ConcurrentHashMap.newKeySet();
+  final int port;
+  final NodeId id;
+  final TcpTransport transport;
+
+  RecordingEndpoint(int port, String secret, Optional<NodeTls> tls) throws IOException {
+    this(port, secret, "usual", tls);
+  }
+
+  RecordingEndpoint(int port, String secret, String build, Optional<NodeTls> tls)
+      throws IOException {
+    this.port = port;
+    id = new NodeId("127.0.0.1:" + port);
+    transport = new TcpTransport(id, secret, build, new Sockets(tls, 1), Duration.ofMillis(100));
+    try {
+      transport.listen(
+          Sockets.resolve(id),
+          (from, traffic, frame) -> received.add(new Received(from, traffic, frame)),
+          this,
+          pipeline -> pipeline.addLast(new Echo()));
+    } catch (IOException taken) {
+      transport.close();
+      throw taken;
+    }
+  }
+
+  static int freePort() throws IOException {
+    try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return socket.getLocalPort();
+    }
+  }
+
+  @Override
+  public void linkBroken(NodeId peer) {
+    broken.add(peer);
+  }
+
+  @Override
+  public boolean isNeighbour(NodeId peer) {
+    return !strangers.contains(peer);
+  }
+
+  @Override
+  public boolean isCrowded() {
+    return true;
+  }
+
+  @Override
+  public long longestRestNanos() {
+    return 1_000_000;
+  }
+
+  @Override
+  public void peerRefused(NodeId peer) {
+    refused.add(peer);
+  }
+
+  @Override
+  public void close() {
+    transport.close();
+  }
+
+  private static final class Echo extends ChannelInboundHandlerAdapter {
+    @Override
+    @SuppressWarnings("FutureReturnValueIgnored")
+    public void channelRead(ChannelHandlerContext context, Object bytes) {
+      context.writeAndFlush(bytes, context.voidPromise());
+    }
+  }
+}

@@ -1,0 +1,216 @@
+package org.accrete.server.transport;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import io.netty.buffer.ByteBufUtil;
+import java.io.IOException;
+import java.net.BindException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.net.SocketException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.server.security.Credentials;
+import org.accrete.server.security.NodeTls;
+import org.accrete.server.security.Tls;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+@Timeout(120)
+class TcpTransportTest {
+  private static final String SECRET = "shared";
+
+  private final List<RecordingEndpoint> endpoints = new ArrayList<>();
+  private final Random random = new Random(1);
+
+  @AfterEach
+  void closeEndpoints() {
+    endpoints.forEach(RecordingEndpoint::close);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void framesOfEverySizeArriveWhole(boolean secure, @TempDir Path folder) throws Exception {
+    Optional<NodeTls> tls =
+        secure ? Optional.of(Tls.forNode(Credentials.createWithTls(folder))) : Optional.empty();
+    RecordingEndpoint sender = open(RecordingEndpoint.freePort(), SECRET, tls);
+    RecordingEndpoint receiver = open(RecordingEndpoint.freePort(), SECRET, tls);
+    for (Traffic traffic : List.of(Traffic.WAVES, Traffic.FACTS)) {
+      List<byte[]> frames =
+          IntStream.range(0, 300).mapToObj(index -> noise(1 << (index % 22))).toList();
+      frames.forEach(frame -> sender.transport.send(receiver.id, traffic, frame));
+      for (byte[] frame : frames) {
+        RecordingEndpoint.Received received = receiver.received.take();
+        assertEquals(sender.id, received.from());
+        assertEquals(traffic, received.traffic());
+        assertArrayEquals(frame, received.frame());
+      }
+      assertTrue(
+          sender.transport.bytesSent() > frames.stream().mapToLong(frame -> frame.length).sum());
+    }
+    assertTrue(sender.broken.isEmpty());
+  }
+
+  @Test
+  void aDeathIsReportedUnaskedAndAReturnIsReached() throws Exception {
+    RecordingEndpoint sender = open();
+    RecordingEndpoint receiver = open();
+    assertReaches(sender, receiver);
+    receiver.close();
+    assertEquals(receiver.id, sender.broken.take());
+    assertEquals(receiver.id, sender.refused.take());
+    assertReaches(sender, open(receiver.port, SECRET, Optional.empty()));
+  }
+
+  @Test
+  void anIdleLinkToAStrangerIsClosedUnreportedAndDialledAgain() throws Exception {
+    RecordingEndpoint sender = open();
+    try (ServerSocket peer = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeId stranger = new NodeId("127.0.0.1:" + peer.getLocalPort());
+      sender.strangers.add(stranger);
+      for (byte letter = 1; letter <= 2; letter++) {
+        sender.transport.send(stranger, Traffic.FACTS, new byte[] {letter});
+        try (Socket link = peer.accept()) {
+          byte[] untilClosed = link.getInputStream().readAllBytes();
+          assertEquals(letter, untilClosed[untilClosed.length - 1]);
+        }
+      }
+    }
+    assertTrue(sender.broken.isEmpty());
+  }
+
+  @Test
+  void hangingUpIsReportedAndTheNextFrameDialsAfresh() throws Exception {
+    RecordingEndpoint sender = open();
+    RecordingEndpoint receiver = open();
+    assertReaches(sender, receiver);
+    sender.transport.disconnect(receiver.id);
+    assertEquals(receiver.id, sender.broken.take());
+    assertReaches(sender, receiver);
+  }
+
+  @Test
+  void anotherClustersNodeIsNotHeard() throws Exception {
+    RecordingEndpoint stranger = open(RecordingEndpoint.freePort(), "other", Optional.empty());
+    RecordingEndpoint receiver = open();
+    stranger.transport.send(receiver.id, Traffic.CONTROL, new byte[1]);
+    assertEquals(receiver.id, stranger.broken.take());
+    assertTrue(receiver.received.isEmpty());
+  }
+
+  @Test
+  void nodesOfDifferentBuildsRefuseEachOtherAndBothSayWhy() throws Exception {
+    RecordingEndpoint member = open();
+    try (RecordingEndpoint newer =
+        new RecordingEndpoint(RecordingEndpoint.freePort(), SECRET, "newer", Optional.empty())) {
+      newer.transport.send(member.id, Traffic.CONTROL, new byte[1]);
+      assertEquals(member.id, newer.broken.take());
+      assertEquals(newer.id, member.broken.take());
+
+      assertTrue(
+          member.transport.obstacle().orElseThrow().contains(newer.id + " runs build newer"));
+      assertTrue(
+          newer.transport.obstacle().orElseThrow().contains(member.id + " runs build usual"));
+      assertTrue(member.received.isEmpty() && newer.received.isEmpty());
+    }
+  }
+
+  @Test
+  void aPeerThatNeverReadsCostsBoundedMemoryAndIsReported() throws Exception {
+    RecordingEndpoint sender = open();
+    try (ServerSocket deaf = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      NodeId peer = new NodeId("127.0.0.1:" + deaf.getLocalPort());
+      for (long sent = 0;
+          sent < Math.min(2L << 30, Runtime.getRuntime().maxMemory());
+          sent += 1 << 20) {
+        sender.transport.send(peer, Traffic.FACTS, new byte[1 << 20]);
+      }
+      assertEquals(peer, sender.broken.take());
+      assertReaches(sender, open());
+    }
+  }
+
+  @Test
+  void aMeaninglessAddressIsABrokenLink() throws Exception {
+    RecordingEndpoint sender = open();
+    sender.transport.send(new NodeId("nowhere"), Traffic.CONTROL, new byte[1]);
+    assertEquals(new NodeId("nowhere"), sender.broken.take());
+  }
+
+  @Test
+  void guestsGetTheirFirstBytesToo() throws Exception {
+    byte[] request = "GET / HTTP/1.1".getBytes(UTF_8);
+    try (Socket guest = new Socket(InetAddress.getLoopbackAddress(), open().port)) {
+      guest.getOutputStream().write(request);
+      assertArrayEquals(request, guest.getInputStream().readNBytes(request.length));
+    }
+  }
+
+  @Test
+  void aTakenPortIsRefused() throws Exception {
+    int port = open().port;
+    assertThrows(BindException.class, () -> open(port, SECRET, Optional.empty()));
+  }
+
+  @Test
+  void garbageClosesItsOwnConnectionOnly() throws Exception {
+    RecordingEndpoint sender = open();
+    RecordingEndpoint receiver = open();
+    assertReaches(sender, receiver);
+    byte[] hello =
+        ByteBufUtil.getBytes(new PeerHandshake(new NodeId("fuzzer"), SECRET, "usual").encode());
+    for (int round = 0; round < 200; round++) {
+      byte[] garbage = new byte[4096];
+      random.nextBytes(garbage);
+      // Keep ever more of a true beginning, and then claim a frame that is too long.
+      System.arraycopy(hello, 0, garbage, 0, Math.min(hello.length, 1 + round % 40));
+      garbage[hello.length] |= 0x40;
+      try (Socket socket = new Socket(InetAddress.getLoopbackAddress(), receiver.port)) {
+        socket.getOutputStream().write(garbage);
+        assertEquals(-1, socket.getInputStream().read());
+      } catch (SocketException reset) {
+        // Closed with bytes unread.
+      }
+    }
+    assertTrue(receiver.received.isEmpty());
+    assertReaches(sender, receiver);
+    assertTrue(sender.broken.isEmpty());
+  }
+
+  private static void assertReaches(RecordingEndpoint sender, RecordingEndpoint receiver)
+      throws InterruptedException {
+    sender.transport.send(receiver.id, Traffic.CONTROL, new byte[] {7});
+    assertArrayEquals(new byte[] {7}, receiver.received.take().frame());
+  }
+
+  private byte[] noise(int bound) {
+    byte[] bytes = new byte[random.nextInt(bound)];
+    random.nextBytes(bytes);
+    return bytes;
+  }
+
+  private RecordingEndpoint open() throws IOException {
+    return open(RecordingEndpoint.freePort(), SECRET, Optional.empty());
+  }
+
+  private RecordingEndpoint open(int port, String secret, Optional<NodeTls> tls)
+      throws IOException {
+    endpoints.add(new RecordingEndpoint(port, secret, tls));
+    return endpoints.getLast();
+  }
+}

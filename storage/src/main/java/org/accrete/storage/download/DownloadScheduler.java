@@ -1,0 +1,98 @@
+package org.accrete.storage.download;
+
+import static org.accrete.storage.message.StorageIo.SECOND;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.table.Part;
+import org.accrete.storage.download.Download.Priority;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.Chunking;
+import org.accrete.storage.message.StorageIo;
+
+/**
+ * Shares one bounded window among all downloads, the most urgent first. Repair gets little of it,
+ * at a limited rate, and almost none while a reader is waiting.
+ */
+public final class DownloadScheduler {
+  private static final int WINDOW_CHUNKS = 64;
+  private static final int REPAIR_WINDOW_CHUNKS = 24;
+  private static final long NANOS_PER_REPAIR_CHUNK =
+      SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
+
+  private final StorageIo world;
+  private final ManifestView view;
+  private final Map<Part, List<Download>> byPart = new LinkedHashMap<>();
+  private long repairPaidNanos;
+  private int window;
+
+  public DownloadScheduler(StorageIo world, ManifestView view) {
+    this.world = world;
+    this.view = view;
+    this.repairPaidNanos = world.nanos();
+  }
+
+  Download start(Part part, Priority priority, DownloadSink sink) {
+    Download download = new Download(world, view, part, priority, sink);
+    byPart.computeIfAbsent(part, _ -> new ArrayList<>()).add(download);
+    return download;
+  }
+
+  public List<Download> of(Part part) {
+    return byPart.getOrDefault(part, List.of());
+  }
+
+  public boolean isIdle() {
+    return byPart.isEmpty();
+  }
+
+  /** Takes room for a chunk that nobody asked for, if there is some. */
+  boolean admitUnasked() {
+    return window++ < 2 * WINDOW_CHUNKS;
+  }
+
+  public void nodesChanged() {
+    all().forEach(Download::nodesChanged);
+  }
+
+  public void advance() {
+    List<Download> all = all();
+    all.sort(Comparator.comparing(Download::priority));
+    window = all.stream().mapToInt(Download::window).sum();
+    long now = world.nanos();
+    repairPaidNanos =
+        now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
+    int repairWindow = REPAIR_WINDOW_CHUNKS;
+    for (Download download : all) {
+      if (view.isDead(download.part())) {
+        download.cancel("table " + download.part().table() + " has been dropped");
+      }
+      if (download.priority() == Priority.REPAIR) {
+        int affordable = (int) ((now - repairPaidNanos) / NANOS_PER_REPAIR_CHUNK);
+        repairWindow -= download.window();
+        int asked =
+            download.advance(Math.min(affordable, Math.min(repairWindow, WINDOW_CHUNKS - window)));
+        repairPaidNanos += asked * NANOS_PER_REPAIR_CHUNK;
+        repairWindow -= asked;
+        window += asked;
+      } else {
+        window += download.advance(WINDOW_CHUNKS - window);
+        if (download.priority() == Priority.DEMANDED && download.window() > 0) {
+          repairWindow = 1;
+        }
+      }
+    }
+    byPart.values().forEach(downloads -> downloads.removeIf(Download::hasEnded));
+    byPart.values().removeIf(List::isEmpty);
+  }
+
+  private List<Download> all() {
+    List<Download> all = new ArrayList<>();
+    byPart.values().forEach(all::addAll);
+    all.removeIf(Download::hasEnded);
+    return all;
+  }
+}

@@ -1,0 +1,210 @@
+package org.accrete.storage.download;
+
+import static org.accrete.storage.message.StorageIo.SECOND;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Unread;
+import org.accrete.storage.download.Download.Priority;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.message.StorageMessage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gets sound copies onto this node's disk, for whoever keeps wishing for them: a reader, a peer
+ * that offers a part, or repair. A wish that is not repeated lapses, and its half-written file
+ * goes.
+ */
+public final class PartFetcher {
+  private static final long LEASE_NANOS = 15 * SECOND;
+  private static final long FAULT_PAUSE_NANOS = 2 * SECOND;
+
+  /** Further offers are dropped, and made again by their publishers. */
+  private static final int MAX_WISHES_FOR_OFFERS = 4096;
+
+  /** Mapping a part this small costs less than making the next stage ask for it twice. */
+  private static final long EAGER_MAPPING_BYTES = 4 << 20;
+
+  private final StorageIo world;
+  private final ManifestView view;
+  private final PartFiles files;
+  private final LocalParts local;
+  private final DownloadScheduler downloads;
+  private final Map<Part, FetchRequest> requests = new LinkedHashMap<>();
+
+  public PartFetcher(
+      StorageIo world,
+      ManifestView view,
+      PartFiles files,
+      LocalParts local,
+      DownloadScheduler downloads) {
+    this.world = world;
+    this.view = view;
+    this.files = files;
+    this.local = local;
+    this.downloads = downloads;
+  }
+
+  /** Has the part mapped, for a reader of all but those columns. */
+  public void demand(Part part, Unread unread) {
+    FetchRequest request = renew(part, Priority.DEMANDED);
+    request.unread = request.unread == null ? unread : request.unread.and(unread);
+  }
+
+  void repair(Part part) {
+    renew(part, Priority.REPAIR);
+  }
+
+  public void offered(NodeId from, Part part, MemorySegment payload) {
+    if (local.isVerified(part)) {
+      world.send(from, new StorageMessage.Stored(part));
+    } else if (requests.size() < MAX_WISHES_FOR_OFFERS || requests.containsKey(part)) {
+      FetchRequest request = renew(part, Priority.OFFERED);
+      request.offerers.add(from);
+      request.fault = null;
+      request.startOrContinue();
+      if (request.download != null) {
+        request.download.presentAt(from);
+        if (payload.byteSize() == part.bytes() && downloads.admitUnasked()) {
+          request.download.acceptUnasked(from, payload);
+        }
+      }
+    }
+  }
+
+  /** Puts a file that the caller claimed, wrote and fsynced on the shelf. */
+  public void install(Part part) {
+    local.install(part);
+    if (view.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
+      local.map(part, Unread.NONE);
+    }
+  }
+
+  /** Whether a wish for the part is getting nowhere for now. */
+  boolean isStuck(Part part) {
+    FetchRequest request = requests.get(part);
+    return request != null
+        && (request.fault != null || (request.download != null && request.download.isStuck()));
+  }
+
+  public Set<Part> unavailable() {
+    Set<Part> unavailable = new LinkedHashSet<>();
+    requests.forEach((part, request) -> {
+      if (request.download != null && request.download.hasNoSource()) {
+        unavailable.add(part);
+      }
+    });
+    return Collections.unmodifiableSet(unavailable);
+  }
+
+  public void advance() {
+    requests.values().removeIf(FetchRequest::advance);
+  }
+
+  private FetchRequest renew(Part part, Priority priority) {
+    FetchRequest request = requests.computeIfAbsent(part, FetchRequest::new);
+    request.renewedNanos = world.nanos();
+    if (priority.compareTo(request.priority) < 0) {
+      request.priority = priority;
+    }
+    return request;
+  }
+
+  private final class FetchRequest implements DownloadSink {
+    final Part part;
+    final boolean needsFsync;
+    final Set<NodeId> offerers = new LinkedHashSet<>();
+    Priority priority = Priority.REPAIR;
+
+    /** What none of its readers touches, if it has any. */
+    @Nullable Unread unread;
+
+    @Nullable Download download;
+    @Nullable String fault;
+    long faultNanos;
+    long renewedNanos;
+    boolean expired;
+
+    FetchRequest(Part part) {
+      this.part = part;
+      needsFsync = view.needsFsync(part);
+    }
+
+    /** Says whether the wish is over. */
+    boolean advance() {
+      if (local.isVerified(part)) {
+        offerers.forEach(node -> world.send(node, new StorageMessage.Stored(part)));
+        offerers.clear();
+        if (unread == null || local.mapping(part, unread).isPresent()) {
+          return true;
+        }
+      }
+      if (world.nanos() - renewedNanos > LEASE_NANOS || view.isDead(part)) {
+        if (download == null) {
+          return true;
+        }
+        expired = true;
+        download.cancel("nobody wants the part any more");
+      } else {
+        startOrContinue();
+      }
+      return false;
+    }
+
+    void startOrContinue() {
+      if (download != null) {
+        download.raisePriority(priority);
+      } else if (local.isAbsent(part)) {
+        if (fault == null || world.nanos() - faultNanos > FAULT_PAUSE_NANOS) {
+          local.claim(part);
+          expired = false;
+          download = downloads.start(part, priority, this);
+        }
+      } else if (unread != null) {
+        local.map(part, unread);
+      } else if (!local.isVerified(part)) {
+        local.verify(part);
+      }
+    }
+
+    @Override
+    public void write(long position, MemorySegment bytes) throws IOException {
+      files.write(part, position, bytes);
+    }
+
+    @Override
+    public void seal() throws IOException {
+      files.finish(part, needsFsync);
+    }
+
+    @Override
+    public void arrived() {
+      download = null;
+      fault = null;
+      install(part);
+    }
+
+    @Override
+    public void failed(IOException cause) {
+      download = null;
+      local.abandon(part);
+      if (!expired) {
+        String reason = String.valueOf(cause.getMessage());
+        fault = reason;
+        faultNanos = world.nanos();
+        offerers.forEach(node -> world.send(node, new StorageMessage.Refused(part, reason)));
+        offerers.clear();
+      }
+    }
+  }
+}

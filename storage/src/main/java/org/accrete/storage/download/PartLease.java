@@ -1,0 +1,27 @@
+package org.accrete.storage.download;
+
+import java.lang.foreign.MemorySegment;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** A part's verified bytes, as native memory that is valid until {@link #close}. */
+public final class PartLease implements AutoCloseable {
+  private final MemorySegment bytes;
+  private final Runnable release;
+  private final AtomicBoolean closed = new AtomicBoolean();
+
+  PartLease(MemorySegment bytes, Runnable release) {
+    this.bytes = bytes;
+    this.release = release;
+  }
+
+  public MemorySegment bytes() {
+    return bytes;
+  }
+
+  @Override
+  public void close() {
+    if (!closed.getAndSet(true)) {
+      release.run();
+    }
+  }
+}

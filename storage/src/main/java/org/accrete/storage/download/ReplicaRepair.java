@@ -1,0 +1,96 @@
+package org.accrete.storage.download;
+
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import org.accrete.core.table.Part;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.manifest.ManifestView;
+
+/**
+ * Works out which committed parts this node should hold and does not, and wishes for a few of them
+ * at a time. The newest tables go first, since a query may be waiting for its answer to be durable.
+ */
+public final class ReplicaRepair {
+  private static final int MAX_UNDER_WAY = 6;
+
+  /** Parts that nobody supplies must not hide the ones behind them, but searches cost messages. */
+  private static final int MAX_STUCK = 1024;
+
+  private final ManifestView view;
+  private final LocalParts local;
+  private final PartFetcher fetcher;
+
+  private final Map<Integer, Integer> missingByPartition = new TreeMap<>();
+  private final Map<Long, Set<Part>> missingByTable = new TreeMap<>(Comparator.reverseOrder());
+
+  public ReplicaRepair(ManifestView view, LocalParts local, PartFetcher fetcher) {
+    this.view = view;
+    this.local = local;
+    this.fetcher = fetcher;
+  }
+
+  /** Looks afresh at these tables, committed or not any more. */
+  public void recheck(Set<Long> tables) {
+    for (long table : tables) {
+      missingByTable.getOrDefault(table, Set.of()).forEach(part -> count(part, -1));
+      missingByTable.remove(table);
+      for (int partition : view.placed()) {
+        view.committed(table, partition).forEach(this::reconsider);
+      }
+    }
+  }
+
+  public void advance() {
+    for (Part part : local.takeChanges()) {
+      if (view.placed().contains(part.partition()) && view.isCommitted(part)) {
+        reconsider(part);
+      }
+    }
+    int underWay = 0;
+    int stuck = 0;
+    for (Set<Part> missing : missingByTable.values()) {
+      for (Part part : missing) {
+        if (underWay == MAX_UNDER_WAY || stuck == MAX_STUCK) {
+          return;
+        }
+        fetcher.repair(part);
+        if (fetcher.isStuck(part)) {
+          stuck++;
+        } else {
+          underWay++;
+        }
+      }
+    }
+  }
+
+  public Set<Integer> whole() {
+    Set<Integer> whole = new TreeSet<>(view.placed());
+    whole.removeIf(missingByPartition::containsKey);
+    return Collections.unmodifiableSet(whole);
+  }
+
+  public Set<Long> lacking() {
+    return Collections.unmodifiableSet(new TreeSet<>(missingByTable.keySet()));
+  }
+
+  private void reconsider(Part part) {
+    Set<Part> missing = missingByTable.computeIfAbsent(part.table(), _ -> new LinkedHashSet<>());
+    boolean sound = local.isVerified(part);
+    if (sound ? missing.remove(part) : missing.add(part)) {
+      count(part, sound ? -1 : 1);
+    }
+    if (missing.isEmpty()) {
+      missingByTable.remove(part.table());
+    }
+  }
+
+  private void count(Part part, int change) {
+    missingByPartition.merge(part.partition(), change, Integer::sum);
+    missingByPartition.remove(part.partition(), 0);
+  }
+}

@@ -1,0 +1,105 @@
+package org.accrete.storage.files;
+
+import static org.accrete.storage.message.StorageIo.SECOND;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.message.StorageMessage;
+
+/**
+ * Deletes files: those of dead tables, and spare copies of partitions that have moved away.
+ *
+ * <p>Invariant: deleting a spare copy never leaves a live part on too few hosts, however stale this
+ * node's manifest is. It goes only when the partition's keepers each confirm a sound copy that they
+ * mean to keep by a manifest at least as new. Such a keeper can drop its own copy only under a
+ * still newer manifest, by the same rule, so the chain of promises always ends at nodes that hold
+ * the part.
+ */
+public final class ReplicaGc {
+  private static final long SWEEP_NANOS = SECOND;
+
+  /** A spare copy may have been fetched for a reader who has yet to open it. */
+  private static final int GRACE_SECONDS = 5;
+
+  private static final int MAX_PER_SWEEP = 1024;
+  private static final int SWEEPS_PER_ROUND = 3;
+
+  private final StorageIo world;
+  private final ManifestView view;
+  private final LocalParts local;
+  private final Map<Part, Set<NodeId>> confirmations = new LinkedHashMap<>();
+  private long sweptNanos;
+  private long sweeps;
+  private long round;
+
+  public ReplicaGc(StorageIo world, ManifestView view, LocalParts local) {
+    this.world = world;
+    this.view = view;
+    this.local = local;
+    this.sweptNanos = world.nanos();
+  }
+
+  public void advance() {
+    if (world.nanos() - sweptNanos >= SWEEP_NANOS) {
+      sweptNanos = world.nanos();
+      local.olderThan(0).stream().filter(view::isDead).limit(MAX_PER_SWEEP).forEach(local::remove);
+      if (++sweeps % SWEEPS_PER_ROUND == 0) {
+        askAboutSpares();
+      }
+    }
+  }
+
+  /** Promises that were made under another placement no longer count. */
+  public void placementChanged() {
+    confirmations.clear();
+  }
+
+  public void confirm(NodeId from, StorageMessage.Confirm request) {
+    if (view.manifest().version() >= request.version()) {
+      List<Part> kept =
+          request.parts().stream()
+              .filter(part -> view.placed().contains(part.partition()) && local.isVerified(part))
+              .toList();
+      world.send(from, new StorageMessage.Confirmed(request.round(), kept));
+    }
+  }
+
+  public void confirmed(NodeId from, StorageMessage.Confirmed reply) {
+    for (Part part : reply.parts()) {
+      Set<NodeId> confirmers = confirmations.get(part);
+      if (confirmers != null && reply.round() == round) {
+        confirmers.add(from);
+        List<NodeId> keepers = view.requiredReplicas(part.partition());
+        if (confirmers.containsAll(keepers) && view.spanEnoughHosts(keepers)) {
+          local.remove(part);
+        }
+      }
+    }
+  }
+
+  private void askAboutSpares() {
+    round = world.nanos();
+    confirmations.clear();
+    Map<NodeId, List<Part>> questions = new LinkedHashMap<>();
+    for (Part part : local.olderThan(GRACE_SECONDS)) {
+      boolean spare = !view.placed().contains(part.partition()) && view.isCommitted(part);
+      if (spare && confirmations.size() < MAX_PER_SWEEP) {
+        confirmations.put(part, new HashSet<>());
+        for (NodeId keeper : view.requiredReplicas(part.partition())) {
+          questions.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(part);
+        }
+      }
+    }
+    long version = view.manifest().version();
+    questions.forEach(
+        (keeper, parts) -> world.send(keeper, new StorageMessage.Confirm(round, version, parts)));
+  }
+}

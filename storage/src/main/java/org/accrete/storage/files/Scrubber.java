@@ -1,0 +1,82 @@
+package org.accrete.storage.files;
+
+import static org.accrete.storage.message.StorageIo.SECOND;
+
+import java.util.ArrayDeque;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.Set;
+import org.accrete.core.table.Part;
+import org.accrete.storage.message.StorageIo;
+
+/**
+ * Compares the disk with what the node believes, so that a copy that vanished or rotted is replaced
+ * before the other one is needed. It lists the folder often and reads the files again slowly.
+ */
+public final class Scrubber {
+  private static final long LISTING_NANOS = 5 * SECOND;
+  private static final long LISTING_NANOS_PER_FILE = SECOND / 1000;
+  private static final int REREAD_AFTER_SECONDS = 600;
+  private static final long REREAD_BYTES_PER_SECOND = 4 << 20;
+
+  private final StorageIo world;
+  private final PartFiles files;
+  private final LocalParts local;
+  private final Set<Part> suspects = new LinkedHashSet<>();
+  private final Queue<Part> rereads = new ArrayDeque<>();
+  private long nextListingNanos;
+  private long nextRereadNanos;
+  private boolean listing;
+  private boolean listed;
+
+  public Scrubber(StorageIo world, PartFiles files, LocalParts local) {
+    this.world = world;
+    this.files = files;
+    this.local = local;
+    this.nextListingNanos = world.nanos();
+    this.nextRereadNanos = world.nanos();
+  }
+
+  /** Until then the node does not know what it has, so it must not say that it lacks anything. */
+  public boolean hasListed() {
+    return listed;
+  }
+
+  public void suspect(Part part) {
+    if (local.has(part)) {
+      suspects.add(part);
+    }
+  }
+
+  public void advance() {
+    long now = world.nanos();
+    if (!listing && now - nextListingNanos >= 0) {
+      listing = true;
+      List<Part> believed = local.olderThan(0);
+      nextListingNanos = now + LISTING_NANOS + believed.size() * LISTING_NANOS_PER_FILE;
+      world.callBlocking(files::list, seen -> compare(believed, seen), _ -> listing = false);
+    }
+    suspects.removeIf(part -> !local.has(part) || local.verify(part));
+    if (now - nextRereadNanos >= 0) {
+      if (rereads.isEmpty()) {
+        rereads.addAll(local.olderThan(REREAD_AFTER_SECONDS));
+      }
+      Optional<Part> next = Optional.ofNullable(rereads.poll());
+      next.ifPresent(this::suspect);
+      nextRereadNanos =
+          now + SECOND * (1 + next.map(Part::bytes).orElse(0L) / REREAD_BYTES_PER_SECOND);
+    }
+  }
+
+  /** A file may come or go during the listing; checking it settles the matter either way. */
+  private void compare(List<Part> believed, List<Part> seen) {
+    listing = false;
+    listed = true;
+    seen.forEach(local::found);
+    Set<Part> present = new HashSet<>(seen);
+    believed.stream().filter(part -> !present.contains(part)).forEach(this::suspect);
+  }
+}

@@ -1,0 +1,57 @@
+package org.accrete.storage.local;
+
+/**
+ * Judges whether the machine's page cache can no longer hide the disk. Safe for any thread.
+ *
+ * <p>There are two signs. Linux slows a writer to the disk's pace once about a sixth of the
+ * available memory is dirty, which spills that are updated at random always are. And a process
+ * whose mapped files do not fit keeps waiting for pages that it had before.
+ */
+final class PageCachePressure {
+  private static final long LOOK_NANOS = 250_000_000;
+  private static final int AVAILABLE_TO_DIRTY = 8;
+
+  /** For a container, whose limit the kernel does not show among its figures, and for tests. */
+  private static final long MOST_CACHED_BYTES = Long.getLong("accrete.page-cache", Long.MAX_VALUE);
+
+  /** Even a spinning disk can be kept this busy. */
+  private static final int FAULTS_PER_LOOK = 12;
+
+  private static final int FAULTING_LOOKS = 8;
+
+  private volatile long nextLookNanos = System.nanoTime();
+  private volatile boolean high;
+  private long faults;
+  private long refaults;
+  private int faultingLooks;
+
+  /** Cheap, but for a few calls a second. */
+  boolean isHigh(long spilledBytes) {
+    long nowNanos = System.nanoTime();
+    if (nowNanos - nextLookNanos >= 0) {
+      look(nowNanos, spilledBytes);
+    }
+    return high;
+  }
+
+  private synchronized void look(long nowNanos, long spilledBytes) {
+    if (nowNanos - nextLookNanos >= 0) {
+      nextLookNanos = nowNanos + LOOK_NANOS;
+      judge(
+          KernelMemoryStats.majorFaults(),
+          KernelMemoryStats.refaults(),
+          spilledBytes,
+          Math.min(KernelMemoryStats.availableBytes(), MOST_CACHED_BYTES));
+    }
+  }
+
+  synchronized boolean judge(
+      long faultsSoFar, long refaultsSoFar, long spilledBytes, long availableBytes) {
+    long again = Math.min(faultsSoFar - faults, refaultsSoFar - refaults);
+    faultingLooks = again >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
+    refaults = refaultsSoFar;
+    faults = faultsSoFar;
+    high = faultingLooks >= FAULTING_LOOKS || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
+    return high;
+  }
+}

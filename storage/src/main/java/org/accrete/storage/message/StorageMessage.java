@@ -1,0 +1,36 @@
+package org.accrete.storage.message;
+
+import java.util.List;
+import org.accrete.core.table.Part;
+
+/** What nodes say to each other about parts. Any of it may be lost, late or said again. */
+public sealed interface StorageMessage {
+  /** Keep this part; ask me for its chunks. A small part may be the frame's payload. */
+  record Offer(Part part) implements StorageMessage {}
+
+  /** The offered part is fsynced here. */
+  record Stored(Part part) implements StorageMessage {}
+
+  /** The offered part cannot be kept here. */
+  record Refused(Part part, String reason) implements StorageMessage {}
+
+  /** Can you supply this part? */
+  record Ask(Part part) implements StorageMessage {}
+
+  record Present(Part part) implements StorageMessage {}
+
+  record Absent(Part part) implements StorageMessage {}
+
+  record Want(Part part, int chunk) implements StorageMessage {}
+
+  /** The frame's payload is the chunk. */
+  record Chunk(Part part, int chunk) implements StorageMessage {}
+
+  /** What you sent failed its checksum. */
+  record Suspect(Part part) implements StorageMessage {}
+
+  /** Which of these do you hold and mean to keep, by a manifest at least as new as mine? */
+  record Confirm(long round, long version, List<Part> parts) implements StorageMessage {}
+
+  record Confirmed(long round, List<Part> parts) implements StorageMessage {}
+}

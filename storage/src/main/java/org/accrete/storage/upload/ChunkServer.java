@@ -1,0 +1,109 @@
+package org.accrete.storage.upload;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+import org.accrete.storage.files.LocalParts;
+import org.accrete.storage.files.PartFiles;
+import org.accrete.storage.message.StorageFrame;
+import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.message.StorageMessage;
+
+/**
+ * Answers peers' downloads, from a part that is being published or from the disk. Chunks are read a
+ * few at a time, off the agent's thread.
+ */
+public final class ChunkServer {
+  private static final int MAX_READS = 8;
+
+  /** Further requests are dropped, and made again by their downloads. */
+  private static final int MAX_WAITING = 16_384;
+
+  private record ChunkRequest(NodeId from, Part part, int chunk) {}
+
+  private final StorageIo world;
+  private final PartFiles files;
+  private final LocalParts local;
+  private final PartUploads uploads;
+  private final LinkedHashSet<ChunkRequest> waiting = new LinkedHashSet<>();
+  private final Set<ChunkRequest> reading = new HashSet<>();
+
+  public ChunkServer(StorageIo world, PartFiles files, LocalParts local, PartUploads uploads) {
+    this.world = world;
+    this.files = files;
+    this.local = local;
+    this.uploads = uploads;
+  }
+
+  public void asked(NodeId from, Part part) {
+    boolean present = local.has(part) || !uploads.of(part).isEmpty();
+    world.send(from, present ? new StorageMessage.Present(part) : new StorageMessage.Absent(part));
+  }
+
+  public void wanted(NodeId from, Part part, int chunk) {
+    ChunkRequest request = new ChunkRequest(from, part, chunk);
+    boolean valid = chunk >= 0 && chunk < world.chunking().count(part);
+    if (valid && waiting.size() < MAX_WAITING && !reading.contains(request)) {
+      waiting.add(request);
+    }
+  }
+
+  public void advance() {
+    while (reading.size() < MAX_READS && !waiting.isEmpty()) {
+      serve(waiting.removeFirst());
+    }
+  }
+
+  private void serve(ChunkRequest request) {
+    Part part = request.part();
+    long start = world.chunking().start(request.chunk());
+    for (PartUpload upload : uploads.of(part)) {
+      Optional<MemorySegment> bytes = upload.acquire();
+      if (bytes.isPresent()) {
+        send(
+            request,
+            into -> into.copyFrom(bytes.get().asSlice(start, into.byteSize())),
+            upload::release);
+        return;
+      }
+    }
+    if (local.has(part)) {
+      send(request, into -> files.read(part, start, into), () -> {});
+    } else {
+      world.send(request.from(), new StorageMessage.Absent(part));
+    }
+  }
+
+  private interface Filler {
+    void fill(MemorySegment into) throws IOException;
+  }
+
+  private void send(ChunkRequest request, Filler filler, Runnable afterwards) {
+    Part part = request.part();
+    Runnable finish =
+        () -> {
+          reading.remove(request);
+          afterwards.run();
+        };
+    reading.add(request);
+    world.runBlocking(
+        () -> {
+          StorageFrame frame =
+              StorageFrame.of(
+                  new StorageMessage.Chunk(part, request.chunk()),
+                  world.chunking().length(part, request.chunk()));
+          filler.fill(frame.payload());
+          world.send(request.from(), frame);
+        },
+        finish,
+        _ -> {
+          finish.run();
+          local.verify(part);
+        });
+  }
+}

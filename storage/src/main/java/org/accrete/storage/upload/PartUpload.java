@@ -1,0 +1,151 @@
+package org.accrete.storage.upload;
+
+import static org.accrete.storage.message.StorageIo.SECOND;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.table.Part;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.StorageFrame;
+import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.message.StorageMessage;
+
+/**
+ * One new part on its way to its keepers.
+ *
+ * <p>It succeeds only when the keepers of the current manifest have each said that they fsynced it,
+ * and they span enough hosts. It ends only when no errand is reading the publisher's bytes.
+ */
+public final class PartUpload {
+  private static final long REPEAT_NANOS = SECOND / 2;
+
+  /** Bytes in an offer pass no window, so only a part of this fraction of a chunk rides in one. */
+  private static final int INLINE_DIVISOR = 4;
+
+  /** By then a keeper whose disk is full has been replaced, if the cluster can spare it. */
+  private static final long REFUSAL_PATIENCE_NANOS = 10 * SECOND;
+
+  private record Refusal(String reason, long sinceNanos) {}
+
+  private final StorageIo world;
+  private final ManifestView view;
+  private final Part part;
+  private final MemorySegment bytes;
+  private final CompletableFuture<DurablePart> outcome;
+  private final Set<NodeId> holders = new LinkedHashSet<>();
+  private final Map<NodeId, Refusal> refusals = new LinkedHashMap<>();
+  private final Map<NodeId, Long> offeredNanos = new HashMap<>();
+  private int readers;
+  private boolean ending;
+
+  public PartUpload(
+      StorageIo world,
+      ManifestView view,
+      Part part,
+      MemorySegment bytes,
+      CompletableFuture<DurablePart> outcome) {
+    this.world = world;
+    this.view = view;
+    this.part = part;
+    this.bytes = bytes;
+    this.outcome = outcome;
+  }
+
+  Part part() {
+    return part;
+  }
+
+  boolean needsFsync() {
+    return view.needsFsync(part);
+  }
+
+  public void storedAt(NodeId node) {
+    holders.add(node);
+    refusals.remove(node);
+  }
+
+  public void refusedAt(NodeId node, String reason) {
+    refusals.putIfAbsent(node, new Refusal(reason, world.nanos()));
+    offeredNanos.put(node, world.nanos());
+  }
+
+  /** The bytes, which stay valid until a matching {@link #release}; nothing once it is ending. */
+  Optional<MemorySegment> acquire() {
+    if (ending) {
+      return Optional.empty();
+    }
+    readers++;
+    return Optional.of(bytes);
+  }
+
+  void release() {
+    readers--;
+  }
+
+  /** Reminds the keepers that have not answered, and says whether the publication is over. */
+  boolean advance(Consumer<PartUpload> keepHere) {
+    // A node that left may come back with an empty disk.
+    holders.removeIf(node -> !view.isUp(node));
+    List<NodeId> keepers = view.requiredReplicas(part.partition());
+    refusals.keySet().retainAll(keepers);
+    Optional<String> failure = failure();
+    boolean durable = holders.containsAll(keepers) && view.spanEnoughHosts(keepers);
+    ending = durable || failure.isPresent();
+    if (!ending) {
+      for (NodeId keeper : keepers) {
+        if (!holders.contains(keeper)) {
+          if (!keeper.equals(world.self())) {
+            offer(keeper);
+          } else if (!refusals.containsKey(keeper) || isDue(keeper)) {
+            keepHere.accept(this);
+          }
+        }
+      }
+    } else if (readers == 0) {
+      failure.ifPresentOrElse(
+          reason -> outcome.completeExceptionally(new IOException(reason)),
+          () -> outcome.complete(new DurablePart(part, keepers)));
+      return true;
+    }
+    return false;
+  }
+
+  private Optional<String> failure() {
+    if (view.isDead(part)) {
+      return Optional.of("table " + part.table() + " is no longer wanted");
+    }
+    return refusals.entrySet().stream()
+        .filter(each -> world.nanos() - each.getValue().sinceNanos() > REFUSAL_PATIENCE_NANOS)
+        .findFirst()
+        .map(
+            each -> "node " + each.getKey() + " cannot store a table: " + each.getValue().reason());
+  }
+
+  private boolean isDue(NodeId keeper) {
+    Long last = offeredNanos.get(keeper);
+    return last == null || world.nanos() - last > REPEAT_NANOS;
+  }
+
+  private void offer(NodeId keeper) {
+    if (isDue(keeper)) {
+      Long last = offeredNanos.put(keeper, world.nanos());
+      boolean inline =
+          last == null && part.bytes() <= world.chunking().chunkBytes() / INLINE_DIVISOR;
+      StorageFrame frame =
+          StorageFrame.of(new StorageMessage.Offer(part), inline ? (int) part.bytes() : 0);
+      frame.payload().copyFrom(bytes.asSlice(0, frame.payload().byteSize()));
+      world.send(keeper, frame);
+    }
+  }
+}

@@ -1,0 +1,114 @@
+package org.accrete.verification.faults.clients;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.accrete.client.Client;
+import org.accrete.client.ClusterError;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.verification.faults.history.Event;
+import org.accrete.verification.faults.history.Event.Dropping;
+import org.accrete.verification.faults.history.Event.Loaded;
+import org.accrete.verification.faults.history.Event.Refused;
+import org.accrete.verification.faults.history.Recorder;
+import org.accrete.verification.programs.SeededRandom;
+
+/** One analyst's means of reaching the cluster. Whatever is refused goes on record. */
+final class AnalystSession {
+  private static final int CLIENTS = 3;
+
+  final String analyst;
+  final SeededRandom random;
+  final Recorder recorder;
+
+  private final TargetCluster target;
+  private final RecordingTransport transport;
+  private final RecordingTransport stranger;
+  private final RecordingTransport impostor;
+  private final List<Client> clients = new ArrayList<>();
+  private int names;
+
+  AnalystSession(
+      String analyst,
+      TargetCluster target,
+      Client operator,
+      Recorder recorder,
+      SeededRandom random) {
+    this.analyst = analyst;
+    this.random = random;
+    this.recorder = recorder;
+    this.target = target;
+    this.transport =
+        target.recordingTransport(analyst, operator.token(analyst, null).token(), recorder);
+    this.stranger =
+        target.recordingTransport("stranger", operator.token("stranger", null).token(), recorder);
+    this.impostor = target.recordingTransport("impostor", forge(target.operatorToken()), recorder);
+    for (int client = 0; client < CLIENTS; client++) {
+      clients.add(target.connect(transport, random));
+    }
+  }
+
+  /** A name that nothing else in this run has. */
+  String name(String kind) {
+    return analyst + "-" + names++ + "-" + kind;
+  }
+
+  /** Does it through any of this analyst's clients, which favour different nodes. */
+  <T> Optional<T> attempt(Event.Action action, String subject, Function<Client, T> request) {
+    long begun = Recorder.now();
+    try {
+      return Optional.of(request.apply(random.pick(clients)));
+    } catch (ClusterError error) {
+      if (Thread.currentThread().isInterrupted()) {
+        throw error;
+      }
+      recorder.write(
+          new Refused(begun, Recorder.now(), action, subject, error.kind(), error.getMessage()));
+      return Optional.empty();
+    }
+  }
+
+  /** Whether the load was acknowledged. */
+  boolean load(String dataset, long rows, Function<Client, DatasetInfo> load) {
+    long begun = Recorder.now();
+    boolean acknowledged = attempt(Event.Action.LOAD, dataset, load).isPresent();
+    recorder.write(new Loaded(begun, Recorder.now(), dataset, rows, acknowledged));
+    return acknowledged;
+  }
+
+  void dropDataset(String dataset) {
+    delete(dataset, client -> client.drop(dataset));
+  }
+
+  void delete(String subject, Consumer<Client> request) {
+    recorder.write(new Dropping(Recorder.now(), subject));
+    attempt(
+        Event.Action.DROP,
+        subject,
+        client -> {
+          request.accept(client);
+          return subject;
+        });
+  }
+
+  void requestOnce(String path) throws InterruptedException {
+    transport.requestOnce(random.pick(target.addresses()), "GET", path);
+  }
+
+  /** Makes a request under another analyst's token, and under a forged one. */
+  void requestUnauthorized(String method, String path) throws InterruptedException {
+    String node = random.pick(target.addresses());
+    stranger.requestOnce(node, method, path);
+    impostor.requestOnce(node, method, path);
+  }
+
+  /** Alters a character near the end, but not the last, which may have bits to spare. */
+  private static String forge(String token) {
+    char[] forged = token.toCharArray();
+    int place = forged.length - 5;
+    forged[place] = forged[place] == 'a' ? 'b' : 'a';
+    return new String(forged);
+  }
+}

@@ -1,0 +1,123 @@
+package org.accrete.verification.faults.clients;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import org.accrete.client.Client;
+import org.accrete.client.ClusterError;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.verification.faults.history.Event.Finished;
+import org.accrete.verification.faults.history.Recorder;
+import org.accrete.verification.programs.SeededRandom;
+
+/** Several analysts and two specialists at once, and an onlooker who asks how things stand. */
+public final class ClientPool {
+  private static final Duration BETWEEN_GLANCES = Duration.ofMillis(400);
+  private static final List<String> SIGHTS = List.of("cluster", "datasets", "cluster", "queries");
+
+  private final TargetCluster target;
+  private final Recorder recorder;
+  private final SeededRandom random;
+  private final RecordingTransport transport;
+  private final Client operator;
+  private final AtomicBoolean closing = new AtomicBoolean();
+  private final List<Thread> analysts = new ArrayList<>();
+  private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
+  private final Thread poller;
+
+  private interface Job {
+    void workAt(AnalystSession session) throws IOException, InterruptedException;
+  }
+
+  /** Starts them. The seed decides their work; the timing of a real cluster does the rest. */
+  public ClientPool(TargetCluster target, Recorder recorder, long seed, int size, long mostRows) {
+    this.target = target;
+    this.recorder = recorder;
+    this.random = new SeededRandom(seed);
+    this.transport = target.recordingTransport("operator", target.operatorToken(), recorder);
+    this.operator = target.connect(transport, random);
+    for (int number = 0; number < size; number++) {
+      startAnalyst(
+          "s" + seed + "a" + number, session -> new MixedAnalyst(session, mostRows).work(closing));
+    }
+    startAnalyst(
+        "s" + seed + "long",
+        session -> new HeavyAnalyst(session, mostRows).runLongQueries(closing));
+    startAnalyst(
+        "s" + seed + "heavy",
+        session -> new HeavyAnalyst(session, mostRows).runStressQueries(closing));
+    poller = Thread.ofPlatform().daemon().start(this::pollStatus);
+  }
+
+  /** Whether every node is up, and everything has its copies. */
+  public static boolean isSafe(ClusterStatus status) {
+    return status.underReplicated() == 0
+        && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP);
+  }
+
+  /** Whether, besides, every node has its share. */
+  public static boolean isWhole(ClusterStatus status) {
+    return isSafe(status) && status.nodes().stream().allMatch(node -> node.partitions() > 0);
+  }
+
+  /** Call it once the faults have stopped: gives the work and the repairs so long to finish. */
+  public void finish(Duration grace) throws InterruptedException {
+    closing.set(true);
+    long deadline = Recorder.now() + grace.toMillis();
+    for (Thread analyst : analysts) {
+      analyst.join(Duration.ofMillis(deadline - Recorder.now()));
+    }
+    poller.interrupt();
+    poller.join();
+    Thread repairs = Thread.ofPlatform().daemon().start(this::awaitRepairs);
+    repairs.join(Duration.ofMillis(deadline - Recorder.now()));
+    recorder.write(new Finished(Recorder.now(), unfinished.stream().sorted().toList()));
+    repairs.interrupt();
+    analysts.forEach(Thread::interrupt);
+  }
+
+  private void startAnalyst(String name, Job job) {
+    AnalystSession session = new AnalystSession(name, target, operator, recorder, random.fork());
+    unfinished.add(name);
+    analysts.add(Thread.ofPlatform().daemon().start(() -> work(session, job)));
+  }
+
+  private void work(AnalystSession session, Job job) {
+    try {
+      job.workAt(session);
+      unfinished.remove(session.analyst);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    } catch (InterruptedException | ClusterError _) {
+      // Dismissed, and on record as unfinished.
+    }
+  }
+
+  private void pollStatus() {
+    try {
+      for (int turn = 0; ; turn++) {
+        transport.requestOnce(
+            random.pick(target.addresses()), "GET", SIGHTS.get(turn % SIGHTS.size()));
+        Thread.sleep(BETWEEN_GLANCES);
+      }
+    } catch (InterruptedException _) {
+      // Dismissed.
+    }
+  }
+
+  private void awaitRepairs() {
+    try {
+      operator.datasets();
+      while (!isWhole(operator.cluster())) {
+        Thread.sleep(BETWEEN_GLANCES);
+      }
+    } catch (InterruptedException | ClusterError _) {
+      // The last status on record shows what is missing.
+    }
+  }
+}

@@ -1,0 +1,76 @@
+package org.accrete.verification.faults.clients;
+
+import java.io.IOException;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import org.accrete.client.Client;
+import org.accrete.client.ProgressListener;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ProgramText;
+import org.accrete.core.rows.RowSource;
+import org.accrete.server.library.RuleLibrary;
+import org.accrete.verification.faults.history.Expectation;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.workloads.GeneratorSpec;
+import org.accrete.workloads.direct.DirectSolver;
+
+/** Generated data, large enough for faults to fall mid-query, and a program with a direct rival. */
+record GeneratedJob(GeneratorSpec spec, DirectSolver solver) {
+  private static final String CLOSURE =
+      """
+      .decl cites(paper: number, source: number)
+      .decl reaches(paper: number, union source: number)
+      .input cites
+      .output reaches
+      reaches(a, c) :- cites(a, c) ; cites(a, b), reaches(b, c).
+      """;
+
+  static GeneratedJob draw(SeededRandom random, long mostRows) {
+    long rows = random.logUniform(Math.ceilDiv(mostRows, 4), mostRows);
+    long seed = random.below(1 << 30);
+    DirectSolver onGraph = random.oneOf(DirectSolver.COMPONENTS, DirectSolver.SHORTEST_PATHS);
+    Map<String, String> hub =
+        Map.of("hub", Long.toString(rows / 5), "hub-direction", random.oneOf("out", "in"));
+    Map<String, String> order = Map.of("order", random.oneOf("rising", "falling", "random"));
+    return switch (random.below(8)) {
+      case 0, 1 ->
+          new GeneratedJob(
+              new GeneratorSpec("universe", seed, rows, Map.of()), DirectSolver.LINEAGE);
+      case 2, 3, 4 -> new GeneratedJob(new GeneratorSpec("graph", seed, rows, hub), onGraph);
+      case 5 ->
+          new GeneratedJob(new GeneratorSpec("halo-graph", seed, rows / 2, Map.of()), onGraph);
+      case 6 ->
+          new GeneratedJob(
+              new GeneratorSpec("path", seed, rows / 20, order), DirectSolver.COMPONENTS);
+      default ->
+          new GeneratedJob(
+              new GeneratorSpec("citations", seed, rows / 20, Map.of()),
+              DirectSolver.TRANSITIVE_CLOSURE);
+    };
+  }
+
+  /** Has the nodes generate the data, or uploads it. Empty if the load was refused. */
+  Optional<CheckedQuery> load(AnalystSession session) throws IOException {
+    String dataset = session.name(spec.kind());
+    List<RowSource> sources = spec.sources();
+    AtomicLong rows = new AtomicLong();
+    sources.forEach(source -> source.readAll(block -> rows.addAndGet(block.rows())));
+    boolean uploaded = session.random.chance(0.2);
+    Function<Client, DatasetInfo> load =
+        client ->
+            uploaded
+                ? client.load(dataset, false, ProgressListener.NONE).upload(sources)
+                : client.load(dataset, false, ProgressListener.NONE).generate(spec);
+    if (!session.load(dataset, rows.get(), load)) {
+      return Optional.empty();
+    }
+    String kind = solver.name().toLowerCase(Locale.ROOT).replace('_', '-');
+    String text = RuleLibrary.find(kind).map(ProgramText::text).orElse(CLOSURE);
+    Expectation expected = Expectation.of(solver.solve(sources).outputs());
+    return Optional.of(new CheckedQuery(kind, text, dataset, expected));
+  }
+}

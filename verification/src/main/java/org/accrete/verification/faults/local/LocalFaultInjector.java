@@ -1,0 +1,174 @@
+package org.accrete.verification.faults.local;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Locale;
+import java.util.function.Predicate;
+import org.accrete.cli.files.Folders;
+import org.accrete.cli.local.LocalCluster;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.client.Client;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.Json;
+import org.accrete.verification.faults.clients.ClientPool;
+import org.accrete.verification.faults.history.Fault;
+import org.accrete.verification.faults.history.Recorder;
+import org.accrete.verification.programs.SeededRandom;
+
+/**
+ * Does one fault after another to a local cluster, and undoes each.
+ *
+ * <p>It never destroys more than can be survived: it strikes only when the cluster itself says that
+ * everything has its copies, and harms the disks of one host at a time. Every other blow also waits
+ * until all nodes have their shares back, and the rest fall while some may not.
+ */
+public final class LocalFaultInjector {
+  private static final Duration TIME_TO_MEND = Duration.ofMinutes(3);
+
+  private enum LocalFault {
+    KILL,
+    KILL_LEADER,
+    KILL_HOST,
+    PAUSE,
+    PAUSE_LEADER,
+    EMPTY_DISK,
+    OLD_DISK,
+    CORRUPT_DISK,
+    KILL_DURING_RECOVERY,
+    KILL_ALL
+  }
+
+  private final LocalCluster cluster;
+  private final Client client;
+  private final Path backup;
+  private final SeededRandom random;
+  private final Terminal terminal;
+  private final List<LocalFault> planned = new ArrayList<>();
+
+  public LocalFaultInjector(
+      LocalCluster cluster, Path scratch, SeededRandom random, Terminal terminal)
+      throws IOException {
+    this.cluster = cluster;
+    this.client = cluster.folder().connect(TIME_TO_MEND);
+    this.backup = scratch.resolve("backup");
+    this.random = random;
+    this.terminal = terminal;
+  }
+
+  /** Every kind of blow comes once before any comes again. */
+  public Fault injectNext() throws IOException, InterruptedException {
+    if (planned.isEmpty()) {
+      planned.addAll(random.shuffled(List.of(LocalFault.values())));
+    }
+    LocalFault localFault = planned.removeLast();
+    Thread.sleep(random.between(500, 3000));
+    List<ClusterStatus.Member> victims =
+        victims(
+            localFault, await(planned.size() % 2 == 0 ? ClientPool::isWhole : ClientPool::isSafe));
+    if (localFault == LocalFault.OLD_DISK) {
+      backUp(victims);
+      await(ClientPool::isSafe);
+    }
+    long begun = Recorder.now();
+    inject(localFault, victims);
+    cluster.start(terminal);
+    boolean oneHost = victims.stream().map(ClusterStatus.Member::host).distinct().count() == 1;
+    return new Fault(
+        begun,
+        Recorder.now(),
+        oneHost ? Fault.Kind.CRASH : Fault.Kind.OUTAGE,
+        victims.stream().map(ClusterStatus.Member::id).toList(),
+        localFault.name().toLowerCase(Locale.ROOT).replace('_', ' '));
+  }
+
+  /** Waits, under the same load, until the last blow's victims too have their shares back. */
+  public void awaitRepair() throws InterruptedException {
+    await(ClientPool::isWhole);
+  }
+
+  /** Copies the nodes' logs to a folder that outlasts the cluster. */
+  public void keepLogs(Path folder) throws IOException {
+    Folders.delete(folder);
+    DiskFaults.copy(cluster.folder().path().resolve("logs"), folder);
+  }
+
+  private List<ClusterStatus.Member> victims(
+      LocalFault localFault, List<ClusterStatus.Member> nodes) {
+    List<ClusterStatus.Member> shuffled = random.shuffled(nodes);
+    // A node that has only just returned owns nothing, and would not be missed.
+    shuffled.sort(Comparator.comparing(node -> node.partitions() == 0));
+    ClusterStatus.Member any = shuffled.getFirst();
+    return switch (localFault) {
+      case KILL, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> List.of(any);
+      case KILL_LEADER, PAUSE_LEADER ->
+          List.of(nodes.stream().filter(ClusterStatus.Member::leader).findFirst().orElse(any));
+      case KILL_HOST -> nodes.stream().filter(node -> node.host().equals(any.host())).toList();
+      case KILL_DURING_RECOVERY -> shuffled.subList(0, 2);
+      case KILL_ALL -> nodes;
+    };
+  }
+
+  private void inject(LocalFault localFault, List<ClusterStatus.Member> victims)
+      throws IOException, InterruptedException {
+    if (localFault == LocalFault.PAUSE || localFault == LocalFault.PAUSE_LEADER) {
+      pause(victims, random.between(2_000, 12_000));
+      return;
+    }
+    if (localFault == LocalFault.KILL_DURING_RECOVERY) {
+      ProcessSignals.kill(victims.subList(0, 1));
+      Thread.sleep(random.logUniform(20, 1500));
+    }
+    ProcessSignals.kill(victims);
+    Path disk = Path.of(victims.getFirst().dataDir());
+    if (localFault == LocalFault.EMPTY_DISK || localFault == LocalFault.OLD_DISK) {
+      Folders.delete(disk);
+      DiskFaults.copy(backup, disk);
+      Folders.delete(backup);
+    } else if (localFault == LocalFault.CORRUPT_DISK) {
+      DiskFaults.corrupt(disk, random.fork());
+    }
+    Thread.sleep(random.logUniform(100, 6000));
+  }
+
+  private static void pause(List<ClusterStatus.Member> victims, long millis)
+      throws IOException, InterruptedException {
+    ProcessSignals.signal("STOP", victims);
+    try {
+      Thread.sleep(millis);
+    } finally {
+      ProcessSignals.signal("CONT", victims);
+    }
+  }
+
+  /** Copies the disk as it is at one moment, and lets the copy grow old. */
+  private void backUp(List<ClusterStatus.Member> victims) throws IOException, InterruptedException {
+    ProcessSignals.signal("STOP", victims);
+    try {
+      // A signal takes a moment to stop every thread.
+      Thread.sleep(100);
+      DiskFaults.copy(Path.of(victims.getFirst().dataDir()), backup);
+    } finally {
+      ProcessSignals.signal("CONT", victims);
+    }
+    Thread.sleep(random.between(2000, 5000));
+  }
+
+  private List<ClusterStatus.Member> await(Predicate<ClusterStatus> mended)
+      throws InterruptedException {
+    long deadline = Recorder.now() + TIME_TO_MEND.toMillis();
+    while (true) {
+      ClusterStatus status = client.cluster();
+      if (mended.test(status)) {
+        return status.nodes();
+      }
+      if (Recorder.now() > deadline) {
+        throw new IllegalStateException("the cluster did not mend: " + Json.text(status));
+      }
+      Thread.sleep(100);
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package org.accrete.verification.faults.local;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import org.accrete.verification.faults.history.Event.MemoryMeasured;
+import org.accrete.verification.faults.history.Recorder;
+
+/** Watches the nodes' processes, and records each new high of their anonymous memory. */
+public final class MemoryMonitor implements AutoCloseable {
+  private static final Duration BETWEEN_WEIGHINGS = Duration.ofMillis(200);
+
+  private final Recorder recorder;
+  private final long allowed;
+  private final Map<Long, Long> heaviest = new HashMap<>();
+  private final Thread watcher;
+
+  /** The nodes are this process's children, and each is allowed so many bytes. */
+  public MemoryMonitor(Recorder recorder, long allowed) {
+    this.recorder = recorder;
+    this.allowed = allowed;
+    this.watcher = Thread.ofPlatform().daemon().start(this::watch);
+  }
+
+  @Override
+  public void close() {
+    watcher.interrupt();
+  }
+
+  private void watch() {
+    try {
+      while (true) {
+        ProcessHandle.current().children().forEach(node -> weigh(node.pid()));
+        Thread.sleep(BETWEEN_WEIGHINGS);
+      }
+    } catch (InterruptedException _) {
+      // Closed.
+    }
+  }
+
+  private void weigh(long pid) {
+    long bytes = anonymousBytes(pid);
+    if (bytes > heaviest.getOrDefault(pid, 0L)) {
+      heaviest.put(pid, bytes);
+      recorder.write(new MemoryMeasured(Recorder.now(), "process " + pid, bytes, allowed));
+    }
+  }
+
+  private static long anonymousBytes(long pid) {
+    try {
+      return Files.readAllLines(Path.of("/proc", Long.toString(pid), "status")).stream()
+          .filter(line -> line.startsWith("RssAnon:"))
+          .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+          .sum();
+    } catch (IOException _) {
+      // It has just been killed.
+      return 0;
+    }
+  }
+}

@@ -1,0 +1,165 @@
+package org.accrete.verification.reference;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Term;
+import org.accrete.core.columns.Type;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the bindings that satisfy a body, by backtracking.
+ *
+ * <p>A literal that faults is set aside as if it held, and so is any that needed its result. If the
+ * binding then gets past everything else, the fault counts. The order of the literals thus cannot
+ * change what is derived or whether there is a fault.
+ */
+final class BodySolver {
+  private final Function<String, DerivedRows> relations;
+  private final StepBudget budget;
+
+  BodySolver(Function<String, DerivedRows> relations, StepBudget budget) {
+    this.relations = relations;
+    this.budget = budget;
+  }
+
+  /** Says whether no fault counted. A fault in {@code found} always counts. */
+  boolean solve(List<Literal> body, Bindings given, Consumer<Bindings> found) {
+    return search(withPlainAtoms(body), given, false, found);
+  }
+
+  private boolean search(
+      List<Literal> open, Bindings bindings, boolean faulted, Consumer<Bindings> found) {
+    budget.spend(1);
+    Optional<Literal> next =
+        open.stream().max(Comparator.comparingLong(it -> urgency(it, bindings)));
+    if (next.isEmpty() || urgency(next.get(), bindings) < 0) {
+      if (!faulted && next.isPresent()) {
+        throw new IllegalArgumentException("nothing binds the variables of " + next.get());
+      }
+      return !faulted && completes(() -> found.accept(bindings));
+    }
+    List<Literal> rest = new ArrayList<>(open);
+    rest.remove(next.get());
+    List<@Nullable Bindings> extended = new ArrayList<>();
+    if (!completes(() -> extend(next.get(), bindings, extended::add))) {
+      return search(rest, bindings, true, found);
+    }
+    boolean sound = true;
+    for (Bindings each : extended) {
+      sound &= each == null || search(rest, each, faulted, found);
+    }
+    return sound;
+  }
+
+  /** Negative if the literal cannot be evaluated yet. Otherwise it only affects speed. */
+  private static long urgency(Literal literal, Bindings bindings) {
+    return switch (literal) {
+      case Literal.Atom atom -> atom.arguments().stream().filter(bindings::knows).count();
+      case Literal.Equality(Term left, Term right) ->
+          (bindings.knows(left) && (bindings.knows(right) || right instanceof Term.Variable))
+                  || (bindings.knows(right) && left instanceof Term.Variable)
+              ? 100
+              : -1;
+      case Literal.Test _, Literal.Negation _ -> bindings.knowsAll(literal.terms()) ? 100 : -1;
+      case Literal.Range _, Literal.Aggregate _ ->
+          bindings.knowsAll(literal.terms().subList(1, literal.terms().size())) ? 50 : -1;
+    };
+  }
+
+  /** Offers each way for the literal to hold, and perhaps nulls for ways in which it does not. */
+  private void extend(Literal literal, Bindings bindings, Consumer<@Nullable Bindings> way) {
+    switch (literal) {
+      case Literal.Atom atom -> match(atom, bindings, way);
+      case Literal.Negation(String relation, List<Integer> columns, List<Term> arguments) -> {
+        boolean absent =
+            relations.apply(relation).matching(columns, bindings.values(arguments)).isEmpty();
+        way.accept(absent ? bindings : null);
+      }
+      case Literal.Equality(Term left, Term right) ->
+          way.accept(
+              bindings.knows(right)
+                  ? bindings.unify(left, bindings.valueOf(right))
+                  : bindings.unify(right, bindings.valueOf(left)));
+      case Literal.Test(Term condition) ->
+          way.accept(bindings.valueOf(condition).equals(Value.of(0)) ? null : bindings);
+      case Literal.Range range ->
+          Ranges.values(
+                  bindings.valueOf(range.from()),
+                  bindings.valueOf(range.to()),
+                  range.step().map(bindings::valueOf),
+                  budget)
+              .forEach(value -> way.accept(bindings.unify(range.result(), value)));
+      case Literal.Aggregate aggregate ->
+          aggregate(aggregate, bindings)
+              .ifPresent(value -> way.accept(bindings.unify(aggregate.result(), value)));
+    }
+  }
+
+  private void match(Literal.Atom atom, Bindings bindings, Consumer<@Nullable Bindings> way) {
+    List<Term> arguments = atom.arguments();
+    List<Integer> known =
+        IntStream.range(0, arguments.size())
+            .filter(column -> bindings.knows(arguments.get(column)))
+            .boxed()
+            .toList();
+    List<Value> key = bindings.values(known.stream().map(arguments::get).toList());
+    for (List<Value> row : relations.apply(atom.relation()).matching(known, key)) {
+      budget.spend(1);
+      Bindings extended = bindings;
+      for (int column = 0; column < row.size() && extended != null; column++) {
+        extended = extended.unify(arguments.get(column), row.get(column));
+      }
+      way.accept(extended);
+    }
+  }
+
+  private Optional<Value> aggregate(Literal.Aggregate aggregate, Bindings outer) {
+    Map<List<Value>, Value> assignments = new HashMap<>();
+    Term value = aggregate.value().orElse(new Term.Constant(1, Type.NUMBER));
+    if (!solve(
+        aggregate.body(),
+        outer,
+        found -> assignments.put(found.values(aggregate.locals()), found.valueOf(value)))) {
+      throw new UndefinedValue();
+    }
+    return Aggregates.of(aggregate.function(), value.type(), List.copyOf(assignments.values()));
+  }
+
+  /** Turns {@code a(x + 1)} into {@code a(t), t = x + 1}. */
+  private static List<Literal> withPlainAtoms(List<Literal> body) {
+    List<Literal> plain = new ArrayList<>();
+    for (Literal literal : body) {
+      if (literal instanceof Literal.Atom(String relation, List<Term> written)) {
+        List<Term> arguments = new ArrayList<>(written);
+        for (int column = 0; column < arguments.size(); column++) {
+          if (written.get(column) instanceof Term.Apply computed) {
+            arguments.set(
+                column, new Term.Variable(plain.size() + " " + computed, computed.type()));
+            plain.add(new Literal.Equality(arguments.get(column), computed));
+          }
+        }
+        plain.add(new Literal.Atom(relation, arguments));
+      } else {
+        plain.add(literal);
+      }
+    }
+    return plain;
+  }
+
+  private static boolean completes(Runnable computation) {
+    try {
+      computation.run();
+      return true;
+    } catch (UndefinedValue _) {
+      return false;
+    }
+  }
+}

@@ -1,0 +1,119 @@
+package org.accrete.verification.reference;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.accrete.compiler.program.Fact;
+import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Stratum;
+
+/**
+ * Evaluates a program stratum by stratum, applying every rule to everything until nothing changes.
+ *
+ * <p>The last round of a stratum reads only final values, so exactly its faults count. Strata on
+ * which no output depends are not evaluated, and so cannot fail a query.
+ */
+public final class ReferenceEvaluator {
+  private final Map<String, DerivedRows> relations = new HashMap<>();
+  private final StepBudget budget;
+  private final BodySolver solver;
+
+  private ReferenceEvaluator(Program program, StepBudget budget) {
+    program.relations().forEach(each -> relations.put(each.name(), new DerivedRows(each.mark())));
+    this.budget = budget;
+    this.solver = new BodySolver(this::contents, budget);
+  }
+
+  /** Throws {@link Undecided} if that takes too long. */
+  public static Outcome evaluate(
+      Program program, Map<String, List<List<Value>>> inputs, StepBudget budget) {
+    ReferenceEvaluator reference = new ReferenceEvaluator(program, budget);
+    inputs.forEach((name, rows) -> rows.forEach(reference.contents(name)::add));
+    for (Fact fact : program.facts()) {
+      reference.contents(fact.relation()).add(Bindings.NONE.values(fact.values()));
+    }
+    return reference.run(program);
+  }
+
+  private Outcome run(Program program) {
+    List<String> shown =
+        program.relations().stream()
+            .filter(relation -> relation.isOutput() || relation.printSize())
+            .map(Relation::name)
+            .toList();
+    Set<String> needed = new HashSet<>(shown);
+    for (Stratum stratum : program.strata().reversed()) {
+      if (stratum.relations().stream().anyMatch(needed::contains)) {
+        reads(stratum).forEach(needed::add);
+      }
+    }
+    Set<String> spoiled = new HashSet<>();
+    Set<Integer> blamed = new TreeSet<>();
+    for (Stratum stratum : program.strata()) {
+      if (reads(stratum).anyMatch(spoiled::contains)) {
+        spoiled.addAll(stratum.relations());
+      } else if (stratum.relations().stream().anyMatch(needed::contains) && !saturate(stratum)) {
+        spoiled.addAll(stratum.relations());
+        stratum.rules().forEach(rule -> blamed.add(rule.position().line()));
+      }
+    }
+    Map<String, Set<List<Value>>> answers = new TreeMap<>();
+    shown.forEach(name -> answers.put(name, contents(name).rows()));
+    return blamed.isEmpty() ? new Outcome.Fixpoint(answers) : new Outcome.EvaluationFails(blamed);
+  }
+
+  /** Says whether the fixpoint is free of faults. */
+  private boolean saturate(Stratum stratum) {
+    publish(stratum);
+    boolean sound;
+    do {
+      sound = true;
+      for (Rule rule : stratum.rules()) {
+        DerivedRows head = contents(rule.head().relation());
+        sound &=
+            solver.solve(
+                rule.body(),
+                Bindings.NONE,
+                found -> head.add(found.values(rule.head().arguments())));
+      }
+    } while (publish(stratum) && stratum.recursive());
+    return sound;
+  }
+
+  private boolean publish(Stratum stratum) {
+    boolean changed = false;
+    for (String name : stratum.relations()) {
+      changed |= contents(name).publish();
+      budget.spend(contents(name).rows().size());
+    }
+    return changed;
+  }
+
+  private DerivedRows contents(String name) {
+    return Objects.requireNonNull(relations.get(name), name);
+  }
+
+  private static Stream<String> reads(Stratum stratum) {
+    return stratum.rules().stream().flatMap(rule -> reads(rule.body()));
+  }
+
+  private static Stream<String> reads(List<Literal> body) {
+    return body.stream()
+        .flatMap(literal ->
+            switch (literal) {
+              case Literal.Atom atom -> Stream.of(atom.relation());
+              case Literal.Negation negation -> Stream.of(negation.relation());
+              case Literal.Aggregate aggregate -> reads(aggregate.body());
+              default -> Stream.empty();
+            });
+  }
+}

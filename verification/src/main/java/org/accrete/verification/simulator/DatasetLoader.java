@@ -1,0 +1,107 @@
+package org.accrete.verification.simulator;
+
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.IntSupplier;
+import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.BlockOrigin;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.Heading;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.reference.RowBlocks;
+import org.accrete.verification.reference.Value;
+
+/** Loads one data set in blocks, sometimes as a load and then an append. */
+final class DatasetLoader {
+  private final SimulatedClient client;
+  private final SeededRandom random;
+  private final Caller caller;
+  private final String dataset;
+  private final IntSupplier blocks;
+  private final Map<Relation, List<List<Value>>> acknowledged = new LinkedHashMap<>();
+
+  /** {@code blocks} says into how many each relation is cut. */
+  DatasetLoader(
+      SimulatedClient client,
+      SeededRandom random,
+      Caller caller,
+      String dataset,
+      IntSupplier blocks) {
+    this.blocks = blocks;
+    this.client = client;
+    this.random = random;
+    this.caller = caller;
+    this.dataset = dataset;
+  }
+
+  /** The rows that the cluster has promised to keep. */
+  Map<Relation, List<List<Value>>> acknowledged() {
+    return acknowledged;
+  }
+
+  CompletableFuture<?> load(Map<Relation, List<List<Value>>> relations) {
+    if (random.chance(0.85)) {
+      return load(relations, false);
+    }
+    Map<Relation, List<List<Value>>> first = new LinkedHashMap<>();
+    Map<Relation, List<List<Value>>> second = new LinkedHashMap<>();
+    relations.forEach((relation, rows) -> {
+      int cut = random.between(0, rows.size());
+      first.put(relation, rows.subList(0, cut));
+      second.put(relation, rows.subList(cut, rows.size()));
+    });
+    return load(first, false).thenCompose(_ -> load(second, true));
+  }
+
+  private CompletableFuture<Void> load(Map<Relation, List<List<Value>>> relations, boolean append) {
+    List<Heading> headings = relations.keySet().stream().map(DatasetLoader::heading).toList();
+    LoadRequest request =
+        new LoadRequest(Long.toHexString(random.bits()), dataset, headings, append);
+    return client
+        .call("the start of a load", service -> service.beginLoad(caller, request))
+        .thenCompose(load -> putAndCommit(load, relations))
+        .thenRun(() ->
+            relations.forEach((relation, rows) ->
+                acknowledged.computeIfAbsent(relation, _ -> new ArrayList<>()).addAll(rows)));
+  }
+
+  private CompletableFuture<Void> putAndCommit(
+      long load, Map<Relation, List<List<Value>>> relations) {
+    List<CompletableFuture<Void>> puts = new ArrayList<>();
+    relations.forEach((relation, rows) -> {
+      int size = Math.ceilDiv(rows.size(), blocks.getAsInt());
+      for (int from = 0; from < rows.size(); from += size) {
+        int number = from;
+        RowBlock block =
+            RowBlocks.of(relation.types(), rows.subList(from, Math.min(rows.size(), from + size)));
+        puts.add(
+            client.call(
+                "a block of load " + load,
+                service ->
+                    service.putBlock(
+                        caller, load, relation.name(), number, BlockOrigin.UNKNOWN, block)));
+      }
+    });
+    return CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ ->
+            client.call(
+                "the commit of load " + load,
+                service -> service.commitLoad(caller, load, puts.size())))
+        .<Void>thenApply(_ -> null)
+        .exceptionallyCompose(failure ->
+            client
+                .call("the abort of load " + load, service -> service.abortLoad(caller, load))
+                .handle((_, _) -> null)
+                .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private static Heading heading(Relation relation) {
+    List<String> names = relation.columns().stream().map(Relation.Column::name).toList();
+    return new Heading(relation.name(), names, relation.types());
+  }
+}

@@ -1,0 +1,201 @@
+package org.accrete.verification.simulator;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.QueryResult;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CommittedState;
+import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.promises.Observation;
+import org.accrete.verification.simulator.world.SimulatedNetwork;
+import org.accrete.verification.simulator.world.Timeline;
+
+/**
+ * A cluster that does just what a drill says, one thing after another. Its intervals are the real
+ * ones and only its sizes are shrunk, so a few thousand slow rows stand for minutes of real work.
+ * Every promise is checked meanwhile.
+ */
+public final class DrillCluster {
+  private static final long PATIENCE = 600 * SECOND;
+
+  private final Timeline timeline = new Timeline();
+  private final PromiseMonitor monitor = new PromiseMonitor(timeline);
+  private final SeededRandom random;
+  private final SimulatedCluster cluster;
+  private final SimulatedClient client;
+  private final FaultInjector injector;
+  private int requests;
+
+  private DrillCluster(long seed, DrillSettings settings) {
+    random = new SeededRandom(seed).fork();
+    ClusterShape shape = new ClusterShape(settings.nodes(), 1, 3, 1, 2 * settings.nodes());
+    cluster =
+        new SimulatedCluster(
+            timeline, shape, settings.latencies(), ScaledTunings.of(settings), random.fork());
+    cluster.budgetBytes = settings.budgetBytes();
+    client = new SimulatedClient(cluster, random.fork());
+    injector = new FaultInjector(cluster, client, monitor, random.fork());
+  }
+
+  /** Forms the cluster, and plays the script on it. */
+  public static ScenarioResult play(
+      Scenario scenario, DrillSettings settings, Consumer<DrillCluster> script) {
+    DrillCluster rig = new DrillCluster(scenario.seed(), settings);
+    return ScenarioResult.of(
+        scenario,
+        rig.cluster,
+        rig.monitor,
+        () -> {
+          rig.cluster.machines.forEach(SimulatedMachine::start);
+          rig.settle();
+          script.accept(rig);
+        });
+  }
+
+  public SeededRandom random() {
+    return random;
+  }
+
+  public Timeline timeline() {
+    return timeline;
+  }
+
+  public SimulatedNetwork network() {
+    return cluster.network;
+  }
+
+  public List<NodeId> nodes() {
+    return cluster.machines.stream().map(machine -> machine.id).toList();
+  }
+
+  /** The nodes that are not coordinators. */
+  public List<NodeId> workers() {
+    return nodes().stream().filter(node -> !cluster.coordinators.contains(node)).toList();
+  }
+
+  /** The holders of some partition, without whom the coordinators still have a majority. */
+  public List<NodeId> twoHolders() {
+    return state().view().placement().stream()
+        .map(ReplicaSet::holders)
+        .filter(both -> !Collections.disjoint(both, workers()))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  /** What the coordinators have committed. */
+  public Catalogue state() {
+    CommittedState state =
+        new CommittedState(cluster.alive().getFirst().incarnation().orElseThrow().process());
+    cluster.log.entries().forEach(state::apply);
+    Catalogue catalogue = new Catalogue();
+    catalogue.apply(state.asLogEntry().edits());
+    return catalogue;
+  }
+
+  /** Waits until everything has two copies, and every node its share. */
+  public void settle() {
+    await(new SimulatedOperator(cluster, client, monitor).settle(PATIENCE / 2));
+  }
+
+  /** Loads any input as a data set of its own, and returns the number of a query over it. */
+  public long submit(Example example) {
+    String name = "drill" + ++requests;
+    Map<Relation, List<List<Value>>> input = new LinkedHashMap<>();
+    example.program().inputs().forEach(each -> input.put(each, example.inputs().get(each.name())));
+    Optional<String> dataset = Optional.of(name).filter(_ -> !input.isEmpty());
+    DatasetLoader loader =
+        new DatasetLoader(client, random, Caller.OPERATOR, name, cluster.shape::partitions);
+    dataset.ifPresent(_ -> await(loader.load(input)));
+    QueryRequest request =
+        new QueryRequest(
+            name, Example.FILE, example.text(), dataset, Map.of(), Optional.empty(), 0, 0);
+    long query = ask(service -> service.submit(Caller.OPERATOR, request)).id();
+    monitor.observe(new Observation.Submitted(query, example));
+    return query;
+  }
+
+  public QueryReport status(long query) {
+    return ask(service -> service.status(query));
+  }
+
+  /** Waits for the query to end, and has its answer checked. */
+  public QueryReport finish(long query) {
+    QueryReport ended =
+        await(new QuerySession(timeline, client, monitor, random, status(query)).follow());
+    ended
+        .stages()
+        .forEach(stage -> timeline.log("  %s: %.1f s".formatted(stage.title(), stage.seconds())));
+    ended.recoveries().forEach(recovery -> timeline.log("  " + recovery));
+    return ended;
+  }
+
+  /** Repeats the request at random nodes until it is answered. */
+  public <T> T ask(Function<ClusterService, CompletableFuture<T>> request) {
+    return await(client.call("a request", request));
+  }
+
+  /** Makes the request once, at one node, and does not wait. */
+  public <T> CompletableFuture<T> askAt(
+      NodeId node, Function<ClusterService, CompletableFuture<T>> request) {
+    return request.apply(cluster.machine(node).incarnation().orElseThrow().node().service());
+  }
+
+  /** Reads the rows of a snapshot by its number, as the readers of its pages do. */
+  public void read(QueryResult snapshot) {
+    await(
+        QuerySession.read(
+            client, ask(service -> service.snapshot(snapshot.query(), snapshot.sequence()))));
+  }
+
+  /** The mishap begins now, and ends by itself. */
+  public void inject(FaultType faultType, NodeId victim, long nanos) {
+    timeline.log("%s at %s for %.2f s".formatted(faultType, victim, nanos / 1e9));
+    monitor.count("faults: " + faultType, 1);
+    monitor.observe(new Observation.FaultInjected(faultType.severity));
+    timeline.after(nanos, injector.inject(faultType, cluster.machine(victim)));
+  }
+
+  public void advance(long nanos) {
+    timeline.runUntil(() -> false, nanos);
+  }
+
+  public <T> T await(CompletableFuture<T> work) {
+    if (!timeline.runUntil(work::isDone, PATIENCE)) {
+      throw new AssertionError("still waiting for " + client.waiting());
+    }
+    // A broken promise throws from the next event.
+    advance(0);
+    if (work.isCompletedExceptionally()) {
+      throw new AssertionError("a request was refused: " + work.exceptionNow().getMessage());
+    }
+    return work.resultNow();
+  }
+
+  /** Fails the drill if the figure is too high. The story has it in any case. */
+  public void assertAtMost(String what, Number figure, double most) {
+    String line =
+        String.format(Locale.ROOT, "%s: %.1f, of at most %.1f", what, figure.doubleValue(), most);
+    timeline.log(line);
+    if (figure.doubleValue() > most) {
+      throw new AssertionError(line);
+    }
+  }
+}

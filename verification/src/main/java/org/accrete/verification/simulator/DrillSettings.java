@@ -1,0 +1,35 @@
+package org.accrete.verification.simulator;
+
+import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.verification.simulator.world.LatencyModel;
+
+/**
+ * What a {@link DrillCluster} is made of.
+ *
+ * @param budgetBytes what a node may hold before its memory is short
+ */
+public record DrillSettings(
+    int nodes, LatencyModel latencies, long generationNanos, long budgetBytes) {
+  /** Brisk nodes with memory to spare. */
+  public static DrillSettings of(int nodes) {
+    return new DrillSettings(
+        nodes, LatencyModel.FAST, RuntimeLimits.standard().generationNanos(), Long.MAX_VALUE);
+  }
+
+  /** Nodes that handle 500 rows a second, and whose waves are slow enough to simulate minutes. */
+  public static DrillSettings slow(int nodes) {
+    return of(nodes).at(LatencyModel.SLOW_ROWS);
+  }
+
+  public DrillSettings at(LatencyModel other) {
+    return new DrillSettings(nodes, other, generationNanos, budgetBytes);
+  }
+
+  public DrillSettings withGenerationsOf(long nanos) {
+    return new DrillSettings(nodes, latencies, nanos, budgetBytes);
+  }
+
+  public DrillSettings shortOfMemory() {
+    return new DrillSettings(nodes, latencies, generationNanos, 1);
+  }
+}

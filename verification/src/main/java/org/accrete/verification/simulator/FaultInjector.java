@@ -1,0 +1,190 @@
+package org.accrete.verification.simulator;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BiPredicate;
+import java.util.function.Consumer;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.simulator.world.SimulatedNetwork.BlockedFrames;
+
+/** Carries out each {@link FaultType}. */
+final class FaultInjector {
+  private final SimulatedCluster cluster;
+  private final SimulatedClient operator;
+  private final PromiseMonitor monitor;
+  private final SeededRandom random;
+  private final Map<NodeId, List<NavigableMap<String, byte[]>>> backups = new HashMap<>();
+
+  FaultInjector(
+      SimulatedCluster cluster,
+      SimulatedClient operator,
+      PromiseMonitor monitor,
+      SeededRandom random) {
+    this.cluster = cluster;
+    this.operator = operator;
+    this.monitor = monitor;
+    this.random = random;
+  }
+
+  /** Copies every disk, so that a node can later come back with an old one. */
+  void backUp() {
+    cluster.machines.forEach(machine -> backupsOf(machine).add(machine.disk.image()));
+  }
+
+  /** Returns what ends the mishap. */
+  Runnable inject(FaultType faultType, SimulatedMachine victim) {
+    List<SimulatedMachine> host = cluster.onHost(victim.host);
+    return switch (faultType) {
+      case KILL -> {
+        victim.stop();
+        yield victim::start;
+      }
+      case KILL_WITH_STALE_CHECKPOINTS -> {
+        cluster.machines.forEach(
+            machine -> machine.disk.truncateSome(SimulatedMachine.CHECKPOINTS, random));
+        yield inject(FaultType.KILL, victim);
+      }
+      case POWER_CUT -> powerOff(host, _ -> {});
+      case EMPTY_DISK -> powerOff(host, machine -> machine.disk.restore(new TreeMap<>()));
+      case OLD_DISK ->
+          powerOff(host, machine -> machine.disk.restore(random.pick(backupsOf(machine))));
+      case CORRUPT_DISK -> powerOff(host, machine -> machine.disk.corrupt(random));
+      case DESTRUCTION -> {
+        host.forEach(SimulatedMachine::losePower);
+        yield () -> {};
+      }
+      case BLACKOUT -> powerOff(cluster.machines, _ -> {});
+      case PAUSE -> {
+        victim.incarnation().ifPresent(incarnation -> incarnation.process().pause());
+        yield victim
+            .incarnation()
+            .<Runnable>map(incarnation -> incarnation.process()::resume)
+            .orElse(() -> {});
+      }
+      case PARTITION -> {
+        Set<NodeId> side = someOf(cluster.machines, random.oneOf(0.0, 0.3));
+        host.forEach(machine -> side.add(machine.id));
+        yield cut(
+            (from, to) -> side.contains(from) != side.contains(to), EnumSet.allOf(Traffic.class));
+      }
+      case ONE_WAY_PARTITION -> {
+        boolean deaf = random.chance(0.5);
+        yield cut((from, to) -> victim.id.equals(deaf ? to : from), EnumSet.allOf(Traffic.class));
+      }
+      case PARTIAL_PARTITION -> cut(linksOf(victim), EnumSet.allOf(Traffic.class));
+      case BAD_LINK ->
+          cut(
+              linksOf(victim),
+              EnumSet.of(
+                  random.oneOf(
+                      Traffic.FACTS,
+                      Traffic.RELAYED,
+                      Traffic.CHECKPOINTS,
+                      Traffic.CHECKPOINTS,
+                      Traffic.PARTS,
+                      Traffic.WAVES)));
+      case FLAKY_LINKS -> {
+        cluster.network.setLoss(1.0 / random.logUniform(20, 500));
+        yield () -> cluster.network.setLoss(0);
+      }
+      case ELECTION -> {
+        cluster.log.depose();
+        yield () -> {};
+      }
+      case DRAIN -> drain(victim);
+      case NEW_HOST -> {
+        cluster.add("new" + cluster.machines.size(), random).start();
+        yield () -> {};
+      }
+      case FULL_DISK -> {
+        victim.disk.setFull(true);
+        yield () -> victim.disk.setFull(false);
+      }
+      case FULL_MEMORY -> {
+        victim
+            .incarnation()
+            .ifPresent(incarnation -> incarnation.memory().refuse(random.oneOf(1, 1, 1000)));
+        yield () -> victim.incarnation().ifPresent(incarnation -> incarnation.memory().refuse(0));
+      }
+    };
+  }
+
+  private Runnable powerOff(List<SimulatedMachine> machines, Consumer<SimulatedMachine> meanwhile) {
+    machines.forEach(SimulatedMachine::losePower);
+    machines.forEach(meanwhile);
+    return () ->
+        machines.forEach(
+            machine -> cluster.timeline.after(random.logUniform(1, SECOND), machine::start));
+  }
+
+  private Runnable cut(BiPredicate<NodeId, NodeId> links, Set<Traffic> kinds) {
+    return cluster.network.outage(
+            links,
+            kinds,
+            random.oneOf(
+                BlockedFrames.HELD,
+                BlockedFrames.HELD,
+                BlockedFrames.RESET,
+                BlockedFrames.RESET,
+                BlockedFrames.VANISHED))
+        ::heal;
+  }
+
+  private BiPredicate<NodeId, NodeId> linksOf(SimulatedMachine victim) {
+    Set<NodeId> peers = someOf(cluster.machines, 0.3);
+    peers.add(random.pick(cluster.machines).id);
+    return (from, to) ->
+        (victim.id.equals(from) && peers.contains(to))
+            || (victim.id.equals(to) && peers.contains(from));
+  }
+
+  private Runnable drain(SimulatedMachine victim) {
+    // A refusal is in order: the cluster may be too small to spare the node.
+    var drained =
+        operator
+            .call("a drain", service -> service.drain(Caller.OPERATOR, victim.id, true))
+            .handle((_, _) -> true);
+    return () -> {
+      var _ = monitor.follow("the end of a drain", drained.thenCompose(_ -> takeBack(victim)));
+    };
+  }
+
+  /**
+   * A drained node that is then lost has left the cluster, and is no longer draining if it returns.
+   */
+  private CompletableFuture<Void> takeBack(SimulatedMachine drained) {
+    List<byte[]> log = cluster.log.entries();
+    int asked = log.size();
+    return operator
+        .call("the end of a drain", service -> service.drain(Caller.OPERATOR, drained.id, false))
+        .exceptionallyCompose(failure ->
+            Refusal.of(failure).kind() == Refusal.Kind.NOT_FOUND
+                    && MembershipLog.wasRightlyAbsent(drained.id, log, asked)
+                ? CompletableFuture.completedFuture(null)
+                : CompletableFuture.failedFuture(failure));
+  }
+
+  private Set<NodeId> someOf(List<SimulatedMachine> machines, double share) {
+    Set<NodeId> some = new HashSet<>();
+    machines.stream().filter(_ -> random.chance(share)).forEach(machine -> some.add(machine.id));
+    return some;
+  }
+
+  private List<NavigableMap<String, byte[]>> backupsOf(SimulatedMachine machine) {
+    return backups.computeIfAbsent(machine.id, _ -> new ArrayList<>(List.of(new TreeMap<>())));
+  }
+}

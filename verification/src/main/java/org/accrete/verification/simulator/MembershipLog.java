@@ -1,0 +1,44 @@
+package org.accrete.verification.simulator;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.Member;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Codec;
+
+/** Reads in the coordinators' log whether a node was rightly unknown to the cluster. */
+final class MembershipLog {
+  private MembershipLog() {}
+
+  /**
+   * Whether the node was no member at some time since the log had {@code since} entries, and has
+   * only ever left by being evicted when it was drained of every partition.
+   */
+  static boolean wasRightlyAbsent(NodeId node, List<byte[]> log, int since) {
+    Catalogue state = new Catalogue();
+    long version = 0;
+    boolean absent = since == 0;
+    for (int entries = 1; entries <= log.size(); entries++) {
+      LogEntry logEntry = Codec.decode(LogEntry.class, log.get(entries - 1));
+      Optional<Member> before = state.find(Member.class, node.address());
+      boolean drained =
+          before.filter(Member::draining).isPresent()
+              && state.view().placement().stream()
+                  .noneMatch(replicaSet -> replicaSet.holders().contains(node));
+      long epoch = state.epoch().number();
+      if (logEntry.version() == version + 1) {
+        version++;
+        state.apply(logEntry.edits());
+      }
+      if (state.find(Member.class, node.address()).isEmpty()) {
+        if (before.isPresent() && !(drained && state.epoch().number() > epoch)) {
+          return false;
+        }
+        absent |= entries >= since;
+      }
+    }
+    return absent;
+  }
+}

@@ -1,0 +1,73 @@
+package org.accrete.verification.simulator;
+
+/**
+ * Everything that decides a simulation.
+ *
+ * @param nodes 0 to let the seed choose a few
+ */
+public record RandomScenario(long seed, Mode mode, int nodes) implements Scenario {
+  /** Each has its own series of seeds. */
+  public enum Mode {
+    /** No faults, and the time goes to more varied programs instead. */
+    CALM,
+    FAULTS,
+    /** Most faults wait for a stage to seal, and most programs ask for components. */
+    AMBUSH
+  }
+
+  public static RandomScenario withFaults(long seed) {
+    return new RandomScenario(seed, Mode.FAULTS, 0);
+  }
+
+  public static RandomScenario calm(long seed) {
+    return new RandomScenario(seed, Mode.CALM, 0);
+  }
+
+  public static RandomScenario ambush(long seed) {
+    return new RandomScenario(seed, Mode.AMBUSH, 0);
+  }
+
+  public boolean calm() {
+    return mode == Mode.CALM;
+  }
+
+  public boolean isAmbush() {
+    return mode == Mode.AMBUSH;
+  }
+
+  /**
+   * Every fourth seed with faults is a storm: one slow recursion, which is crashed again and again
+   * while it recovers. The subtlest rules of recovery matter nowhere else.
+   */
+  public boolean isStorm() {
+    return !calm() && seed % 4 == 0;
+  }
+
+  /** In every eighth, facts make several hops during one wave, which tests how waves count. */
+  public boolean isRace() {
+    return !calm() && seed % 8 == 2;
+  }
+
+  /** Every fiftieth calm seed has thousands of rows instead of dozens, and sizes to suit. */
+  public boolean isBulky() {
+    return calm() && seed % 50 == 0;
+  }
+
+  /** In every seventh, nodes are short of memory, from the first byte or from up to 32 KiB on. */
+  public long budgetBytes() {
+    return seed % 7 == 3 ? 1L << (seed / 7 % 16) : Long.MAX_VALUE;
+  }
+
+  @Override
+  public ScenarioResult run() {
+    return Simulation.run(this);
+  }
+
+  @Override
+  public String arguments() {
+    return "--seed "
+        + seed
+        + (calm() ? " --calm" : isAmbush() ? " --ambush" : "")
+        + (nodes > 0 ? " --nodes " + nodes : "");
+  }
+}

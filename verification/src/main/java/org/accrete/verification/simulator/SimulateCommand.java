@@ -1,0 +1,82 @@
+package org.accrete.verification.simulator;
+
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.stream.LongStream;
+import org.accrete.verification.simulator.RandomScenario.Mode;
+import org.accrete.verification.simulator.drills.Drill;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+/** What {@code bin/simulate} runs. */
+@Command(
+    name = "simulate",
+    mixinStandardHelpOptions = true,
+    description =
+        "Runs simulated clusters, and checks every promise. One seed also tells its story.",
+    footer = {"", "  bin/simulate --seeds 2000", "  bin/simulate --seed 17"})
+public final class SimulateCommand implements Callable<Integer> {
+  @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
+  private long seed = 1;
+
+  @Option(names = "--seeds", description = "How many seeds. Default: ${DEFAULT-VALUE}.")
+  private int seeds = 1;
+
+  @Option(names = "--calm", description = "No faults, and more programs instead.")
+  private boolean calm;
+
+  @Option(names = "--ambush", description = "Faults that wait for a stage to seal.")
+  private boolean ambush;
+
+  @Option(names = "--drill", description = "An aimed script instead: ${COMPLETION-CANDIDATES}.")
+  private @Nullable Drill drill;
+
+  @Option(names = "--nodes", description = "The size of each cluster. Default: 1 to 6, by seed.")
+  private int nodes;
+
+  @Option(names = "--threads", description = "Seeds at once. Default: one for each core.")
+  private int threads = Runtime.getRuntime().availableProcessors();
+
+  public static void main(String[] arguments) {
+    System.exit(new CommandLine(new SimulateCommand()).execute(arguments));
+  }
+
+  /** The verdict on the one scenario that {@link Scenario#arguments} describes. */
+  public static String verdict(String arguments) {
+    SimulateCommand command =
+        CommandLine.populateCommand(new SimulateCommand(), arguments.split(" ", -1));
+    return command.scenario(command.seed).run().verdict();
+  }
+
+  @Override
+  public Integer call() {
+    return (seeds == 1 ? tellStory() : runMany()) ? 0 : 1;
+  }
+
+  private Scenario scenario(long number) {
+    return drill != null
+        ? drill.seeded(number)
+        : new RandomScenario(number, calm ? Mode.CALM : ambush ? Mode.AMBUSH : Mode.FAULTS, nodes);
+  }
+
+  private boolean tellStory() {
+    ScenarioResult result = scenario(seed).run();
+    result.trace().forEach(System.out::println);
+    result.failure().ifPresent(failure -> failure.printStackTrace(System.out));
+    System.out.println(result.counters());
+    System.out.println(result.verdict());
+    return result.failure().isEmpty();
+  }
+
+  private boolean runMany() {
+    List<Scenario> scenarios =
+        LongStream.range(seed, seed + seeds).mapToObj(this::scenario).toList();
+    ScenarioBatch batch =
+        ScenarioBatch.run(scenarios, threads, result -> System.out.println(result.verdict()));
+    batch.counters().forEach((what, count) -> System.out.printf("%,15d  %s%n", count, what));
+    System.out.printf("%,d of %,d seeds failed%n", batch.failures().size(), seeds);
+    return batch.failures().isEmpty();
+  }
+}

@@ -1,0 +1,148 @@
+package org.accrete.verification.simulator;
+
+import java.time.Instant;
+import java.util.Optional;
+import java.util.function.Consumer;
+import org.accrete.control.ControlSettings;
+import org.accrete.control.Node;
+import org.accrete.control.port.Consensus;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.SeededRandom;
+import org.accrete.verification.simulator.world.LogReplica;
+import org.accrete.verification.simulator.world.SimulatedDisk;
+import org.accrete.verification.simulator.world.SimulatedMemory;
+import org.accrete.verification.simulator.world.SimulatedNetwork;
+import org.accrete.verification.simulator.world.SimulatedProcess;
+import org.accrete.verification.simulator.world.Timeline;
+import org.jspecify.annotations.Nullable;
+
+/** One address and one disk, and the production {@link Node} that runs there, life after life. */
+final class SimulatedMachine implements SimulatedNetwork.Endpoint {
+  /** One life. */
+  record Incarnation(long pid, SimulatedProcess process, SimulatedMemory memory, Node node) {}
+
+  /** The folder of the files that are never synced. */
+  static final String CHECKPOINTS = "checkpoints";
+
+  final NodeId id;
+  final String host;
+  final SimulatedDisk disk;
+  private final SimulatedCluster cluster;
+  private final Network network;
+  private final SeededRandom random;
+  private @Nullable Incarnation incarnation;
+  private long starts;
+  private int outages = 1;
+  private boolean powered = true;
+
+  SimulatedMachine(
+      SimulatedCluster cluster, NodeId id, String host, SimulatedDisk disk, SeededRandom random) {
+    this.cluster = cluster;
+    this.id = id;
+    this.host = host;
+    this.disk = disk;
+    this.random = random;
+    this.network = cluster.network.attach(id, this);
+  }
+
+  Optional<Incarnation> incarnation() {
+    return Optional.ofNullable(incarnation);
+  }
+
+  /** Kills the process. It stays dead until {@link #start} has been called once for each stop. */
+  void stop() {
+    outages++;
+    if (incarnation != null) {
+      incarnation.process().kill();
+      incarnation.memory().close();
+      incarnation = null;
+      cluster.network.detach(id);
+    }
+  }
+
+  /** As {@link #stop}, but peers hear nothing, and what was not synced may be lost. */
+  void losePower() {
+    powered = false;
+    stop();
+    disk.losePower(random);
+  }
+
+  void start() {
+    if (--outages > 0) {
+      return;
+    }
+    powered = true;
+    SimulatedProcess process =
+        new SimulatedProcess(cluster.timeline, cluster.latencies, random.fork());
+    SimulatedMemory memory =
+        new SimulatedMemory(
+            cluster.budgetBytes, what -> cluster.counters.merge(what, 1L, Long::sum));
+    Optional<LogReplica> replica =
+        cluster.coordinators.contains(id)
+            ? Optional.of(cluster.log.join(id, process))
+            : Optional.empty();
+    ControlSettings settings =
+        new ControlSettings(
+            id,
+            "simulated",
+            host,
+            cluster.shape.workers(),
+            random.bits(),
+            cluster.coordinators,
+            ++starts,
+            "data",
+            cluster.shape.partitions(),
+            1 << 30,
+            cluster.tuning);
+    long wallClockError = random.between(-3600, 3600) * Timeline.SECOND;
+    Node node =
+        new Node(
+            settings,
+            process,
+            () -> Instant.ofEpochSecond(1_800_000_000, cluster.timeline.now() + wallClockError),
+            network,
+            disk,
+            memory,
+            replica.map(Consensus.class::cast),
+            news -> cluster.timeline.log(id + ": " + news));
+    node.onDeparture(peer -> cluster.network.hangUp(id, peer));
+    replica.ifPresent(it -> it.drive(node.stateMachine()));
+    incarnation = new Incarnation(starts, process, memory, node);
+  }
+
+  /** Does something to the node as soon as it runs, or never if it dies first. */
+  void runOnNode(Consumer<Node> action) {
+    incarnation().ifPresent(it -> it.process().run(() -> action.accept(it.node())));
+  }
+
+  @Override
+  public void receive(NodeId from, Network.Traffic traffic, byte[] frame) {
+    runOnNode(node -> node.receive(from, traffic, frame));
+  }
+
+  @Override
+  public boolean hasPower() {
+    return powered;
+  }
+
+  @Override
+  public boolean refuses() {
+    return incarnation == null && powered;
+  }
+
+  @Override
+  public void linkBroken(NodeId peer) {
+    runOnNode(node -> node.linkBroken(peer));
+  }
+
+  @Override
+  public void peerRefused(NodeId peer) {
+    runOnNode(node -> node.peerRefused(peer));
+  }
+
+  @Override
+  public String toString() {
+    return id.toString();
+  }
+}

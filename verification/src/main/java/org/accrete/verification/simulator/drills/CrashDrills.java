@@ -1,0 +1,138 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.accrete.control.api.QueryReport;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
+
+/** Promise 4, on stages that last minutes. */
+final class CrashDrills {
+  private static final double MINUTE = 60;
+
+  private CrashDrills() {}
+
+  static void lateInALongStage(DrillCluster cluster) {
+    strikeLate(cluster, () -> cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT));
+  }
+
+  /** Only what was synced is left of the checkpoints. */
+  static void ofEveryMachine(DrillCluster cluster) {
+    strikeLate(cluster, () -> FaultType.BLACKOUT);
+  }
+
+  /** The cost is not taken from the cluster's word, but from the same query without the crash. */
+  private static void strikeLate(DrillCluster cluster, Supplier<FaultType> faultType) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 120);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    cluster.assertAtMost(
+        "seconds that the query is too short to tell", 2 * MINUTE - undisturbed, 0);
+
+    long startNanos = cluster.timeline().now();
+    long query = cluster.submit(job);
+    cluster.advance((long) (0.85 * undisturbed * SECOND));
+    cluster.inject(faultType.get(), cluster.random().pick(cluster.workers()), 5 * SECOND);
+    cluster.assertAtMost(
+        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE);
+    // The cluster's own clock may miss some time if all its coordinators restart.
+    double waited = (double) (cluster.timeline().now() - startNanos) / SECOND;
+    cluster.assertAtMost("seconds more that the analyst waited", waited - undisturbed, MINUTE);
+  }
+
+  /** The node that stood in for it has only a checkpoint from before it did. */
+  static void justAfterAHandover(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 300));
+    NodeId victim = cluster.random().pick(cluster.workers());
+    cluster.advance(10 * SECOND);
+    cluster.inject(FaultType.KILL, victim, 120 * SECOND);
+    cluster.advance(119 * SECOND);
+    for (int look = 0; look < 600 && !RejoinDrills.ownsAnything(cluster, victim); look++) {
+      cluster.advance(SECOND / 10);
+    }
+    cluster.assertAtMost(
+        "nodes that did not get their share back",
+        RejoinDrills.ownsAnything(cluster, victim) ? 0 : 1,
+        0);
+    cluster.advance(SECOND / 5);
+    cluster.inject(FaultType.KILL, victim, 3 * SECOND);
+    cluster.assertAtMost("seconds lost to one crash", mostLost(cluster.finish(query)), MINUTE);
+  }
+
+  /** The new process becomes its old partitions' backup, and has no checkpoint of them yet. */
+  static void overBeforeTheEviction(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 300));
+    cluster.advance(150 * SECOND);
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), SECOND / 1000);
+    cluster.finish(query);
+  }
+
+  /** One vertex's edges take longer than the time from one crash to the next. */
+  static void throughoutALongFiring(DrillCluster cluster) {
+    crashThroughout(
+        cluster,
+        DrillPrograms.paths(DrillPrograms.star(200), 100),
+        cluster.workers(),
+        FaultType.KILL);
+  }
+
+  /** Leaders crash too, while an index is built and while rows pass through an exchange. */
+  static void throughoutAQuery(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + """
+            .decl leap(vertex: number, min length: number) .output leap
+            leap(0, 0).
+            leap(y, w) :- edge(0, y, w).
+            leap(z, d + v + w + k) :- leap(x, d), edge(x, y, v), edge(y, z, w), k = range(0, TRIES).
+            """;
+    Example job =
+        DrillPrograms.withRepeatedWork(
+            text, Map.of("edge", DrillPrograms.tree(cluster.random(), 4_000, 2_000)), 10);
+    crashThroughout(cluster, job, cluster.nodes(), FaultType.KILL, FaultType.POWER_CUT);
+  }
+
+  /** More than is promised is lost here, but the query must own up to it. */
+  static void ofBothHolders(DrillCluster cluster) {
+    String text =
+        """
+        .decl edge(from: number, to: number)
+        edge(x / 2, x) :- x = range(1, 400).
+        .decl depth(vertex: number, min steps: number) .output depth
+        depth(0, 0).
+        depth(y, d + 1 + k) :- depth(x, d), edge(x, y), k = range(0, TRIES).
+        """;
+    long query = cluster.submit(DrillPrograms.withRepeatedWork(text, Map.of(), 200));
+    cluster.advance(30 * SECOND);
+    double undone = cluster.status(query).stages().getLast().seconds();
+    cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.EMPTY_DISK, holder, SECOND));
+    cluster.assertAtMost(
+        "seconds lost and not reported", undone - mostLost(cluster.finish(query)), 0);
+  }
+
+  private static void crashThroughout(
+      DrillCluster cluster, Example job, List<NodeId> among, FaultType... kinds) {
+    long query = cluster.submit(job);
+    int crashes = 0;
+    for (cluster.advance(15 * SECOND);
+        !cluster.status(query).state().ended();
+        cluster.advance(15 * SECOND)) {
+      cluster.assertAtMost("crashes before the query ends", ++crashes, 20);
+      cluster.inject(cluster.random().oneOf(kinds), cluster.random().pick(among), 3 * SECOND);
+    }
+    cluster.assertAtMost("seconds lost to one crash", mostLost(cluster.finish(query)), MINUTE);
+  }
+
+  private static double mostLost(QueryReport status) {
+    return status.recoveries().stream()
+        .mapToDouble(QueryReport.Recovery::lostSeconds)
+        .max()
+        .orElse(0);
+  }
+}

@@ -1,0 +1,61 @@
+package org.accrete.verification.simulator.drills;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.verification.reference.Value;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.world.Bottleneck;
+
+/** Work, queues and packets that must stay in proportion to what a query needs. */
+final class EfficiencyDrills {
+  private EfficiencyDrills() {}
+
+  /** One count rises once for each step along a path, and a rule only tests it. */
+  static void joinsBehindACount(DrillCluster cluster) {
+    int vertices = 100;
+    String rules =
+        """
+        .decl reached(vertex: number)
+        .decl votes(group: number, count voter: number)
+        .decl chosen(vertex: number) .output chosen
+        reached(0).
+        reached(y) :- reached(x), edge(x, y, _), x > 0.
+        reached(1) :- reached(0).
+        votes(0, x) :- reached(x).
+        chosen(y) :- votes(x, n), n >= 2, edge(x, y, _).
+        reached(0) :- chosen(_).
+        """;
+    List<List<Value>> edges = new ArrayList<>(DrillPrograms.tree(cluster.random(), vertices, 1));
+    edges.addAll(DrillPrograms.star(vertices));
+    long joined = cluster.finish(cluster.submit(DrillPrograms.over(edges, rules))).tuplesJoined();
+    cluster.assertAtMost("tuples joined for each edge", (double) joined / edges.size(), 3);
+  }
+
+  /** A piece takes seconds to reach one follower, so its owners hear nothing for long. */
+  static void checkpointsForASlowFollower(DrillCluster cluster) {
+    Bottleneck slow =
+        new Bottleneck(cluster.timeline(), cluster.workers().getFirst(), Traffic.CHECKPOINTS, 100);
+    cluster.network().delay(slow::delay);
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 1_000, 1_000), 20));
+    int recoveries = cluster.finish(query).recoveries().size();
+    cluster.assertAtMost("bytes that wait for the follower", slow.mostQueuedBytes(), 8_000);
+    cluster.assertAtMost("recoveries with no fault", recoveries, 0);
+  }
+
+  /** Busy workers each have a few rows for every node, and waves are too slow to flush them. */
+  static void packetsAmongManyNodes(DrillCluster cluster) {
+    long[] packets = {0};
+    cluster.network().watch(frame -> packets[0] += frame.traffic() == Traffic.FACTS ? 1 : 0);
+    String text =
+        """
+        .decl least(vertex: number, min tries: number) .output least
+        least(x, 0) :- x = range(0, 1000).
+        least((x * 31 + k) % 1000, n + 1 + k) :- least(x, n), k = range(0, TRIES), k % 20 = 0.
+        """;
+    cluster.finish(cluster.submit(DrillPrograms.withRepeatedWork(text, Map.of(), 400)));
+    cluster.assertAtMost("packets of facts", packets[0], 6_000);
+  }
+}

@@ -1,0 +1,73 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.control.api.ClusterService;
+import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
+import org.accrete.verification.simulator.world.Bottleneck;
+
+/** Nodes that come back. */
+final class RejoinDrills {
+  private RejoinDrills() {}
+
+  /** Its peers' connections to its last life must not trouble a later query. */
+  static void afterAPowerCut(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 200, 50), 1);
+    cluster.finish(cluster.submit(job));
+    cluster.inject(FaultType.POWER_CUT, cluster.random().pick(cluster.workers()), 5 * SECOND);
+    cluster.advance(10 * SECOND);
+    cluster.settle();
+    cluster.assertAtMost(
+        "recoveries of a later query", cluster.finish(cluster.submit(job)).recoveries().size(), 0);
+  }
+
+  /** It is evicted and admitted again during one step of its worker, which holds symbols. */
+  static void beforeItsWorkerNotices(DrillCluster cluster) {
+    String text =
+        DrillPrograms.EDGES
+            + """
+            .decl named(vertex: symbol, min length: number) .output named
+            named("0", 0).
+            named(to_string(y), d + w + k) :- named(x, d), edge(to_number(x), y, w), k = range(0, TRIES).
+            """;
+    long query =
+        cluster.submit(
+            DrillPrograms.withRepeatedWork(
+                text, Map.of("edge", DrillPrograms.tree(cluster.random(), 400, 400)), 60));
+    for (int pauses = 0; pauses < 3; pauses++) {
+      cluster.advance(8 * SECOND);
+      cluster.inject(FaultType.PAUSE, cluster.random().pick(cluster.workers()), 4 * SECOND);
+    }
+    cluster.finish(query);
+  }
+
+  /** Its share must not wait for another's, which is never copied, nor for the faults to end. */
+  static void besideASlowNode(DrillCluster cluster) {
+    cluster.finish(
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1)));
+    List<NodeId> workers = cluster.random().shuffled(cluster.workers());
+    NodeId sound = workers.get(0);
+    NodeId slow = workers.get(1);
+    cluster.network().delay(new Bottleneck(cluster.timeline(), slow, Traffic.PARTS, 1)::delay);
+    cluster.inject(FaultType.EMPTY_DISK, slow, 5 * SECOND);
+    cluster.advance(8 * SECOND);
+    cluster.inject(FaultType.KILL, sound, 3 * SECOND);
+    cluster.advance(5 * SECOND);
+    for (int idle = 0; !ownsAnything(cluster, sound); idle += 15) {
+      cluster.assertAtMost("seconds that a node is back and idle", idle, 90);
+      cluster.inject(FaultType.KILL, workers.get(2), SECOND);
+      cluster.advance(15 * SECOND);
+    }
+  }
+
+  static boolean ownsAnything(DrillCluster cluster, NodeId node) {
+    return cluster.ask(ClusterService::cluster).nodes().stream()
+        .anyMatch(each -> each.id().equals(node) && !each.owned().isEmpty());
+  }
+}

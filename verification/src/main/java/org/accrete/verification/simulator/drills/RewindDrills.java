@@ -1,0 +1,79 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.env.NodeId;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
+
+/** Rewinds to the very start of a stage, which take long enough for more to happen during them. */
+final class RewindDrills {
+  private RewindDrills() {}
+
+  /** The second node's checkpoint may be from before the first rewind, or from the midst of it. */
+  static void interruptedByASecondCrash(DrillCluster cluster) {
+    List<NodeId> victims = cluster.random().shuffled(cluster.workers());
+    loseCheckpointsOf(cluster, victims.get(0), 60 * SECOND);
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 400), 40));
+    cluster.advance(12 * SECOND);
+    if (cluster.random().chance(0.5)) {
+      loseCheckpointsOf(cluster, victims.get(1), 60 * SECOND);
+    }
+    cluster.inject(FaultType.KILL, victims.get(0), 60 * SECOND);
+    cluster.advance(cluster.random().logUniform(2 * SECOND, 6 * SECOND));
+    cluster.inject(FaultType.KILL, victims.get(1), 60 * SECOND);
+    cluster.finish(query);
+  }
+
+  /** An epoch that undoes next to nothing must not make the query say that it has caught up. */
+  static void interruptedByAnElection(DrillCluster cluster) {
+    NodeId victim = cluster.random().pick(cluster.workers());
+    loseCheckpointsOf(cluster, victim, 60 * SECOND);
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 400), 100));
+    cluster.advance(12 * SECOND);
+    double undone = cluster.status(query).stages().getLast().seconds();
+    cluster.inject(FaultType.KILL, victim, 60 * SECOND);
+    cluster.advance(SECOND);
+    cluster.inject(FaultType.ELECTION, victim, 0);
+    double reported = cluster.finish(query).recoveries().getFirst().lostSeconds();
+    cluster.assertAtMost("share of the loss that is not reported", 1 - reported / undone, 0.3);
+  }
+
+  /** Facts that fire again only for the restored partitions join some that are new to all. */
+  static void pastFactsThatHaveYetToFire(DrillCluster cluster) {
+    String text =
+        """
+        .decl quick(vertex: number)
+        .decl slow(vertex: number)
+        .decl both(vertex: number) .output both
+        quick(0). slow(0).
+        quick(y), slow(y) :- both(0), y = range(1, 400).
+        both(y) :- quick(y), slow(y).
+        slow(k) :- slow(y), k = range(0, TRIES), k + y < 0.
+        """;
+    NodeId victim = cluster.random().pick(cluster.workers());
+    long untilCrash = cluster.random().logUniform(3 * SECOND, 10 * SECOND);
+    loseCheckpointsOf(cluster, victim, untilCrash + SECOND);
+    long query = cluster.submit(DrillPrograms.withRepeatedWork(text, Map.of(), 100));
+    cluster.advance(untilCrash);
+    cluster.inject(FaultType.KILL, victim, SECOND);
+    cluster.finish(query);
+  }
+
+  /** For this long, the pieces that the node sends never arrive. */
+  private static void loseCheckpointsOf(DrillCluster cluster, NodeId node, long nanos) {
+    long until = cluster.timeline().now() + nanos;
+    cluster
+        .network()
+        .delay(frame ->
+            frame.from().equals(node)
+                    && cluster.timeline().now() < until
+                    && CheckpointFrames.in(frame).isPresent()
+                ? 3600 * SECOND
+                : 0);
+  }
+}

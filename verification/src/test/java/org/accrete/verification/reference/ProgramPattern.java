@@ -1,0 +1,113 @@
+package org.accrete.verification.reference;
+
+import java.util.List;
+import java.util.Locale;
+import org.accrete.core.columns.Type;
+
+/** The shapes of program that the planner's rewrites look for, as {@link Mutator} can read them. */
+enum ProgramPattern {
+  COMPONENTS(
+      """
+      .decl cc(x: ID, min c: ID) .output cc
+      cc(x, x), cc(y, y) :- edge(x, y).
+      cc(y, c) :- cc(x, c), edge(x, y).
+      cc(x, c) :- cc(y, c), edge(x, y).
+      """),
+  SEEDED_COMPONENTS(
+      """
+      .decl cc(x: ID, min c: ID) .output cc
+      .decl link(x: ID, y: ID)
+      link(x, y), link(y, x) :- edge(x, y).
+      cc(x, c) :- seed(x, c).
+      cc(y, min(c, y)) :- cc(x, c), link(x, y).
+      """),
+  GATED_COMPONENTS(
+      """
+      .decl cc(x: ID, min c: ID) .output cc
+      .decl road(x: ID, y: ID, g: ID)
+      road(x, y, g) :- edge(x, y), edge(g, x).
+      road(y, x, g) :- road(x, y, g).
+      cc(x, c) :- seed(x, c).
+      cc(y, c) :- cc(x, c), road(x, y, _), !seed(_, y).
+      """),
+  LINEAGE(
+      """
+      .decl traced(h: ID) .output traced
+      .decl shared(h: ID, a: ID, count p: ID) .output shared
+      traced(h) :- start(h).
+      traced(a) :- shared(_, a, n), n >= 2.
+      shared(h, a, p) :- traced(h), member(p, s, h), member(p, s - 1, a).
+      shared(h, a, p) :- traced(h), member(p, s, h), !member(p, s - 1, _), member(p, s - 2, a).
+      """),
+  BAND(
+      """
+      .decl traced(g: ID, h: ID) .output traced
+      traced(h, h) :- start(h).
+      traced(g, a) :- traced(g, h), member(p, s, h), member(p, t, a), t < s, t >= s - 2.
+      """),
+  SHIFT(
+      """
+      .decl traced(h: ID) .output traced
+      traced(h) :- start(h).
+      traced(a) :- traced(h), member(p, s + 1, h), member(p, s, a).
+      """),
+  BEST_CANDIDATE(
+      """
+      .decl traced(h: ID)
+      .decl asked(g: ID, p: ID)
+      .decl arrival(g: ID, p: ID, min s: number) .output arrival
+      traced(h) :- start(h).
+      traced(a) :- traced(h), member(p, s, h), member(p, s - 1, a).
+      asked(g, p) :- start(g), member(p, _, g).
+      arrival(g, p, s) :- asked(g, p), member(p, s, a), traced(a), !start(a).
+      """),
+  CLOSURE(
+      """
+      .decl before(x: ID, y: ID)
+      .decl found(g: ID, a: ID) .output found
+      before(x, y) :- edge(x, y), y != 1.
+      before(x, z) :- before(x, y), before(y, z).
+      found(g, a) :- start(g), before(g, a).
+      """),
+  FILTERED_WALK(
+      """
+      .decl link(x: ID, y: ID)
+      .decl step(x: ID, y: ID)
+      .decl reach(x: ID) .output reach
+      link(x, y) :- edge(x, y), x != 2.
+      reach(x) :- start(x).
+      step(x, y) :- reach(x), link(x, y).
+      reach(y) :- step(_, y).
+      """),
+  DISTANCES(
+      """
+      .decl far(g: ID, x: ID, min d: number)
+      .decl near(g: ID, count x: ID) .output near
+      far(x, x, 0) :- edge(x, _).
+      far(g, y, d + 1) :- far(g, x, d), edge(x, y).
+      near(g, x) :- start(g), far(g, x, d), d < 3.
+      """);
+
+  private static final String INPUTS =
+      """
+      .decl edge(x: ID, y: ID) .input edge
+      .decl seed(x: ID, c: ID) .input seed
+      .decl member(p: ID, s: number, h: ID) .input member
+      .decl start(h: ID) .input start
+      """;
+
+  final String rules;
+
+  ProgramPattern(String rules) {
+    this.rules = rules;
+  }
+
+  /** A symbol cannot be compared with a number. */
+  List<Type> idTypes() {
+    return rules.contains("!=") ? List.of(Type.UNSIGNED, Type.FLOAT) : List.of(Type.values());
+  }
+
+  static String program(String rules, Type idType) {
+    return (INPUTS + rules).replace("ID", idType.name().toLowerCase(Locale.ROOT));
+  }
+}

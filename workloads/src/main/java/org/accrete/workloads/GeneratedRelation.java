@@ -1,0 +1,100 @@
+package org.accrete.workloads;
+
+import java.util.function.Consumer;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RowSource;
+
+/** A relation made from a range of positions, each of which gives a bounded number of rows. */
+final class GeneratedRelation implements RowSource {
+  private static final int FEWEST_ROWS_PER_SPLIT = 4096;
+
+  /** Adds the rows of positions {@code from} up to, but not including, {@code to}. */
+  interface RangeGenerator {
+    void make(long from, long to, RowAppender rows);
+  }
+
+  /** Adds the one row of a position. */
+  interface RowGenerator {
+    void make(long position, RowAppender rows);
+  }
+
+  /** The block being filled. */
+  static final class RowAppender {
+    private final long[][] columns;
+    private int count;
+
+    private RowAppender(int arity, int capacity) {
+      columns = new long[arity][capacity];
+    }
+
+    void add(long first) {
+      columns[0][count++] = first;
+    }
+
+    void add(long first, long second) {
+      columns[1][count] = second;
+      add(first);
+    }
+
+    void add(long first, long second, long third) {
+      columns[2][count] = third;
+      add(first, second);
+    }
+  }
+
+  private final Heading heading;
+  private final long positions;
+  private final int mostRowsPerPosition;
+  private final long positionsPerSplit;
+  private final RangeGenerator range;
+
+  GeneratedRelation(
+      Heading heading, long positions, int mostRowsPerPosition, RangeGenerator range) {
+    this.heading = heading;
+    this.positions = positions;
+    this.mostRowsPerPosition = mostRowsPerPosition;
+    this.range = range;
+    long rowsPerSplit =
+        RowSource.splitSize(
+            positions * mostRowsPerPosition,
+            FEWEST_ROWS_PER_SPLIT,
+            RowSource.blockRows(heading.arity()));
+    positionsPerSplit = rowsPerSplit / mostRowsPerPosition;
+  }
+
+  static GeneratedRelation rowByRow(Heading heading, long count, RowGenerator row) {
+    return new GeneratedRelation(
+        heading,
+        count,
+        1,
+        (from, to, rows) -> {
+          for (long position = from; position < to; position++) {
+            row.make(position, rows);
+          }
+        });
+  }
+
+  @Override
+  public Heading heading() {
+    return heading;
+  }
+
+  @Override
+  public int splits() {
+    return Math.toIntExact(Math.ceilDiv(positions, positionsPerSplit));
+  }
+
+  @Override
+  public void read(int split, Consumer<RowBlock> blocks) {
+    long from = split * positionsPerSplit;
+    long to = Math.min(positions, from + positionsPerSplit);
+    RowAppender rows = new RowAppender(heading.arity(), (int) (to - from) * mostRowsPerPosition);
+    range.make(from, to, rows);
+    if (rows.count > 0) {
+      blocks.accept(
+          new RowBlock(heading.types(), rows.columns, rows.count, new SymbolDictionary()));
+    }
+  }
+}

@@ -1,0 +1,71 @@
+package org.accrete.workloads;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
+
+/**
+ * All that it takes to make a data set, small enough to send to every worker.
+ *
+ * @param kind a {@link GeneratorKind#label}
+ * @param rows roughly how many rows to make
+ * @param options values for any of the kind's {@link GeneratorKind#options}
+ */
+public record GeneratorSpec(String kind, long seed, long rows, Map<String, String> options) {
+  private static final long MOST_ROWS = 100_000_000_000L;
+
+  /**
+   * The data set's relations, the largest first.
+   *
+   * @throws InputError if the kind, the size or an option makes no sense
+   */
+  public List<RowSource> sources() {
+    GeneratorKind chosen = GeneratorKind.labelled(kind);
+    if (rows < 1 || rows > MOST_ROWS) {
+      throw error("cannot make " + rows + " rows", "Ask for 1 to " + MOST_ROWS + ".");
+    }
+    List<String> known = chosen.options().stream().map(GeneratorOption::name).toList();
+    for (String name : options.keySet()) {
+      if (!known.contains(name)) {
+        throw error("there is no option " + name, "Its options are " + known + ".");
+      }
+    }
+    return chosen.sources(this);
+  }
+
+  long number(GeneratorOption option, long least, long most) {
+    String text = text(option);
+    String remedy = "Give a whole number from " + least + " to " + most + ".";
+    try {
+      long value = Long.parseLong(text);
+      if (value < least || value > most) {
+        throw error(option.name() + " cannot be " + text, remedy);
+      }
+      return value;
+    } catch (NumberFormatException e) {
+      throw error(option.name() + " cannot be " + text, remedy);
+    }
+  }
+
+  String choice(GeneratorOption option, String... choices) {
+    String text = text(option);
+    if (!List.of(choices).contains(text)) {
+      throw error(option.name() + " cannot be " + text, "Choose from " + List.of(choices) + ".");
+    }
+    return text;
+  }
+
+  /** Each purpose has dice of its own, so that no two decisions are correlated. */
+  StatelessRandom random(String purpose) {
+    return StatelessRandom.of(seed, purpose);
+  }
+
+  private String text(GeneratorOption option) {
+    return options.getOrDefault(option.name(), option.fallback());
+  }
+
+  private InputError error(String problem, String remedy) {
+    return new InputError(kind, problem, remedy);
+  }
+}

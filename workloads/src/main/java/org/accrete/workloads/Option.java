@@ -1,4 +1,0 @@
-package org.accrete.workloads;
-
-/** A setting of a generator, with the value that it has unless a recipe gives another. */
-public record Option(String name, String fallback, String description) {}
