@@ -8,7 +8,7 @@ import org.accrete.runtime.port.RuntimeLimits;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gathers one channel's rows, and ships them partition by partition when there are enough.
+ * Gathers one channel's rows, and sends them partition by partition when there are enough.
  * Everything buffered is of one generation.
  *
  * <p>All partitions share one buffer, which is filled in order and stays in the processor's cache.
@@ -26,7 +26,7 @@ final class ChannelSender implements AutoCloseable {
   private final Channel channel;
   private final FrameWriter frameWriter;
   private final Partitioner partitioner;
-  private final @Nullable SenderCombiner cache;
+  private final @Nullable SenderCombiner combiner;
   private final @Nullable AdjacentRowCombiner runs;
   private final int vectorRows;
   private final int capacity;
@@ -55,7 +55,7 @@ final class ChannelSender implements AutoCloseable {
     vectorRows = limits.vectorRows();
     partitioner = new Partitioner(channel, partitions, vectorRows);
     // A row that stays where it is made must reach each partition that makes it.
-    cache =
+    combiner =
         channel.route() instanceof Route.Anywhere
             ? null
             : new SenderCombiner(channel, frameWriter.symbols, limits, memory);
@@ -73,7 +73,7 @@ final class ChannelSender implements AutoCloseable {
   }
 
   /**
-   * Only rows of the worker's present generation are {@code siftable}. An older row may not be
+   * Only rows of the worker's present generation are {@code combinable}. An older row may not be
    * dropped for a newer twin, which could still be on its way when the older generation drains.
    * Rows for partitions that are not {@code wanted} may be dropped.
    */
@@ -81,7 +81,7 @@ final class ChannelSender implements AutoCloseable {
       long[][] columns,
       int count,
       int rowsGeneration,
-      boolean siftable,
+      boolean combinable,
       int from,
       boolean[] wanted) {
     if (rowsGeneration != generation) {
@@ -89,16 +89,16 @@ final class ChannelSender implements AutoCloseable {
       generation = rowsGeneration;
     }
     if (runs != null && runs.seesRuns(columns, count)) {
-      combine(runs.merged(), runs.merge(columns, count), siftable, from, wanted);
+      combine(runs.merged(), runs.merge(columns, count), combinable, from, wanted);
     } else {
-      combine(columns, count, siftable, from, wanted);
+      combine(columns, count, combinable, from, wanted);
     }
   }
 
   /** Works harder at dropping rows, as is worth while when they take two hops. */
   void alwaysCombine() {
-    if (cache != null) {
-      cache.neverBypass();
+    if (combiner != null) {
+      combiner.neverBypass();
     }
   }
 
@@ -107,9 +107,10 @@ final class ChannelSender implements AutoCloseable {
     partitioner.sendViaRelays(byPartition);
   }
 
-  private void combine(long[][] columns, int count, boolean siftable, int from, boolean[] wanted) {
-    if (siftable && cache != null && cache.wants(count)) {
-      add(cache.survivors(), cache.filter(columns, count), from, wanted);
+  private void combine(
+      long[][] columns, int count, boolean combinable, int from, boolean[] wanted) {
+    if (combinable && combiner != null && combiner.wants(count)) {
+      add(combiner.survivors(), combiner.filter(columns, count), from, wanted);
     } else {
       add(columns, count, from, wanted);
     }
@@ -191,8 +192,8 @@ final class ChannelSender implements AutoCloseable {
 
   @Override
   public void close() {
-    if (cache != null) {
-      cache.close();
+    if (combiner != null) {
+      combiner.close();
     }
   }
 }

@@ -34,7 +34,7 @@ final class FrameWriter {
     column = new long[vectorRows];
   }
 
-  /** Ships the first {@code count} of the rows that are chosen. */
+  /** Writes the first {@code count} of the rows that are chosen. */
   void writeBatch(
       int partition,
       int number,

@@ -84,7 +84,7 @@ public final class Outbox implements AutoCloseable {
     onlyForRestored = toThoseBehind;
   }
 
-  /** Whether a segment that sends to stores, and on this level, may produce another vector. */
+  /** Whether a fragment that sends to stores, and on this level, may produce another vector. */
   public boolean hasCredit(int level) {
     return mayRelay() && credits.available(relayLevel) && credits.available(level);
   }
@@ -125,16 +125,16 @@ public final class Outbox implements AutoCloseable {
         senders[channel].sendViaRelays(relays.byPartition());
       }
     }
-    boolean narrowed = onlyForRestored && channels.get(channel).level() == 0;
-    // A narrowed row must not be remembered as sent: a join with a newer fact may have made it.
-    boolean siftable = cause >= generation && !narrowed;
+    boolean restricted = onlyForRestored && channels.get(channel).level() == 0;
+    // A restricted row must not be remembered as sent: a join with a newer fact may have made it.
+    boolean combinable = cause >= generation && !restricted;
     senders[channel].send(
         columns,
         count,
         Math.min(cause, generation),
-        siftable,
+        combinable,
         from,
-        narrowed ? behind : everyPartition);
+        restricted ? behind : everyPartition);
   }
 
   /** Counts a batch as received, once all its consequences are merged or buffered here. */

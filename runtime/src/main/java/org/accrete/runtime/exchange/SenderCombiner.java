@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Merges at the sender: drops a row if this worker has sent the same or a better one in this epoch.
- * It is direct-mapped, so busy keys stay in it, and it stands aside while it rarely helps.
+ * It is direct-mapped, so busy keys stay in it, and it is bypassed while it rarely helps.
  *
  * <p>For values that improve it starts again, larger, each time that it has let as many rows pass
  * as it has slots. There a miss in memory costs less than sending and merging a row.
@@ -25,9 +25,7 @@ final class SenderCombiner implements AutoCloseable {
   private static final int TRIAL_ROWS = 1 << 17;
   private static final int WORTHWHILE_ONE_IN = 8;
 
-  /**
-   * While it stands aside it still sifts a few vectors, since rows may begin to pour into a hub.
-   */
+  /** While bypassed it still filters a few vectors, since rows may begin to pour into a hub. */
   private static final int VECTORS_PER_SAMPLE = 16;
 
   private final SymbolDictionary symbols;
@@ -94,12 +92,12 @@ final class SenderCombiner implements AutoCloseable {
     placeOfZeros = place(hashOfZeros);
   }
 
-  /** Never stands aside, for rows that cost far more to send than to sift. */
+  /** Is never bypassed, for rows that cost far more to send than to filter. */
   void neverBypass() {
     neverBypasses = true;
   }
 
-  /** Whether the next {@code count} rows should be sifted. */
+  /** Whether the next {@code count} rows should be filtered. */
   boolean wants(int count) {
     rowsToBypass -= count;
     return rowsToBypass < 0 || (bypassed && ++vectorsBypassed % VECTORS_PER_SAMPLE == 0);

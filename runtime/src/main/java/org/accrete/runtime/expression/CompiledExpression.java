@@ -1,16 +1,16 @@
 package org.accrete.runtime.expression;
 
 /**
- * A compiled expression. A row that faults still gets some harmless value of the right type, so
+ * A compiled expression. A row with an error still gets some harmless value of the right type, so
  * that operators never need to skip rows.
  */
 interface CompiledExpression {
   /** Returns the values: in {@code buffer}, or wherever they already are. */
-  long[] compute(long[][] registers, int rows, long[] buffer, RowErrors faults);
+  long[] compute(long[][] registers, int rows, long[] buffer, RowErrors errors);
 
   @SuppressWarnings("ReferenceEquality")
-  default void computeInto(long[][] registers, int rows, long[] out, RowErrors faults) {
-    long[] values = compute(registers, rows, out, faults);
+  default void computeInto(long[][] registers, int rows, long[] out, RowErrors errors) {
+    long[] values = compute(registers, rows, out, errors);
     if (values != out) {
       System.arraycopy(values, 0, out, 0, rows);
     }

@@ -8,7 +8,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 
 /**
- * The {@code to_*} conversions. A value that the new type cannot hold is a fault, never wrapped.
+ * The {@code to_*} conversions. A value that the new type cannot hold is an error, never wrapped.
  */
 final class ConversionKernels {
   private ConversionKernels() {}
@@ -19,7 +19,7 @@ final class ConversionKernels {
     }
     if (from == Type.SYMBOL) {
       return ExpressionKernel.checked(
-          (symbol, _, row, faults) -> parse(to, symbols.text(symbol), row, faults));
+          (symbol, _, row, errors) -> parse(to, symbols.text(symbol), row, errors));
     }
     return switch (to) {
       case SYMBOL ->
@@ -29,18 +29,18 @@ final class ConversionKernels {
               (value, _) -> Double.doubleToRawLongBits(nearestFloat(from, value)));
       case NUMBER, UNSIGNED ->
           from == Type.FLOAT
-              ? ExpressionKernel.checked((bits, _, row, faults) ->
-                  truncate(to, Double.longBitsToDouble(bits), row, faults))
+              ? ExpressionKernel.checked((bits, _, row, errors) ->
+                  truncate(to, Double.longBitsToDouble(bits), row, errors))
               : ExpressionKernel.checked(
-                  (value, _, row, faults) -> value < 0 ? faults.raise(row, OVERFLOW) : value);
+                  (value, _, row, errors) -> value < 0 ? errors.raise(row, OVERFLOW) : value);
     };
   }
 
-  private static long parse(Type type, String text, int row, RowErrors faults) {
+  private static long parse(Type type, String text, int row, RowErrors errors) {
     try {
       return Values.parseNumeric(type, text);
     } catch (NumberFormatException _) {
-      return faults.raise(row, BAD_ARGUMENT);
+      return errors.raise(row, BAD_ARGUMENT);
     }
   }
 
@@ -52,11 +52,11 @@ final class ConversionKernels {
     return 2 * (double) ((value >>> 1) | (value & 1));
   }
 
-  private static long truncate(Type type, double value, int row, RowErrors faults) {
+  private static long truncate(Type type, double value, int row, RowErrors errors) {
     boolean fits =
         type == Type.NUMBER ? value >= -0x1p63 && value < 0x1p63 : value > -1 && value < 0x1p64;
     if (!fits) {
-      return faults.raise(row, OVERFLOW);
+      return errors.raise(row, OVERFLOW);
     }
     return value < 0x1p63 ? (long) value : (long) (value - 0x1p64);
   }

@@ -25,8 +25,8 @@ final class ExpressionCompiler {
       this.buffer = buffer;
     }
 
-    long[] values(long[][] registers, int rows, RowErrors faults) {
-      return vector.compute(registers, rows, buffer, faults);
+    long[] values(long[][] registers, int rows, RowErrors errors) {
+      return vector.compute(registers, rows, buffer, errors);
     }
   }
 
@@ -52,7 +52,7 @@ final class ExpressionCompiler {
           substring(apply, free);
       case Expression.Apply apply -> apply(apply, free);
       case Expression.OrElse orElse -> orElse(orElse, free);
-      case Expression.ErrorCode errorCode -> faults(errorCode, free);
+      case Expression.ErrorCode errorCode -> errorCode(errorCode, free);
       case Expression.Raise raise -> raise(raise, free);
       case Expression.Hash hash -> hash(hash, free);
     };
@@ -79,10 +79,10 @@ final class ExpressionCompiler {
         ExpressionKernel.of(apply.operator(), operands.getFirst().type(), symbols);
     Operand first = operand(operands.getFirst(), free);
     Operand second = operands.size() == 1 ? null : operand(operands.get(1), free + 1);
-    return (registers, rows, out, faults) -> {
-      long[] left = first.values(registers, rows, faults);
-      long[] right = second == null ? left : second.values(registers, rows, faults);
-      kernel.apply(left, right, out, rows, faults);
+    return (registers, rows, out, errors) -> {
+      long[] left = first.values(registers, rows, errors);
+      long[] right = second == null ? left : second.values(registers, rows, errors);
+      kernel.apply(left, right, out, rows, errors);
       return out;
     };
   }
@@ -92,10 +92,10 @@ final class ExpressionCompiler {
     Operand text = operand(apply.operands().get(0), free);
     Operand start = operand(apply.operands().get(1), free + 1);
     Operand length = operand(apply.operands().get(2), free + 2);
-    return (registers, rows, out, faults) -> {
-      long[] texts = text.values(registers, rows, faults);
-      long[] starts = start.values(registers, rows, faults);
-      long[] lengths = length.values(registers, rows, faults);
+    return (registers, rows, out, errors) -> {
+      long[] texts = text.values(registers, rows, errors);
+      long[] starts = start.values(registers, rows, errors);
+      long[] lengths = length.values(registers, rows, errors);
       for (int row = 0; row < rows; row++) {
         out[row] = kernels.substring(texts[row], starts[row], lengths[row]);
       }
@@ -108,7 +108,7 @@ final class ExpressionCompiler {
     Operand fallback = operand(orElse.fallback(), free);
     RowErrors caught = new RowErrors(maxRows);
     RowErrors ofFallback = new RowErrors(maxRows);
-    return (registers, rows, out, faults) -> {
+    return (registers, rows, out, errors) -> {
       caught.clear();
       preferred.computeInto(registers, rows, out, caught);
       if (caught.any()) {
@@ -117,7 +117,7 @@ final class ExpressionCompiler {
         for (int row = 0; row < rows; row++) {
           if (caught.has(row)) {
             out[row] = fallbacks[row];
-            faults.inherit(row, ofFallback);
+            errors.inherit(row, ofFallback);
           }
         }
       }
@@ -125,7 +125,7 @@ final class ExpressionCompiler {
     };
   }
 
-  private CompiledExpression faults(Expression.ErrorCode expression, int free) {
+  private CompiledExpression errorCode(Expression.ErrorCode expression, int free) {
     CompiledExpression tried = of(expression.operand(), free);
     RowErrors caught = new RowErrors(maxRows);
     return (registers, rows, out, _) -> {
@@ -141,14 +141,14 @@ final class ExpressionCompiler {
   private CompiledExpression raise(Expression.Raise raise, int free) {
     Operand code = operand(raise.code(), free);
     CompiledExpression value = of(raise.operand(), free);
-    return (registers, rows, out, faults) -> {
-      long[] codes = code.values(registers, rows, faults);
+    return (registers, rows, out, errors) -> {
+      long[] codes = code.values(registers, rows, errors);
       for (int row = 0; row < rows; row++) {
-        if (codes[row] != 0 && !faults.has(row)) {
-          faults.raise(row, EvaluationError.Kind.ofCode(codes[row]));
+        if (codes[row] != 0 && !errors.has(row)) {
+          errors.raise(row, EvaluationError.Kind.ofCode(codes[row]));
         }
       }
-      return value.compute(registers, rows, out, faults);
+      return value.compute(registers, rows, out, errors);
     };
   }
 
@@ -157,10 +157,10 @@ final class ExpressionCompiler {
         hash.operands().stream().map(each -> operand(each, free)).toArray(Operand[]::new);
     long[] portableBits =
         hash.operands().stream().mapToLong(each -> each.type().portableBits()).toArray();
-    return (registers, rows, out, faults) -> {
+    return (registers, rows, out, errors) -> {
       Arrays.fill(out, 0, rows, Hashing.SEED);
       for (int column = 0; column < columns.length; column++) {
-        long[] values = columns[column].values(registers, rows, faults);
+        long[] values = columns[column].values(registers, rows, errors);
         Hashing.extendAll(out, values, portableBits[column], rows);
       }
       return out;

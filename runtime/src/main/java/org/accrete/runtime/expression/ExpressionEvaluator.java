@@ -6,11 +6,11 @@ import org.accrete.core.plan.Expression;
 /** Computes one expression for many rows at once. It reuses buffers, so it is for one thread. */
 public final class ExpressionEvaluator {
   private final CompiledExpression vector;
-  private final RowErrors faults;
+  private final RowErrors errors;
 
-  private ExpressionEvaluator(CompiledExpression vector, RowErrors faults) {
+  private ExpressionEvaluator(CompiledExpression vector, RowErrors errors) {
     this.vector = vector;
-    this.faults = faults;
+    this.errors = errors;
   }
 
   public static ExpressionEvaluator of(
@@ -23,16 +23,16 @@ public final class ExpressionEvaluator {
    * Writes {@code out[0..rows)} from {@code registers[register][row]}.
    *
    * @param out not a register that the expression reads
-   * @param faultCodes written only if some row faulted: for each row, 0 or its {@link
-   *     Fault.Kind#code}
-   * @return whether some row faulted
+   * @param errorCodes written only if some row had an error: for each row, 0 or its {@link
+   *     EvaluationError.Kind#code}
+   * @return whether some row had an error
    */
-  public boolean evaluate(long[][] registers, int rows, long[] out, byte[] faultCodes) {
-    faults.clear();
-    vector.computeInto(registers, rows, out, faults);
-    if (faults.any()) {
-      faults.copyTo(faultCodes, rows);
+  public boolean evaluate(long[][] registers, int rows, long[] out, byte[] errorCodes) {
+    errors.clear();
+    vector.computeInto(registers, rows, out, errors);
+    if (errors.any()) {
+      errors.copyTo(errorCodes, rows);
     }
-    return faults.any();
+    return errors.any();
   }
 }

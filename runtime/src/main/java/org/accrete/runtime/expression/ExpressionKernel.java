@@ -7,23 +7,23 @@ import org.accrete.core.plan.ScalarOperator;
 
 /** One operator on one type, applied down columns. With one operand, right is the same as left. */
 interface ExpressionKernel {
-  void apply(long[] left, long[] right, long[] out, int rows, RowErrors faults);
+  void apply(long[] left, long[] right, long[] out, int rows, RowErrors errors);
 
   /** An operator on one row's values. */
   interface Scalar {
-    long apply(long left, long right, int row, RowErrors faults);
+    long apply(long left, long right, int row, RowErrors errors);
   }
 
   /** Costs a call for each row, so the common operators have loops of their own instead. */
   static ExpressionKernel checked(Scalar scalar) {
-    return (left, right, out, rows, faults) -> {
+    return (left, right, out, rows, errors) -> {
       for (int row = 0; row < rows; row++) {
-        out[row] = scalar.apply(left[row], right[row], row, faults);
+        out[row] = scalar.apply(left[row], right[row], row, errors);
       }
     };
   }
 
-  /** As {@link #checked}, for an operator that cannot fault. */
+  /** As {@link #checked}, for an operator that cannot fail. */
   static ExpressionKernel total(LongBinaryOperator scalar) {
     return (left, right, out, rows, _) -> {
       for (int row = 0; row < rows; row++) {

@@ -22,43 +22,43 @@ final class FloatKernels {
     };
   }
 
-  private static void add(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void add(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
-      out[row] = bits(longBitsToDouble(left[row]) + longBitsToDouble(right[row]), row, faults);
+      out[row] = bits(longBitsToDouble(left[row]) + longBitsToDouble(right[row]), row, errors);
     }
   }
 
-  private static void subtract(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void subtract(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
-      out[row] = bits(longBitsToDouble(left[row]) - longBitsToDouble(right[row]), row, faults);
+      out[row] = bits(longBitsToDouble(left[row]) - longBitsToDouble(right[row]), row, errors);
     }
   }
 
-  private static void multiply(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void multiply(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
-      out[row] = bits(longBitsToDouble(left[row]) * longBitsToDouble(right[row]), row, faults);
+      out[row] = bits(longBitsToDouble(left[row]) * longBitsToDouble(right[row]), row, errors);
     }
   }
 
-  private static long quotient(long left, long right, int row, RowErrors faults) {
+  private static long quotient(long left, long right, int row, RowErrors errors) {
     double divisor = longBitsToDouble(right);
     return divisor == 0
-        ? faults.raise(row, DIVISION_BY_ZERO)
-        : bits(longBitsToDouble(left) / divisor, row, faults);
+        ? errors.raise(row, DIVISION_BY_ZERO)
+        : bits(longBitsToDouble(left) / divisor, row, errors);
   }
 
   /** {@code Math.pow} may differ in its last bit from one processor to another. */
-  private static long power(long left, long right, int row, RowErrors faults) {
+  private static long power(long left, long right, int row, RowErrors errors) {
     double base = longBitsToDouble(left);
     double exponent = longBitsToDouble(right);
     return base == 0 && exponent < 0
-        ? faults.raise(row, DIVISION_BY_ZERO)
-        : bits(StrictMath.pow(base, exponent), row, faults);
+        ? errors.raise(row, DIVISION_BY_ZERO)
+        : bits(StrictMath.pow(base, exponent), row, errors);
   }
 
-  private static long bits(double value, int row, RowErrors faults) {
+  private static long bits(double value, int row, RowErrors errors) {
     return Double.isNaN(value)
-        ? faults.raise(row, NOT_A_NUMBER)
+        ? errors.raise(row, NOT_A_NUMBER)
         : Double.doubleToRawLongBits(value);
   }
 }

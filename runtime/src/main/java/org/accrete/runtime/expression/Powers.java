@@ -11,12 +11,12 @@ final class Powers {
    * @param product multiplies, and raises any overflow
    */
   static long bySquaring(
-      long base, long exponent, ExpressionKernel.Scalar product, int row, RowErrors faults) {
+      long base, long exponent, ExpressionKernel.Scalar product, int row, RowErrors errors) {
     long result = 1;
     for (long bit = Long.highestOneBit(exponent); bit != 0; bit >>>= 1) {
-      result = product.apply(result, result, row, faults);
+      result = product.apply(result, result, row, errors);
       if ((exponent & bit) != 0) {
-        result = product.apply(result, base, row, faults);
+        result = product.apply(result, base, row, errors);
       }
     }
     return result;

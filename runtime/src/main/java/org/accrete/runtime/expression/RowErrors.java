@@ -3,7 +3,7 @@ package org.accrete.runtime.expression;
 import java.util.Arrays;
 import org.accrete.core.plan.EvaluationError;
 
-/** The first fault that each row met. It costs nothing while no row faults. */
+/** The first error that each row met. It costs nothing while no row has one. */
 final class RowErrors {
   private final byte[] codes;
   private boolean any;

@@ -19,16 +19,16 @@ final class SignedKernels {
       case MULTIPLY -> SignedKernels::multiply;
       case DIVIDE -> ExpressionKernel.checked(SignedKernels::quotient);
       case MODULO ->
-          ExpressionKernel.checked((left, right, row, faults) ->
-              right == 0 ? faults.raise(row, DIVISION_BY_ZERO) : left % right);
+          ExpressionKernel.checked((left, right, row, errors) ->
+              right == 0 ? errors.raise(row, DIVISION_BY_ZERO) : left % right);
       case POWER -> ExpressionKernel.checked(SignedKernels::power);
       case NEGATE ->
-          ExpressionKernel.checked((value, _, row, faults) -> product(value, -1, row, faults));
+          ExpressionKernel.checked((value, _, row, errors) -> product(value, -1, row, errors));
       default -> throw ExpressionKernel.undefined(operator);
     };
   }
 
-  private static void add(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void add(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     long overflows = 0;
     for (int row = 0; row < rows; row++) {
       long sum = left[row] + right[row];
@@ -36,11 +36,11 @@ final class SignedKernels {
       out[row] = sum;
     }
     if (overflows < 0) {
-      findOverflows(left, right, out, rows, faults);
+      findOverflows(left, right, out, rows, errors);
     }
   }
 
-  private static void subtract(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void subtract(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     long overflows = 0;
     for (int row = 0; row < rows; row++) {
       long difference = left[row] - right[row];
@@ -48,7 +48,7 @@ final class SignedKernels {
       out[row] = difference;
     }
     if (overflows < 0) {
-      findOverflows(out, right, left, rows, faults);
+      findOverflows(out, right, left, rows, errors);
     }
   }
 
@@ -58,37 +58,37 @@ final class SignedKernels {
   }
 
   private static void findOverflows(
-      long[] left, long[] right, long[] sums, int rows, RowErrors faults) {
+      long[] left, long[] right, long[] sums, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
       if (overflow(left[row], right[row], sums[row]) < 0) {
-        faults.raise(row, OVERFLOW);
+        errors.raise(row, OVERFLOW);
       }
     }
   }
 
-  private static void multiply(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void multiply(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
-      out[row] = product(left[row], right[row], row, faults);
+      out[row] = product(left[row], right[row], row, errors);
     }
   }
 
-  private static long product(long left, long right, int row, RowErrors faults) {
+  private static long product(long left, long right, int row, RowErrors errors) {
     long low = left * right;
-    return Math.multiplyHigh(left, right) == low >> 63 ? low : faults.raise(row, OVERFLOW);
+    return Math.multiplyHigh(left, right) == low >> 63 ? low : errors.raise(row, OVERFLOW);
   }
 
-  private static long quotient(long left, long right, int row, RowErrors faults) {
+  private static long quotient(long left, long right, int row, RowErrors errors) {
     if (right == 0) {
-      return faults.raise(row, DIVISION_BY_ZERO);
+      return errors.raise(row, DIVISION_BY_ZERO);
     }
-    return right == -1 ? product(left, -1, row, faults) : left / right;
+    return right == -1 ? product(left, -1, row, errors) : left / right;
   }
 
-  private static long power(long base, long exponent, int row, RowErrors faults) {
+  private static long power(long base, long exponent, int row, RowErrors errors) {
     if (exponent >= 0) {
-      return Powers.bySquaring(base, exponent, SignedKernels::product, row, faults);
+      return Powers.bySquaring(base, exponent, SignedKernels::product, row, errors);
     }
-    long reciprocal = quotient(1, base, row, faults);
+    long reciprocal = quotient(1, base, row, errors);
     return exponent % 2 == 0 ? Math.abs(reciprocal) : reciprocal;
   }
 }

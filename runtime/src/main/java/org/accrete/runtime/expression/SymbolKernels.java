@@ -26,11 +26,11 @@ final class SymbolKernels {
     this.empty = symbols.intern("");
   }
 
-  long concatenate(long left, long right, int row, RowErrors faults) {
+  long concatenate(long left, long right, int row, RowErrors errors) {
     byte[] start = symbols.bytes(left);
     byte[] end = symbols.bytes(right);
     if ((long) start.length + end.length > LONGEST_SYMBOL_BYTES) {
-      faults.raise(row, EvaluationError.Kind.SYMBOL_TOO_LONG);
+      errors.raise(row, EvaluationError.Kind.SYMBOL_TOO_LONG);
       return empty;
     }
     byte[] both = Arrays.copyOf(start, start.length + end.length);
@@ -58,13 +58,13 @@ final class SymbolKernels {
     return 0;
   }
 
-  long match(long patternSymbol, long text, int row, RowErrors faults) {
+  long match(long patternSymbol, long text, int row, RowErrors errors) {
     if (patterns.size() > CACHED_PATTERNS) {
       patterns.clear();
     }
     Optional<Pattern> pattern = patterns.computeIfAbsent(patternSymbol, this::compile);
     if (pattern.isEmpty()) {
-      return faults.raise(row, EvaluationError.Kind.BAD_ARGUMENT);
+      return errors.raise(row, EvaluationError.Kind.BAD_ARGUMENT);
     }
     return pattern.get().matches(symbols.text(text)) ? 1 : 0;
   }

@@ -18,32 +18,32 @@ final class UnsignedKernels {
       case DIVIDE -> dividing(Long::divideUnsigned);
       case MODULO -> dividing(Long::remainderUnsigned);
       case POWER ->
-          ExpressionKernel.checked((base, exponent, row, faults) ->
-              Powers.bySquaring(base, exponent, UnsignedKernels::product, row, faults));
+          ExpressionKernel.checked((base, exponent, row, errors) ->
+              Powers.bySquaring(base, exponent, UnsignedKernels::product, row, errors));
       default -> throw ExpressionKernel.undefined(operator);
     };
   }
 
-  private static void add(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void add(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
       long sum = left[row] + right[row];
-      out[row] = Long.compareUnsigned(sum, left[row]) < 0 ? faults.raise(row, OVERFLOW) : sum;
+      out[row] = Long.compareUnsigned(sum, left[row]) < 0 ? errors.raise(row, OVERFLOW) : sum;
     }
   }
 
-  private static void subtract(long[] left, long[] right, long[] out, int rows, RowErrors faults) {
+  private static void subtract(long[] left, long[] right, long[] out, int rows, RowErrors errors) {
     for (int row = 0; row < rows; row++) {
       boolean borrows = Long.compareUnsigned(left[row], right[row]) < 0;
-      out[row] = borrows ? faults.raise(row, OVERFLOW) : left[row] - right[row];
+      out[row] = borrows ? errors.raise(row, OVERFLOW) : left[row] - right[row];
     }
   }
 
-  private static long product(long left, long right, int row, RowErrors faults) {
-    return Math.unsignedMultiplyHigh(left, right) == 0 ? left * right : faults.raise(row, OVERFLOW);
+  private static long product(long left, long right, int row, RowErrors errors) {
+    return Math.unsignedMultiplyHigh(left, right) == 0 ? left * right : errors.raise(row, OVERFLOW);
   }
 
   private static ExpressionKernel dividing(LongBinaryOperator division) {
-    return ExpressionKernel.checked((left, right, row, faults) ->
-        right == 0 ? faults.raise(row, DIVISION_BY_ZERO) : division.applyAsLong(left, right));
+    return ExpressionKernel.checked((left, right, row, errors) ->
+        right == 0 ? errors.raise(row, DIVISION_BY_ZERO) : division.applyAsLong(left, right));
   }
 }

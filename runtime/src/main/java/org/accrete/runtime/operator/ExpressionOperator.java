@@ -5,7 +5,10 @@ import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.runtime.expression.ExpressionEvaluator;
 
-/** Evaluates an expression in place, and drops the rows where it faults or, as a test, fails. */
+/**
+ * Evaluates an expression in place, and drops the rows where it meets an error or, as a test, is
+ * false.
+ */
 final class ExpressionOperator implements VectorOperator {
   private final RowVector vector;
   private final ExpressionEvaluator evaluator;
@@ -13,7 +16,7 @@ final class ExpressionOperator implements VectorOperator {
   private final boolean isTest;
   private final int rule;
   private final long[][] live;
-  private final byte[] faults;
+  private final byte[] errors;
   private final int[] kept;
 
   ExpressionOperator(
@@ -29,7 +32,7 @@ final class ExpressionOperator implements VectorOperator {
     this.isTest = isTest;
     this.rule = rule;
     live = vector.select(liveAfter);
-    faults = new byte[vector.capacity];
+    errors = new byte[vector.capacity];
     kept = new int[vector.capacity];
   }
 
@@ -37,10 +40,10 @@ final class ExpressionOperator implements VectorOperator {
   public boolean advance(PartitionContext partition, int generation) {
     int rows = vector.rows;
     int count = 0;
-    if (evaluator.evaluate(vector.registers, rows, result, faults)) {
+    if (evaluator.evaluate(vector.registers, rows, result, errors)) {
       for (int row = 0; row < rows; row++) {
-        if (faults[row] != 0) {
-          partition.record(new EvaluationError(rule, EvaluationError.Kind.ofCode(faults[row])));
+        if (errors[row] != 0) {
+          partition.record(new EvaluationError(rule, EvaluationError.Kind.ofCode(errors[row])));
         } else if (!isTest || result[row] != 0) {
           kept[count++] = row;
         }

@@ -24,11 +24,11 @@ import org.accrete.core.table.Unread;
 import org.accrete.runtime.exchange.Channel;
 
 /**
- * A stage's plan, cut at its exchanges into segments that channels join. Every node works out the
- * same one, so they can name channels and origins by number.
+ * A stage's plan, cut at its exchanges into fragments that channels join. Every node works out the
+ * same one, so they can name channels and firing sources by number.
  */
 public final class FragmentedPlan {
-  /** Somewhere that facts fire from, and the segments that each of them starts. */
+  /** Somewhere that facts fire from, and the fragments that each of them starts. */
   public record FiringSource(Source source, List<PlanFragment> fragments) {}
 
   private final StagePlan plan;
@@ -69,21 +69,24 @@ public final class FragmentedPlan {
     return plan;
   }
 
-  /** The stores' channels, under the stores' numbers, and then those of exchanges and sidings. */
+  /**
+   * The stores' channels, under the stores' numbers, and then those of exchanges and
+   * materialization points.
+   */
   public List<Channel> channels() {
     return channels;
   }
 
   /**
-   * Whether this channel is an exchange's or a siding's. Its rows normally pass straight through,
-   * but it too has a store under its number, in which rows that would take too long are parked as
-   * facts.
+   * Whether this channel is an exchange's or a materialization point's. Its rows normally pass
+   * straight through, but it too has a store under its number, in which rows that would take too
+   * long are materialized as facts.
    */
   public boolean isIntermediate(int channel) {
     return channel >= plan.stores().size();
   }
 
-  /** The segment that each exchange's channel leads to, those nearest to a store first. */
+  /** The fragment that each exchange's channel leads to, those nearest to a store first. */
   public Map<Integer, PlanFragment> fragmentsByExchange() {
     return fragmentsByExchange;
   }
@@ -173,7 +176,7 @@ public final class FragmentedPlan {
     return source instanceof Source.Fired fired && fired.store() == store;
   }
 
-  /** Works from the last step back, and returns the first segment. */
+  /** Works from the last step back, and returns the first fragment. */
   private PlanFragment splitAtExchanges(int number, Pipeline pipeline, boolean hubsOnly) {
     List<Step> steps = pipeline.steps();
     List<NavigableSet<Integer>> live = liveness(steps);
@@ -215,8 +218,8 @@ public final class FragmentedPlan {
   }
 
   /**
-   * Gives a segment a siding before the second step that multiplies rows. A range comes before
-   * none, since only a join's rows are sure to be few enough to keep.
+   * Gives a fragment a materialization point before the second step that multiplies rows. A range
+   * comes before none, since only a join's rows are sure to be few enough to keep.
    */
   private PlanFragment withMaterializationPoint(PlanFragment whole) {
     List<Step> steps = whole.steps();
@@ -236,7 +239,7 @@ public final class FragmentedPlan {
             0,
             false));
     PlanFragment rest = whole.from(step, inOrder(carried));
-    // Entered before the sidings further on, whose rows must fire first.
+    // Entered before the materialization points further on, whose rows must fire first.
     fragmentsByMaterializationPoint.put(channel, rest);
     fragmentsByMaterializationPoint.put(channel, withMaterializationPoint(rest));
     return whole.with(new PlanFragment.MaterializationPoint(step, channel));

@@ -24,7 +24,7 @@ public final class HubDetector {
     hashes = new long[vectorRows];
   }
 
-  /** Present if one of the origin's pipelines probes a sliced table by the facts' own columns. */
+  /** Present if one of the source's pipelines probes a sliced table by the facts' own columns. */
   public static Optional<HubDetector> of(
       FragmentedPlan.FiringSource firingSource, List<Type> types, int vectorRows) {
     for (PlanFragment fragment : firingSource.fragments()) {

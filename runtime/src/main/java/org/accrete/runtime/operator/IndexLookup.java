@@ -19,7 +19,7 @@ final class IndexLookup {
   private static final int ROWS_PER_SAMPLE = 64;
   private static final int HIT_PENALTY = 2;
 
-  /** A sieve is made once it would have saved more than it costs. */
+  /** A Bloom filter is made once it would have saved more than it costs. */
   private static final int MISSES_PER_KEY = 4;
 
   /** For each row, the group with its key, or {@link TableFile#ABSENT}. */
@@ -39,7 +39,7 @@ final class IndexLookup {
   /** About how many keys have been missing, less a penalty for those that were there. */
   private long misses;
 
-  /** How many rows passed the sieve in the last run, or -1 if none was used. */
+  /** How many rows passed the Bloom filter in the last run, or -1 if none was used. */
   private int passedFilter;
 
   IndexLookup(long table, List<Integer> keyRegisters, List<Type> registerTypes, RowVector vector) {

@@ -33,7 +33,7 @@ public final class OperatorChain {
   private @Nullable PartitionContext partition;
   private int depth = -1;
 
-  /** The step before which rows are parked, if they are; otherwise past the last. */
+  /** The step before which rows are materialized, if they are; otherwise past the last. */
   private int materializeBefore;
 
   /** The chain adds what its probes produce to its pipeline's entry in {@code joinedByPipeline}. */
@@ -91,8 +91,8 @@ public final class OperatorChain {
   }
 
   /**
-   * Has the rest of the batch go no further than the siding, if there is one. What the vector that
-   * was past it had already led to is done twice.
+   * Has the rest of the batch go no further than the materialization point, if there is one. What
+   * the vector that was past it had already led to is done twice.
    */
   public void materializeRemainder() {
     fragment

@@ -16,7 +16,7 @@ import org.accrete.core.plan.Step;
  * @param liveAfter for each step, the registers that later steps read
  * @param exit the channel that a final exchange sends on
  * @param exitLevel that channel's credit level, or 0 if there is no exchange
- * @param siding where a firing that takes too long may leave rows for later
+ * @param materializationPoint where a firing that takes too long may leave rows for later
  */
 public record PlanFragment(
     int number,
@@ -28,7 +28,9 @@ public record PlanFragment(
     int exitLevel,
     Optional<MaterializationPoint> materializationPoint) {
 
-  /** The rows about to enter {@code step} may be parked in the store numbered {@code channel}. */
+  /**
+   * The rows about to enter {@code step} may be materialized in the store numbered {@code channel}.
+   */
   public record MaterializationPoint(int step, int channel) {}
 
   PlanFragment with(MaterializationPoint added) {

@@ -3,7 +3,7 @@ package org.accrete.runtime.operator;
 import java.util.Arrays;
 import java.util.Collection;
 
-/** Some rows on their way through a segment: {@code registers[r][0..rows)}, for the live r. */
+/** Some rows on their way through a fragment: {@code registers[r][0..rows)}, for the live r. */
 final class RowVector {
   private static final long[] DEAD = new long[0];
 

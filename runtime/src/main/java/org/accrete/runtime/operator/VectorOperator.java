@@ -1,7 +1,7 @@
 package org.accrete.runtime.operator;
 
 /**
- * One step of a segment, wired to its input and output vectors when it is made. It keeps its place
+ * One step of a fragment, wired to its input and output vectors when it is made. It keeps its place
  * between calls, so a firing can be suspended after any vector however large a key's fan-out is.
  */
 interface VectorOperator {

@@ -4,7 +4,7 @@ import org.accrete.runtime.state.FrontierStats;
 
 /**
  * Keeps a stage that adds up lengths from running far ahead of its best unfinished fact. Facts fire
- * only within a window above that, which narrows while many of them are overtaken and widens while
+ * only within a window above that, which narrows while many of them are superseded and widens while
  * few are. It is so wide on most large inputs that it holds nobody back.
  *
  * <p>Invariant: when nothing has fired since the last wave, the best pending fact is within the
@@ -13,10 +13,10 @@ import org.accrete.runtime.state.FrontierStats;
 final class DeltaSteppingWindow {
   private static final double BOUNDLESS = Double.POSITIVE_INFINITY;
 
-  /** The share of firings that may be in vain. */
+  /** The fraction of firings that may be wasted. */
   private static final double WASTE = 0.2;
 
-  /** So many in each partition may be in vain anyway: waiting for waves would cost more. */
+  /** So many in each partition may be wasted anyway: waiting for waves would cost more. */
   private static final double WASTE_PER_MILLISECOND = 1.5;
 
   /** Waste shows only afterwards, so at first the firings of a wave may only grow so much. */
@@ -28,7 +28,7 @@ final class DeltaSteppingWindow {
   /** The waves of a larger cluster are too slow for a careful start. */
   private static final int MOST_CAREFUL_MEMBERS = 32;
 
-  /** Lengths must be negative if the front has moved back this much more often than on. */
+  /** Lengths must be negative if the frontier has moved back this much more often than on. */
   private static final int MOST_RETREATS = 8;
 
   /** A move of the horizon takes this many waves to show. */
@@ -52,11 +52,11 @@ final class DeltaSteppingWindow {
   private double peakFired;
 
   /**
-   * Firings that may be in vain, and those that were. Each wave halves what the earlier ones added.
+   * Firings that may be wasted, and those that were. Each wave halves what the earlier ones added.
    */
   private double tolerated;
 
-  private double overtaken;
+  private double superseded;
   private long lastNanos;
   private int retreats;
   private int eagerWaves;
@@ -85,7 +85,7 @@ final class DeltaSteppingWindow {
     double millis = (double) (nowNanos - lastNanos) / 1e6;
     double allowance = WASTE_PER_MILLISECOND * partitions * millis;
     tolerated = tolerated / 2 + Math.max(WASTE * (double) frontier.fired(), allowance);
-    overtaken = overtaken / 2 + (double) frontier.superseded();
+    superseded = superseded / 2 + (double) frontier.superseded();
     lastNanos = nowNanos;
     eagerWaves = Math.max(0, eagerWaves - 1);
     if (frontier.least() == Long.MAX_VALUE && !frontier.held()) {
@@ -108,8 +108,8 @@ final class DeltaSteppingWindow {
   }
 
   /**
-   * The next window. Too much waste narrows it, by half at most. It stays as it is while the front
-   * does, and otherwise widens the faster the less is wasted.
+   * The next window. Too much waste narrows it, by half at most. It stays as it is while the
+   * frontier does, and otherwise widens the faster the less is wasted.
    *
    * @param used how far beyond the best fact the furthest firing was
    */
@@ -118,12 +118,12 @@ final class DeltaSteppingWindow {
     double gap = horizon == Long.MIN_VALUE ? 0 : distance(horizon, frontier.least());
     double scale = Math.min(gap, lastGap);
     lastGap = gap > 0 ? gap : lastGap;
-    double excess = overtaken / (tolerated + 4);
+    double excess = superseded / (tolerated + 4);
     boolean careful = nowNanos - carefulUntilNanos < 0;
     double fired = (double) frontier.fired();
     if (excess > 1) {
       hasSeenWaste = true;
-      overtaken /= excess;
+      superseded /= excess;
       double felt = used < width / 8 && fired > partitions ? used : width;
       return felt * Math.max(0.5, 1 / Math.sqrt(excess));
     } else if (!careful && !hasSeenWaste) {

@@ -46,7 +46,7 @@ final class GenerationClock {
     return draining && older.awaitsConfirmation();
   }
 
-  /** Takes a complete wave's tally of the generations before {@link #current}. */
+  /** Takes a complete wave's counts of the generations before {@link #current}. */
   void observe(BatchCounts counts, long ageNanos, long nowNanos) {
     long lifeNanos =
         Math.clamp(

@@ -31,9 +31,11 @@ final class StageMetrics {
       return Map.of();
     }
     changed = false;
-    Map<NodeId, NodeUsage> legacy = new TreeMap<>(usage);
-    orders.owners().stream().filter(node -> !node.equals(orders.leader())).forEach(legacy::remove);
-    return legacy;
+    Map<NodeId, NodeUsage> handedOn = new TreeMap<>(usage);
+    orders.owners().stream()
+        .filter(node -> !node.equals(orders.leader()))
+        .forEach(handedOn::remove);
+    return handedOn;
   }
 
   StageProgress record(long epoch, StageProgress.Phase phase, WaveReport report) {

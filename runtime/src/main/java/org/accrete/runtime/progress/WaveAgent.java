@@ -134,14 +134,14 @@ public final class WaveAgent implements Agent {
     List<Long> running = stages.stream().map(StageOrder::id).toList();
     openWaves.keySet().retainAll(running);
     inheritedUsage.keySet().retainAll(running);
-    List<Long> conducted = current.leader().equals(self) ? running : List.of();
-    coordinators.keySet().retainAll(conducted);
-    metricsByStage.keySet().retainAll(conducted);
-    progress.keySet().retainAll(conducted);
+    List<Long> coordinated = current.leader().equals(self) ? running : List.of();
+    coordinators.keySet().retainAll(coordinated);
+    metricsByStage.keySet().retainAll(coordinated);
+    progress.keySet().retainAll(coordinated);
     if (!stages.isEmpty()) {
       tree = WaveTree.around(self, current);
     }
-    if (!conducted.isEmpty()) {
+    if (!coordinated.isEmpty()) {
       stages.forEach(stage -> coordinate(current, stage));
     }
   }

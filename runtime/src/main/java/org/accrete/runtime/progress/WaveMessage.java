@@ -30,7 +30,8 @@ public sealed interface WaveMessage {
    * @param horizon the highest rank that may fire, in the stores that have a {@link
    *     DeltaSteppingWindow}
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
-   * @param legacy now and then, what nobody would report to the next leader if this one were lost
+   * @param usageForNextLeader now and then, what nobody would report to the next leader if this one
+   *     were lost
    */
   record Wave(
       Id id,

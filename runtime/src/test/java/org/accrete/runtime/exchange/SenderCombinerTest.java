@@ -35,11 +35,11 @@ class SenderCombinerTest {
             Store.Merge.MAX,
             0,
             false);
-    try (SenderCombiner cache =
+    try (SenderCombiner combiner =
         new SenderCombiner(channel, symbols, RuntimeLimits.standard(), new NativeMemory())) {
       List<String> sent =
           Stream.of("m", "a", "m", "z", "x")
-              .filter(text -> cache.filter(new long[][] {{0}, {symbols.intern(text)}}, 1) == 1)
+              .filter(text -> combiner.filter(new long[][] {{0}, {symbols.intern(text)}}, 1) == 1)
               .toList();
       assertEquals(List.of("m", "z"), sent);
     }
@@ -70,15 +70,15 @@ class SenderCombinerTest {
     Map<Long, Long> sent = new HashMap<>();
     Random random = new Random(1);
     int total = 0;
-    try (SenderCombiner cache =
+    try (SenderCombiner combiner =
         new SenderCombiner(channel, new SymbolDictionary(), limits, new NativeMemory())) {
       for (int done = 0; done < ROWS; done += VECTOR) {
         long[][] rows = {
           random.longs(VECTOR, 0, 500).toArray(), random.longs(VECTOR, 0, 1 << 20).toArray()
         };
         keepLeast(rows, VECTOR, made);
-        int count = cache.filter(rows, VECTOR);
-        keepLeast(cache.survivors(), count, sent);
+        int count = combiner.filter(rows, VECTOR);
+        keepLeast(combiner.survivors(), count, sent);
         assertEquals(made, sent);
         total += count;
       }

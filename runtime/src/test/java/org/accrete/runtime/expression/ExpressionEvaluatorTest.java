@@ -51,7 +51,7 @@ final class ExpressionEvaluatorTest {
   }
 
   @Test
-  void faultsCanBeTestedForAndRaised() {
+  void errorsCanBeTestedForAndRaised() {
     assertEquals(
         List.of("2", "2", "0"),
         expressionRows.evaluate(new Expression.ErrorCode(apply(ScalarOperator.DIVIDE, X, Y))));

@@ -24,15 +24,15 @@ final class ExpressionRows {
     return evaluate(ExpressionEvaluator.of(expression, symbols, rows + 3), expression.type());
   }
 
-  /** Each row's value as text, or the name of its fault. */
+  /** Each row's value as text, or the name of its error. */
   List<String> evaluate(ExpressionEvaluator evaluator, Type type) {
     long[] out = new long[rows];
     byte[] codes = new byte[rows];
     Arrays.fill(codes, EvaluationError.Kind.BAD_ARGUMENT.code());
-    boolean faulted = evaluator.evaluate(registers, rows, out, codes);
+    boolean failed = evaluator.evaluate(registers, rows, out, codes);
     return IntStream.range(0, rows)
         .mapToObj(row ->
-            faulted && codes[row] != 0
+            failed && codes[row] != 0
                 ? EvaluationError.Kind.ofCode(codes[row]).name()
                 : Values.print(type, out[row], symbols))
         .toList();

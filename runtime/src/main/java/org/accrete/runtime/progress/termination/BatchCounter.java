@@ -41,7 +41,7 @@ public final class BatchCounter {
     return new BatchCounts(sent.total, received.total);
   }
 
-  /** The tally of every generation before this one, which must be the newest. */
+  /** The counts of every generation before this one, which must be the newest. */
   public BatchCounts before(int generation) {
     return new BatchCounts(sent.before(generation), received.before(generation));
   }
