@@ -33,12 +33,12 @@ import org.accrete.storage.message.StorageIo;
 
 /** One node's table files, and its share in keeping each on two hosts. Safe for any thread. */
 public final class Storage implements PartStorage {
-  /** Further frames are dropped, which the protocol mends like any other loss. */
+  /** Further frames are dropped, which the protocol recovers from like any other loss. */
   private static final long MAX_QUEUED_FRAME_BYTES = 48 << 20;
 
   private static final int FRAME_OVERHEAD_BYTES = 256;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final LocalParts local;
   private final PartFiles files;
   private final DiskFullMonitor diskFull;
@@ -58,20 +58,20 @@ public final class Storage implements PartStorage {
       Disk disk,
       Memory memory,
       Chunking chunking) {
-    world = new StorageIo(self, scheduler, network, chunking);
-    diskFull = new DiskFullMonitor(world, disk);
+    io = new StorageIo(self, scheduler, network, chunking);
+    diskFull = new DiskFullMonitor(io, disk);
     BackgroundSync backgroundSync = new BackgroundSync(disk, scheduler::nanos, scheduler::blocking);
     checkpoints = new DiskCheckpoints(disk, backgroundSync, build);
     files = new PartFiles(disk, diskFull, backgroundSync);
-    local = new LocalParts(world, files);
-    agent = new StorageAgent(world, files, local, diskFull, backgroundSync, memory);
-    world.start(agent);
+    local = new LocalParts(io, files);
+    agent = new StorageAgent(io, files, local, diskFull, backgroundSync, memory);
+    io.start(agent);
   }
 
   public void update(Manifest manifest) {
     latest.set(manifest);
     if (!updateQueued.getAndSet(true)) {
-      world.post(() -> {
+      io.post(() -> {
         updateQueued.set(false);
         agent.update(requireNonNull(latest.get()));
       });
@@ -97,7 +97,7 @@ public final class Storage implements PartStorage {
     long cost = (long) bytes.length + FRAME_OVERHEAD_BYTES;
     if (queuedFrameBytes.get() < MAX_QUEUED_FRAME_BYTES) {
       queuedFrameBytes.addAndGet(cost);
-      world.post(() -> {
+      io.post(() -> {
         queuedFrameBytes.addAndGet(-cost);
         agent.receive(from, frame);
       });
@@ -108,7 +108,7 @@ public final class Storage implements PartStorage {
   public Optional<MemorySegment> open(Part part, Unread unread) {
     Optional<MemorySegment> mapping = local.mapping(part, unread);
     if (mapping.isEmpty() && queuedDemands.add(part)) {
-      world.post(() -> {
+      io.post(() -> {
         queuedDemands.remove(part);
         agent.demand(part, unread);
       });
@@ -133,7 +133,7 @@ public final class Storage implements PartStorage {
       throw new IllegalArgumentException(part + " cannot be " + bytes.byteSize() + " bytes long");
     }
     CompletableFuture<DurablePart> outcome = new CompletableFuture<>();
-    world.post(() -> agent.publish(part, bytes, outcome));
+    io.post(() -> agent.publish(part, bytes, outcome));
     return outcome;
   }
 
@@ -143,7 +143,7 @@ public final class Storage implements PartStorage {
    */
   public CompletableFuture<PartLease> read(Part part) {
     CompletableFuture<PartLease> outcome = new CompletableFuture<>();
-    world.post(() -> agent.read(part, outcome));
+    io.post(() -> agent.read(part, outcome));
     return outcome;
   }
 }

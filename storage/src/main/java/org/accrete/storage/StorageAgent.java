@@ -39,7 +39,7 @@ final class StorageAgent implements Agent {
   private static final long BUSY_PATIENCE_NANOS = 20_000_000;
   private static final long IDLE_PATIENCE_NANOS = 500_000_000;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final ManifestView view;
   private final DownloadScheduler downloads;
   private final PartFetcher fetcher;
@@ -56,7 +56,7 @@ final class StorageAgent implements Agent {
       new ReplicaReport(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
 
   StorageAgent(
-      StorageIo world,
+      StorageIo io,
       PartFiles files,
       LocalParts local,
       DiskFullMonitor diskFull,
@@ -65,21 +65,21 @@ final class StorageAgent implements Agent {
     this.backgroundSync = backgroundSync;
     this.local = local;
     this.diskFull = diskFull;
-    this.world = world;
-    view = new ManifestView(world.self());
-    downloads = new DownloadScheduler(world, view);
-    fetcher = new PartFetcher(world, view, files, local, downloads);
-    uploads = new PartUploads(world, files, local, fetcher);
-    chunkServer = new ChunkServer(world, files, local, uploads);
+    this.io = io;
+    view = new ManifestView(io.self());
+    downloads = new DownloadScheduler(io, view);
+    fetcher = new PartFetcher(io, view, files, local, downloads);
+    uploads = new PartUploads(io, files, local, fetcher);
+    chunkServer = new ChunkServer(io, files, local, uploads);
     reads = new PartReads(local, downloads, memory);
     repair = new ReplicaRepair(view, local, fetcher);
-    gc = new ReplicaGc(world, view, local);
-    scrubber = new Scrubber(world, files, local);
+    gc = new ReplicaGc(io, view, local);
+    scrubber = new Scrubber(io, files, local);
   }
 
   @Override
   public int step() {
-    int events = world.runPosted(EVENTS_PER_STEP);
+    int events = io.runPosted(EVENTS_PER_STEP);
     scrubber.advance();
     backgroundSync.advance();
     if (scrubber.hasListed()) {
@@ -131,7 +131,7 @@ final class StorageAgent implements Agent {
   }
 
   void publish(Part part, MemorySegment bytes, CompletableFuture<DurablePart> outcome) {
-    uploads.add(new PartUpload(world, view, part, bytes, outcome));
+    uploads.add(new PartUpload(io, view, part, bytes, outcome));
   }
 
   void read(Part part, CompletableFuture<PartLease> outcome) {

@@ -46,7 +46,7 @@ class PublishTest {
   }
 
   @Test
-  void itFollowsAChangeOfFollower() throws IOException {
+  void itFollowsAChangeOfBackup() throws IOException {
     StorageCluster cluster = new StorageCluster(folder, 1, "a", "b", "c");
     Part part = cluster.invent(50_000);
     CompletableFuture<DurablePart> published = cluster.publish(0, part);

@@ -42,7 +42,7 @@ class RepairTest {
   }
 
   @Test
-  void aNewFollowerIsWholeOnlyOnceItHasEverything() {
+  void aNewBackupIsWholeOnlyOnceItHasEverything() {
     cluster.loss = 0.2;
     List<Part> parts =
         IntStream.range(0, 20).mapToObj(index -> cluster.commit(index * 70)).toList();
@@ -90,7 +90,7 @@ class RepairTest {
   }
 
   @Test
-  void aFollowerNeverCountsABadCopyAsWhole() throws IOException {
+  void aBackupNeverCountsABadCopyAsWhole() throws IOException {
     cluster.node(0).disk.corrupt(part);
     cluster.node(1).kill();
     cluster.place(0, 2);
@@ -132,7 +132,7 @@ class RepairTest {
   }
 
   @Test
-  void damageInAColumnIsMendedBeforeItsFirstReaderGetsIt() throws IOException {
+  void damageInAColumnIsRepairedBeforeItsFirstReaderGetsIt() throws IOException {
     damageTheMiddleOfThreeColumns();
     open(1, new Unread(Set.of(1)));
     assertEquals(List.of(0), cluster.holders(part));
@@ -143,7 +143,7 @@ class RepairTest {
   }
 
   @Test
-  void damageInAColumnThatNobodyReadsIsMendedToo() throws IOException {
+  void damageInAColumnThatNobodyReadsIsRepairedToo() throws IOException {
     damageTheMiddleOfThreeColumns();
     open(1, new Unread(Set.of(1)));
     cluster.runFor(700);

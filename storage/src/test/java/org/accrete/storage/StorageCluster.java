@@ -73,10 +73,10 @@ final class StorageCluster {
     return members.get(index);
   }
 
-  void place(int owner, int... followers) {
+  void place(int owner, int... backups) {
     replicas =
         new Replicas(
-            node(owner).id, Arrays.stream(followers).mapToObj(each -> node(each).id).toList());
+            node(owner).id, Arrays.stream(backups).mapToObj(each -> node(each).id).toList());
     announce();
   }
 

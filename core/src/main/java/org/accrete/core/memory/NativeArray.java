@@ -110,7 +110,7 @@ public final class NativeArray implements AutoCloseable {
     }
   }
 
-  /** Frees the memory and leaves the span empty. */
+  /** Frees the memory and leaves the array empty. */
   @Override
   public void close() {
     longs = 0;

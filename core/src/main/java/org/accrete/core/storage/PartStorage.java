@@ -19,9 +19,9 @@ public interface PartStorage {
   long revision(Part part);
 
   /**
-   * Writes a part here and at its partition's followers. The future completes once it is fsynced on
+   * Writes a part here and at its partition's backups. The future completes once it is fsynced on
    * two hosts (one, if the cluster only ever had one; an index is written, and fsynced later),
-   * however the followers change meanwhile. It fails if a disk goes on refusing or the table is no
+   * however the backups change meanwhile. It fails if a disk goes on refusing or the table is no
    * longer wanted. Until then the bytes must stay valid; afterwards they are not touched.
    */
   CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes);

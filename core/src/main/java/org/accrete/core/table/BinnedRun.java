@@ -19,7 +19,7 @@ final class BinnedRun {
   private final PackedField.Accessor[] columns;
   private final char[] starts = new char[(1 << BIN_BITS) + 1];
 
-  /** Packs a tray whose buckets are bins, and which has been sorted. */
+  /** Packs a sort buffer whose buckets are bins, and which has been sorted. */
   BinnedRun(CountingSortBuffer sortBuffer, List<ValueRange> bounds, Memory memory) {
     int rows = sortBuffer.size();
     long rowBytes = bounds.stream().mapToInt(ValueRange::width).sum();

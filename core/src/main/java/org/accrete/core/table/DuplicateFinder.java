@@ -4,7 +4,7 @@ import java.util.stream.IntStream;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 
-/** Finds the rows of a tray that repeat an earlier one, with a hash table of row numbers. */
+/** Finds the rows of a sort buffer that repeat an earlier one, with a hash table of row numbers. */
 final class DuplicateFinder implements AutoCloseable {
   private final CountingSortBuffer sortBuffer;
   private final int[] columns;
@@ -20,7 +20,7 @@ final class DuplicateFinder implements AutoCloseable {
     slots = new NativeArray(memory);
   }
 
-  /** Starts afresh, for a tray that will hold this many rows. */
+  /** Starts afresh, for a sort buffer that will hold this many rows. */
   void clear(int rows) {
     mask = (1 << Math.min(30, KeyColumns.bitsFor(rows) + 2)) - 1;
     slots.clearInts(mask + 1);
@@ -30,7 +30,7 @@ final class DuplicateFinder implements AutoCloseable {
   void mark(long[] hashes, int count, long[] marks, long mark) {
     int first = sortBuffer.size() - count;
     for (int i = 0; i < count; i++) {
-      // Where the key is the whole row, bits of both halves are alike throughout a tray.
+      // Where the key is the whole row, bits of both halves are alike throughout a sort buffer.
       int hash = (int) (hashes[i] ^ (hashes[i] >>> 20));
       int entry = (hash & ~mask) | (first + i + 1);
       if (slots.getInt(hash & mask) == 0) {

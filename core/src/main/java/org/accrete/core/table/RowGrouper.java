@@ -66,7 +66,7 @@ public final class RowGrouper implements AutoCloseable {
       Memory memory,
       RowList.Sink sink) {
     try (RowGrouper grouper = new RowGrouper(types, key, distinct, rows.size(), memory);
-        SortedRunBuffer unsettled =
+        SortedRunBuffer remainder =
             new SortedRunBuffer(types, key, SortedRunBuffer.RUN_ROWS, memory)) {
       List<BinnedRun> runs =
           new ArrayList<>(rows instanceof SortedRunBuffer buffer ? buffer.runs() : List.of());
@@ -77,9 +77,9 @@ public final class RowGrouper implements AutoCloseable {
         return;
       }
       rows.forEachBlock(
-          rows instanceof SortedRunBuffer buffer ? buffer.sortedRows() : 0, unsettled::append);
-      unsettled.flushRun();
-      runs.addAll(unsettled.runs());
+          rows instanceof SortedRunBuffer buffer ? buffer.sortedRows() : 0, remainder::append);
+      remainder.flushRun();
+      runs.addAll(remainder.runs());
       int step = 1 << (BinnedRun.BIN_BITS - grouper.binBits);
       for (int first = 0; first < 1 << BinnedRun.BIN_BITS; first += step) {
         grouper.fillBin(runs, first, first + step);

@@ -16,7 +16,7 @@ import org.accrete.core.memory.Rows;
  * BinnedRun}. So {@link RowGrouper} finds each bin in a few long pieces, and no row is copied to
  * deal it.
  *
- * <p>Rows that are not yet {@linkplain #settled settled} change places among themselves.
+ * <p>Rows that are not yet in a {@linkplain #sortedRows sorted run} change places among themselves.
  */
 public final class SortedRunBuffer implements RowList, AutoCloseable {
   /** The longest run, and the best for speed. */
@@ -93,7 +93,7 @@ public final class SortedRunBuffer implements RowList, AutoCloseable {
     KeyColumns.bucketAll(bins, count, BinnedRun.BIN_BITS, BinnedRun.BIN_BITS, bins);
   }
 
-  /** Makes a run of the loose rows. If it is a short one, nothing more may be added. */
+  /** Makes a run of the unsorted rows. If it is a short one, nothing more may be added. */
   void flushRun() {
     if (unsorted.size() > 0) {
       unsorted.sort();

@@ -129,7 +129,7 @@ class TableFileTest {
     assertTrue(Math.abs(hits * 4.0 / total.sample().size() - 1) < 0.15, hits + " hits");
   }
 
-  /** Groups plain rows if {@code runRows} is 0, and otherwise a pile. */
+  /** Groups plain rows if {@code runRows} is 0, and otherwise sorted runs. */
   private TableFile index(RowBlock block, List<Integer> key, int runRows) {
     try (Rows rows = new Rows(memory, block.types().size());
         SortedRunBuffer buffer = new SortedRunBuffer(block.types(), key, runRows, memory);

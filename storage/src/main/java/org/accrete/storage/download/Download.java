@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Pulls one part, chunk by chunk, from whoever has it.
  *
- * <p>The receiver asks for every chunk, so it alone bounds what is in flight and mends what is
- * lost. Chunks are written in order and the part arrives only if they add up to its checksum, so
+ * <p>The receiver asks for every chunk, so it alone bounds what is in flight and recovers from what
+ * is lost. Chunks are written in order and the part arrives only if they add up to its checksum, so
  * they may come from any mix of sources.
  */
 public final class Download {
@@ -39,7 +39,7 @@ public final class Download {
   private static final long SOURCE_PATIENCE_NANOS = SECOND;
   private static final long WINDOW_PATIENCE_NANOS = 4 * SECOND;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final ManifestView view;
   private final Part part;
   private final DownloadSink sink;
@@ -56,14 +56,14 @@ public final class Download {
   private boolean ended;
   private long heardNanos;
 
-  Download(StorageIo world, ManifestView view, Part part, Priority priority, DownloadSink sink) {
-    this.world = world;
+  Download(StorageIo io, ManifestView view, Part part, Priority priority, DownloadSink sink) {
+    this.io = io;
     this.view = view;
     this.part = part;
     this.priority = priority;
     this.sink = sink;
-    this.search = new SourceSearch(world, view, part);
-    this.heardNanos = world.nanos();
+    this.search = new SourceSearch(io, view, part);
+    this.heardNanos = io.nanos();
   }
 
   Part part() {
@@ -91,7 +91,7 @@ public final class Download {
   }
 
   long silentNanos() {
-    return world.nanos() - heardNanos;
+    return io.nanos() - heardNanos;
   }
 
   /** Chunks that have been asked for and are not yet written. */
@@ -102,10 +102,10 @@ public final class Download {
   public void presentAt(NodeId node) {
     if (source == null) {
       source = node;
-      heardNanos = world.nanos();
+      heardNanos = io.nanos();
       for (int chunk = received; chunk < requested; chunk++) {
         if (!unwritten.containsKey(chunk)) {
-          world.send(node, new StorageMessage.Want(part, chunk));
+          io.send(node, new StorageMessage.Want(part, chunk));
         }
       }
     }
@@ -136,10 +136,10 @@ public final class Download {
   public void accept(NodeId from, int chunk, MemorySegment bytes) {
     if (chunk >= received
         && chunk < requested
-        && bytes.byteSize() == world.chunking().length(part, chunk)) {
+        && bytes.byteSize() == io.chunking().length(part, chunk)) {
       unwritten.put(chunk, bytes);
       contributors.add(from);
-      heardNanos = world.nanos();
+      heardNanos = io.nanos();
     }
   }
 
@@ -162,7 +162,7 @@ public final class Download {
       writeWhatIsInOrder();
     }
     if (source != null && requested == received + unwritten.size()) {
-      heardNanos = world.nanos();
+      heardNanos = io.nanos();
     } else if (source != null && silentNanos() > SOURCE_PATIENCE_NANOS) {
       searchAgain();
     }
@@ -177,10 +177,10 @@ public final class Download {
   }
 
   private int request(NodeId from, int allowance) {
-    int count = Math.min(world.chunking().count(part) - requested, WINDOW_CHUNKS - window());
+    int count = Math.min(io.chunking().count(part) - requested, WINDOW_CHUNKS - window());
     count = Math.max(0, Math.min(count, allowance));
     for (int i = 0; i < count; i++) {
-      world.send(from, new StorageMessage.Want(part, requested++));
+      io.send(from, new StorageMessage.Want(part, requested++));
     }
     return count;
   }
@@ -191,8 +191,8 @@ public final class Download {
     while (unwritten.containsKey(received)) {
       run.add(unwritten.remove(received++));
     }
-    boolean last = received == world.chunking().count(part);
-    world.callBlocking(
+    boolean last = received == io.chunking().count(part);
+    io.callBlocking(
         () -> write(first, run, last),
         sealed -> {
           written = received;
@@ -209,7 +209,7 @@ public final class Download {
   private boolean write(int first, List<MemorySegment> run, boolean last) throws IOException {
     for (int i = 0; i < run.size(); i++) {
       checksum.update(run.get(i).asByteBuffer());
-      sink.write(world.chunking().start(first + i), run.get(i));
+      sink.write(io.chunking().start(first + i), run.get(i));
     }
     if (!last || (int) checksum.getValue() != part.checksum()) {
       return false;
@@ -219,7 +219,7 @@ public final class Download {
   }
 
   private void startOver() {
-    contributors.forEach(node -> world.send(node, new StorageMessage.Suspect(part)));
+    contributors.forEach(node -> io.send(node, new StorageMessage.Suspect(part)));
     contributors.clear();
     checksum.reset();
     written = 0;
@@ -230,7 +230,7 @@ public final class Download {
 
   private void searchAgain() {
     source = null;
-    search = new SourceSearch(world, view, part);
+    search = new SourceSearch(io, view, part);
   }
 
   /** Lets other downloads use the room that this one cannot. */

@@ -23,20 +23,20 @@ public final class DownloadScheduler {
   private static final long NANOS_PER_REPAIR_CHUNK =
       SECOND * Chunking.DEFAULT.chunkBytes() / (128 << 20);
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final ManifestView view;
   private final Map<Part, List<Download>> byPart = new LinkedHashMap<>();
   private long repairPaidNanos;
   private int window;
 
-  public DownloadScheduler(StorageIo world, ManifestView view) {
-    this.world = world;
+  public DownloadScheduler(StorageIo io, ManifestView view) {
+    this.io = io;
     this.view = view;
-    this.repairPaidNanos = world.nanos();
+    this.repairPaidNanos = io.nanos();
   }
 
   Download start(Part part, Priority priority, DownloadSink sink) {
-    Download download = new Download(world, view, part, priority, sink);
+    Download download = new Download(io, view, part, priority, sink);
     byPart.computeIfAbsent(part, _ -> new ArrayList<>()).add(download);
     return download;
   }
@@ -62,7 +62,7 @@ public final class DownloadScheduler {
     List<Download> all = all();
     all.sort(Comparator.comparing(Download::priority));
     window = all.stream().mapToInt(Download::window).sum();
-    long now = world.nanos();
+    long now = io.nanos();
     repairPaidNanos =
         now - Math.min(now - repairPaidNanos, REPAIR_WINDOW_CHUNKS * NANOS_PER_REPAIR_CHUNK);
     int repairWindow = REPAIR_WINDOW_CHUNKS;

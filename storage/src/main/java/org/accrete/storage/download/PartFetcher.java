@@ -21,21 +21,21 @@ import org.accrete.storage.message.StorageMessage;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Gets sound copies onto this node's disk, for whoever keeps wishing for them: a reader, a peer
- * that offers a part, or repair. A wish that is not repeated lapses, and its half-written file
+ * Gets verified copies onto this node's disk, for whoever keeps requesting them: a reader, a peer
+ * that offers a part, or repair. A request that is not repeated expires, and its half-written file
  * goes.
  */
 public final class PartFetcher {
   private static final long LEASE_NANOS = 15 * SECOND;
-  private static final long FAULT_PAUSE_NANOS = 2 * SECOND;
+  private static final long RETRY_PAUSE_NANOS = 2 * SECOND;
 
   /** Further offers are dropped, and made again by their publishers. */
-  private static final int MAX_WISHES_FOR_OFFERS = 4096;
+  private static final int MAX_REQUESTS_FOR_OFFERS = 4096;
 
   /** Mapping a part this small costs less than making the next stage ask for it twice. */
   private static final long EAGER_MAPPING_BYTES = 4 << 20;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final ManifestView view;
   private final PartFiles files;
   private final LocalParts local;
@@ -43,12 +43,12 @@ public final class PartFetcher {
   private final Map<Part, FetchRequest> requests = new LinkedHashMap<>();
 
   public PartFetcher(
-      StorageIo world,
+      StorageIo io,
       ManifestView view,
       PartFiles files,
       LocalParts local,
       DownloadScheduler downloads) {
-    this.world = world;
+    this.io = io;
     this.view = view;
     this.files = files;
     this.local = local;
@@ -67,11 +67,11 @@ public final class PartFetcher {
 
   public void offered(NodeId from, Part part, MemorySegment payload) {
     if (local.isVerified(part)) {
-      world.send(from, new StorageMessage.Stored(part));
-    } else if (requests.size() < MAX_WISHES_FOR_OFFERS || requests.containsKey(part)) {
+      io.send(from, new StorageMessage.Stored(part));
+    } else if (requests.size() < MAX_REQUESTS_FOR_OFFERS || requests.containsKey(part)) {
       FetchRequest request = renew(part, Priority.OFFERED);
       request.offerers.add(from);
-      request.fault = null;
+      request.failure = null;
       request.startOrContinue();
       if (request.download != null) {
         request.download.presentAt(from);
@@ -82,7 +82,7 @@ public final class PartFetcher {
     }
   }
 
-  /** Puts a file that the caller claimed, wrote and fsynced on the shelf. */
+  /** Makes available a file that the caller claimed, wrote and fsynced. */
   public void install(Part part) {
     local.install(part);
     if (view.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
@@ -90,11 +90,11 @@ public final class PartFetcher {
     }
   }
 
-  /** Whether a wish for the part is getting nowhere for now. */
+  /** Whether a request for the part is getting nowhere for now. */
   boolean isStuck(Part part) {
     FetchRequest request = requests.get(part);
     return request != null
-        && (request.fault != null || (request.download != null && request.download.isStuck()));
+        && (request.failure != null || (request.download != null && request.download.isStuck()));
   }
 
   public Set<Part> unavailable() {
@@ -113,7 +113,7 @@ public final class PartFetcher {
 
   private FetchRequest renew(Part part, Priority priority) {
     FetchRequest request = requests.computeIfAbsent(part, FetchRequest::new);
-    request.renewedNanos = world.nanos();
+    request.renewedNanos = io.nanos();
     if (priority.compareTo(request.priority) < 0) {
       request.priority = priority;
     }
@@ -130,8 +130,8 @@ public final class PartFetcher {
     @Nullable Unread unread;
 
     @Nullable Download download;
-    @Nullable String fault;
-    long faultNanos;
+    @Nullable String failure;
+    long failedNanos;
     long renewedNanos;
     boolean expired;
 
@@ -140,16 +140,16 @@ public final class PartFetcher {
       needsFsync = view.needsFsync(part);
     }
 
-    /** Says whether the wish is over. */
+    /** Says whether the request is over. */
     boolean advance() {
       if (local.isVerified(part)) {
-        offerers.forEach(node -> world.send(node, new StorageMessage.Stored(part)));
+        offerers.forEach(node -> io.send(node, new StorageMessage.Stored(part)));
         offerers.clear();
         if (unread == null || local.mapping(part, unread).isPresent()) {
           return true;
         }
       }
-      if (world.nanos() - renewedNanos > LEASE_NANOS || view.isDead(part)) {
+      if (io.nanos() - renewedNanos > LEASE_NANOS || view.isDead(part)) {
         if (download == null) {
           return true;
         }
@@ -165,7 +165,7 @@ public final class PartFetcher {
       if (download != null) {
         download.raisePriority(priority);
       } else if (local.isAbsent(part)) {
-        if (fault == null || world.nanos() - faultNanos > FAULT_PAUSE_NANOS) {
+        if (failure == null || io.nanos() - failedNanos > RETRY_PAUSE_NANOS) {
           local.claim(part);
           expired = false;
           download = downloads.start(part, priority, this);
@@ -190,7 +190,7 @@ public final class PartFetcher {
     @Override
     public void arrived() {
       download = null;
-      fault = null;
+      failure = null;
       install(part);
     }
 
@@ -200,9 +200,9 @@ public final class PartFetcher {
       local.abandon(part);
       if (!expired) {
         String reason = String.valueOf(cause.getMessage());
-        fault = reason;
-        faultNanos = world.nanos();
-        offerers.forEach(node -> world.send(node, new StorageMessage.Refused(part, reason)));
+        failure = reason;
+        failedNanos = io.nanos();
+        offerers.forEach(node -> io.send(node, new StorageMessage.Refused(part, reason)));
         offerers.clear();
       }
     }

@@ -12,8 +12,8 @@ import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.manifest.ManifestView;
 
 /**
- * Works out which committed parts this node should hold and does not, and wishes for a few of them
- * at a time. The newest tables go first, since a query may be waiting for its answer to be durable.
+ * Works out which committed parts this node should hold and does not, and requests a few of them at
+ * a time. The newest tables go first, since a query may be waiting for its answer to be durable.
  */
 public final class ReplicaRepair {
   private static final int MAX_UNDER_WAY = 6;
@@ -80,9 +80,9 @@ public final class ReplicaRepair {
 
   private void reconsider(Part part) {
     Set<Part> missing = missingByTable.computeIfAbsent(part.table(), _ -> new LinkedHashSet<>());
-    boolean sound = local.isVerified(part);
-    if (sound ? missing.remove(part) : missing.add(part)) {
-      count(part, sound ? -1 : 1);
+    boolean verified = local.isVerified(part);
+    if (verified ? missing.remove(part) : missing.add(part)) {
+      count(part, verified ? -1 : 1);
     }
     if (missing.isEmpty()) {
       missingByTable.remove(part.table());

@@ -13,8 +13,8 @@ import org.accrete.storage.message.StorageMessage;
 /**
  * Looks for a node that can supply a part: first among its replicas, then among all nodes.
  *
- * <p>Silence is not absence. A part is hopeless only when every node has denied having it in two
- * rounds running; one round could miss a copy that moved while it was being asked for.
+ * <p>Silence is not absence. A search is exhausted only when every node has denied having the part
+ * in two rounds running; one round could miss a copy that moved while it was being asked for.
  */
 final class SourceSearch {
   private static final long FIRST_PAUSE_NANOS = SECOND / 4;
@@ -26,7 +26,7 @@ final class SourceSearch {
   /** A large cluster has more links to open, and bears a silent replica for longer. */
   private static final int NODES_PER_EXTRA_ROUND = 150;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final ManifestView view;
   private final Part part;
   private final Set<NodeId> awaited = new LinkedHashSet<>();
@@ -35,15 +35,15 @@ final class SourceSearch {
   private int fruitlessRounds;
   private long nextRoundNanos;
 
-  SourceSearch(StorageIo world, ManifestView view, Part part) {
-    this.world = world;
+  SourceSearch(StorageIo io, ManifestView view, Part part) {
+    this.io = io;
     this.view = view;
     this.part = part;
   }
 
   void advance() {
     boolean denied = awaited.isEmpty() && !askedAll && view.isCommitted(part);
-    if (rounds > 0 && !denied && world.nanos() - nextRoundNanos < 0) {
+    if (rounds > 0 && !denied && io.nanos() - nextRoundNanos < 0) {
       return;
     }
     int patience = ROUNDS_FOR_REPLICAS + view.manifest().hosts().size() / NODES_PER_EXTRA_ROUND;
@@ -53,10 +53,10 @@ final class SourceSearch {
             && view.isCommitted(part);
     awaited.clear();
     awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.replicas(part.partition()));
-    awaited.remove(world.self());
-    awaited.forEach(node -> world.send(node, new StorageMessage.Ask(part)));
+    awaited.remove(io.self());
+    awaited.forEach(node -> io.send(node, new StorageMessage.Ask(part)));
     nextRoundNanos =
-        world.nanos() + Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(rounds / 2, 8));
+        io.nanos() + Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(rounds / 2, 8));
     rounds++;
     countIfFruitless();
   }

@@ -29,25 +29,25 @@ public final class DiskFullMonitor {
 
   private record Refusal(String reason, long bytes, long atNanos) {}
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final Disk disk;
   private final AtomicReference<Optional<Refusal>> latest = new AtomicReference<>(Optional.empty());
   private long lookedNanos;
   private long lastStayNanos;
   private long relievedNanos;
 
-  public DiskFullMonitor(StorageIo world, Disk disk) {
-    this.world = world;
+  public DiskFullMonitor(StorageIo io, Disk disk) {
+    this.io = io;
     this.disk = disk;
-    lookedNanos = world.nanos();
+    lookedNanos = io.nanos();
   }
 
   /** Safe for any thread. The first reason is kept, so that reports do not keep changing. */
   public void refused(String reason, long bytes) {
     boolean first = reason().isEmpty();
-    latest.set(Optional.of(new Refusal(reason().orElse(reason), bytes, world.nanos())));
+    latest.set(Optional.of(new Refusal(reason().orElse(reason), bytes, io.nanos())));
     if (first) {
-      world.post(() -> {});
+      io.post(() -> {});
     }
   }
 
@@ -57,7 +57,7 @@ public final class DiskFullMonitor {
 
   public void advance(Manifest manifest, LocalParts local) {
     Optional<Refusal> refusal = current();
-    long now = world.nanos();
+    long now = io.nanos();
     if (refusal.isPresent()
         && now - refusal.get().atNanos() >= stayNanos(refusal.get())
         && now - lookedNanos >= SECOND) {

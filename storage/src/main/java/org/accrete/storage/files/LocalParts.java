@@ -20,10 +20,10 @@ import org.accrete.storage.message.StorageIo;
 /**
  * The state of each part's file on this node.
  *
- * <p>Invariant: a part is {@linkplain #isSound sound} only if this process has both seen its bytes
- * match its name and fsynced it (but see {@link ManifestView#needsFsync}), and is handed to the
- * engine only through a mapping that matched too, in all the columns that it will read. At most one
- * errand changes or checks a file at a time.
+ * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its
+ * bytes match its name and fsynced it (but see {@link ManifestView#needsFsync}), and is handed to
+ * the engine only through a mapping that matched too, in all the columns that it will read. At most
+ * one disk call changes or checks a file at a time.
  */
 public final class LocalParts {
   private static final System.Logger LOG = System.getLogger(LocalParts.class.getName());
@@ -54,7 +54,7 @@ public final class LocalParts {
     }
   }
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final PartFiles files;
   private final Map<Part, Copy> copies = new LinkedHashMap<>();
   private final Map<Part, Mapping> mappings = new ConcurrentHashMap<>();
@@ -62,14 +62,14 @@ public final class LocalParts {
   private final List<Part> changes = new ArrayList<>();
   private int checks;
 
-  public LocalParts(StorageIo world, PartFiles files) {
-    this.world = world;
+  public LocalParts(StorageIo io, PartFiles files) {
+    this.io = io;
     this.files = files;
   }
 
   /** Notes a file that is on the disk, if it is news. */
   void found(Part part) {
-    copies.putIfAbsent(part, new Copy(State.FOUND, world.nanos()));
+    copies.putIfAbsent(part, new Copy(State.FOUND, io.nanos()));
   }
 
   /** Safe for any thread. A file that has been written to since its check needs another. */
@@ -101,7 +101,7 @@ public final class LocalParts {
 
   /** The finished files that have been here for at least so many seconds, oldest first. */
   List<Part> olderThan(int seconds) {
-    long now = world.nanos();
+    long now = io.nanos();
     return copies.entrySet().stream()
         .filter(entry -> entry.getValue().state != State.CLAIMED)
         .filter(entry -> now - entry.getValue().sinceNanos >= seconds * SECOND)
@@ -109,20 +109,20 @@ public final class LocalParts {
         .toList();
   }
 
-  /** The parts that may have become or stopped being sound since the last call. */
+  /** The parts that may have become or stopped being verified since the last call. */
   public List<Part> takeChanges() {
     List<Part> taken = List.copyOf(changes);
     changes.clear();
     return taken;
   }
 
-  /** Reserves a vacant part's file for one writer, who must then install or abandon it. */
+  /** Reserves an absent part's file for one writer, who must then install or abandon it. */
   public void claim(Part part) {
-    copies.put(part, new Copy(State.CLAIMED, world.nanos()));
+    copies.put(part, new Copy(State.CLAIMED, io.nanos()));
   }
 
   public void install(Part part) {
-    copies.put(part, new Copy(State.VERIFIED, world.nanos()));
+    copies.put(part, new Copy(State.VERIFIED, io.nanos()));
     changes.add(part);
   }
 
@@ -130,8 +130,7 @@ public final class LocalParts {
   public void abandon(Part part) {
     forget(part);
     claim(part);
-    world.runBlocking(
-        () -> files.delete(part), () -> copies.remove(part), _ -> copies.remove(part));
+    io.runBlocking(() -> files.delete(part), () -> copies.remove(part), _ -> copies.remove(part));
   }
 
   /** Deletes a finished file, unless it is being checked. */
@@ -152,8 +151,8 @@ public final class LocalParts {
   }
 
   /**
-   * Like {@link #verify}, and leaves a {@link #mapping}. The unread columns of a sound file are
-   * left to the patrol, or to their first reader.
+   * Like {@link #verify}, and leaves a {@link #mapping}. The unread columns of a verified file are
+   * left to the scrubber, or to their first reader.
    */
   public void map(Part part, Unread unread) {
     Mapping before = mappings.get(part);
@@ -183,7 +182,7 @@ public final class LocalParts {
     boolean unsynced = copy.state == State.FOUND;
     copy.checking = true;
     checks++;
-    world.callBlocking(
+    io.callBlocking(
         () -> {
           Optional<Mapping> mapping = call.run();
           if (unsynced) {

@@ -18,9 +18,9 @@ import org.accrete.storage.message.StorageMessage;
  * Deletes files: those of dead tables, and spare copies of partitions that have moved away.
  *
  * <p>Invariant: deleting a spare copy never leaves a live part on too few hosts, however stale this
- * node's manifest is. It goes only when the partition's keepers each confirm a sound copy that they
- * mean to keep by a manifest at least as new. Such a keeper can drop its own copy only under a
- * still newer manifest, by the same rule, so the chain of promises always ends at nodes that hold
+ * node's manifest is. It goes only when the partition's replicas each confirm a verified copy that
+ * they mean to keep by a manifest at least as new. Such a replica can drop its own copy only under
+ * a still newer manifest, by the same rule, so the chain of promises always ends at nodes that hold
  * the part.
  */
 public final class ReplicaGc {
@@ -32,7 +32,7 @@ public final class ReplicaGc {
   private static final int MAX_PER_SWEEP = 1024;
   private static final int SWEEPS_PER_ROUND = 3;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final ManifestView view;
   private final LocalParts local;
   private final Map<Part, Set<NodeId>> confirmations = new LinkedHashMap<>();
@@ -40,16 +40,16 @@ public final class ReplicaGc {
   private long sweeps;
   private long round;
 
-  public ReplicaGc(StorageIo world, ManifestView view, LocalParts local) {
-    this.world = world;
+  public ReplicaGc(StorageIo io, ManifestView view, LocalParts local) {
+    this.io = io;
     this.view = view;
     this.local = local;
-    this.sweptNanos = world.nanos();
+    this.sweptNanos = io.nanos();
   }
 
   public void advance() {
-    if (world.nanos() - sweptNanos >= SWEEP_NANOS) {
-      sweptNanos = world.nanos();
+    if (io.nanos() - sweptNanos >= SWEEP_NANOS) {
+      sweptNanos = io.nanos();
       local.olderThan(0).stream().filter(view::isDead).limit(MAX_PER_SWEEP).forEach(local::remove);
       if (++sweeps % SWEEPS_PER_ROUND == 0) {
         askAboutSpares();
@@ -68,7 +68,7 @@ public final class ReplicaGc {
           request.parts().stream()
               .filter(part -> view.placed().contains(part.partition()) && local.isVerified(part))
               .toList();
-      world.send(from, new StorageMessage.Confirmed(request.round(), kept));
+      io.send(from, new StorageMessage.Confirmed(request.round(), kept));
     }
   }
 
@@ -77,8 +77,8 @@ public final class ReplicaGc {
       Set<NodeId> confirmers = confirmations.get(part);
       if (confirmers != null && reply.round() == round) {
         confirmers.add(from);
-        List<NodeId> keepers = view.requiredReplicas(part.partition());
-        if (confirmers.containsAll(keepers) && view.spanEnoughHosts(keepers)) {
+        List<NodeId> replicas = view.requiredReplicas(part.partition());
+        if (confirmers.containsAll(replicas) && view.spanEnoughHosts(replicas)) {
           local.remove(part);
         }
       }
@@ -86,20 +86,20 @@ public final class ReplicaGc {
   }
 
   private void askAboutSpares() {
-    round = world.nanos();
+    round = io.nanos();
     confirmations.clear();
     Map<NodeId, List<Part>> questions = new LinkedHashMap<>();
     for (Part part : local.olderThan(GRACE_SECONDS)) {
       boolean spare = !view.placed().contains(part.partition()) && view.isCommitted(part);
       if (spare && confirmations.size() < MAX_PER_SWEEP) {
         confirmations.put(part, new HashSet<>());
-        for (NodeId keeper : view.requiredReplicas(part.partition())) {
-          questions.computeIfAbsent(keeper, _ -> new ArrayList<>()).add(part);
+        for (NodeId replica : view.requiredReplicas(part.partition())) {
+          questions.computeIfAbsent(replica, _ -> new ArrayList<>()).add(part);
         }
       }
     }
     long version = view.manifest().version();
     questions.forEach(
-        (keeper, parts) -> world.send(keeper, new StorageMessage.Confirm(round, version, parts)));
+        (replica, parts) -> io.send(replica, new StorageMessage.Confirm(round, version, parts)));
   }
 }

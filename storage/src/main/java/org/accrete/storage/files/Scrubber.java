@@ -22,7 +22,7 @@ public final class Scrubber {
   private static final int REREAD_AFTER_SECONDS = 600;
   private static final long REREAD_BYTES_PER_SECOND = 4 << 20;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final PartFiles files;
   private final LocalParts local;
   private final Set<Part> suspects = new LinkedHashSet<>();
@@ -32,12 +32,12 @@ public final class Scrubber {
   private boolean listing;
   private boolean listed;
 
-  public Scrubber(StorageIo world, PartFiles files, LocalParts local) {
-    this.world = world;
+  public Scrubber(StorageIo io, PartFiles files, LocalParts local) {
+    this.io = io;
     this.files = files;
     this.local = local;
-    this.nextListingNanos = world.nanos();
-    this.nextRereadNanos = world.nanos();
+    this.nextListingNanos = io.nanos();
+    this.nextRereadNanos = io.nanos();
   }
 
   /** Until then the node does not know what it has, so it must not say that it lacks anything. */
@@ -52,12 +52,12 @@ public final class Scrubber {
   }
 
   public void advance() {
-    long now = world.nanos();
+    long now = io.nanos();
     if (!listing && now - nextListingNanos >= 0) {
       listing = true;
       List<Part> believed = local.olderThan(0);
       nextListingNanos = now + LISTING_NANOS + believed.size() * LISTING_NANOS_PER_FILE;
-      world.callBlocking(files::list, seen -> compare(believed, seen), _ -> listing = false);
+      io.callBlocking(files::list, seen -> compare(believed, seen), _ -> listing = false);
     }
     suspects.removeIf(part -> !local.has(part) || local.verify(part));
     if (now - nextRereadNanos >= 0) {

@@ -102,16 +102,16 @@ final class AddressRegion {
   void free(MemorySegment block) {
     int from = firstUnit(block);
     int to = from + unitsFor(block.byteSize());
-    boolean filed;
+    boolean spilled;
     synchronized (this) {
       if (takenUnits.get(from, to).cardinality() < to - from) {
         throw new IllegalStateException("a block of memory was freed twice");
       }
-      filed = backing.isSpilled(from);
-      unitsInFile -= filed ? to - from : 0;
-      unitsInMemory -= filed ? 0 : to - from;
+      spilled = backing.isSpilled(from);
+      unitsInFile -= spilled ? to - from : 0;
+      unitsInMemory -= spilled ? 0 : to - from;
     }
-    giveBack(from, to, filed);
+    giveBack(from, to, spilled);
   }
 
   /** Leaves the block where it is if the disk refuses it. */
@@ -162,8 +162,8 @@ final class AddressRegion {
   }
 
   /** The disk is never waited for with the lock held. */
-  private void giveBack(int from, int to, boolean filed) {
-    if (filed) {
+  private void giveBack(int from, int to, boolean spilled) {
+    if (spilled) {
       backing.file.discard(backing.segment(from, to));
     }
     synchronized (this) {

@@ -62,9 +62,9 @@ final class RegionBacking {
   }
 
   /** Whether there are mappings to spare for having these units in the file, or in memory. */
-  boolean mayBecome(boolean filed, int from, int to) {
+  boolean mayBecome(boolean spilled, int from, int to) {
     int after =
-        (from > 0 && isSpilled(from - 1) != filed ? 1 : 0) + (isSpilled(to) != filed ? 1 : 0);
+        (from > 0 && isSpilled(from - 1) != spilled ? 1 : 0) + (isSpilled(to) != spilled ? 1 : 0);
     return borders < mostBorders || after <= bordersAround(from, to);
   }
 
@@ -105,11 +105,11 @@ final class RegionBacking {
     return Libc.segment(base + from * UNIT_BYTES, (to - from) * UNIT_BYTES);
   }
 
-  private void note(boolean filed, int from, int to) {
-    residentUnits += costOf(from, to) - (filed ? to - from : 0);
+  private void note(boolean spilled, int from, int to) {
+    residentUnits += costOf(from, to) - (spilled ? to - from : 0);
     openPages.set(from / UNITS_PER_PAGE, Math.ceilDiv(to, UNITS_PER_PAGE));
     borders -= bordersAround(from, to);
-    spilledUnits.set(from, to, filed);
+    spilledUnits.set(from, to, spilled);
     borders += bordersAround(from, to);
   }
 

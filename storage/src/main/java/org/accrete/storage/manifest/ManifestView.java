@@ -98,7 +98,7 @@ public final class ManifestView {
         && !isCommitted(part);
   }
 
-  /** The partition's owner and followers that are up. */
+  /** The partition's owner and backups that are up. */
   public List<NodeId> replicas(int partition) {
     if (!exists(partition)) {
       return List.of();
@@ -110,7 +110,7 @@ public final class ManifestView {
         .toList();
   }
 
-  /** The replicas that a new part must reach. Further followers catch up by repair. */
+  /** The replicas that a new part must reach. Further backups catch up by repair. */
   public List<NodeId> requiredReplicas(int partition) {
     List<NodeId> replicas = replicas(partition);
     int count = Math.min(2, replicas.size());

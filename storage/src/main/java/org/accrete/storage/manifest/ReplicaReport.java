@@ -8,9 +8,9 @@ import org.accrete.core.table.Part;
  * What a node has, measured against a {@link Manifest}.
  *
  * @param version the manifest's
- * @param whole the partitions placed on this node, as owner or follower, of which it holds every
- *     committed part, verified and fsynced
- * @param lacking the committed tables that keep the other partitions from being whole
+ * @param completePartitions the partitions placed on this node, as owner or backup, of which it
+ *     holds every committed part, verified and fsynced
+ * @param incompleteTables the committed tables that keep the other partitions from being complete
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
  *     it keeps asking, so they leave this set when a holder returns
  * @param diskFault why the disk refused something, until it has room for this node's share

@@ -18,7 +18,7 @@ public final class StorageIo {
     T run() throws IOException;
   }
 
-  /** An errand with no result. */
+  /** A disk call with no result. */
   public interface DiskAction {
     void run() throws IOException;
   }
@@ -69,7 +69,7 @@ public final class StorageIo {
     return mailbox.run(limit);
   }
 
-  /** Runs the errand off the agent's thread, and then one of the two outcomes on it. */
+  /** Runs the disk call off the agent's thread, and then one of the two outcomes on it. */
   public <T> void callBlocking(
       DiskCall<T> call, Consumer<T> succeeded, Consumer<IOException> failed) {
     scheduler.blocking(() -> {

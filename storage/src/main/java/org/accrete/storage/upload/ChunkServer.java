@@ -26,15 +26,15 @@ public final class ChunkServer {
 
   private record ChunkRequest(NodeId from, Part part, int chunk) {}
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final PartFiles files;
   private final LocalParts local;
   private final PartUploads uploads;
   private final LinkedHashSet<ChunkRequest> waiting = new LinkedHashSet<>();
   private final Set<ChunkRequest> reading = new HashSet<>();
 
-  public ChunkServer(StorageIo world, PartFiles files, LocalParts local, PartUploads uploads) {
-    this.world = world;
+  public ChunkServer(StorageIo io, PartFiles files, LocalParts local, PartUploads uploads) {
+    this.io = io;
     this.files = files;
     this.local = local;
     this.uploads = uploads;
@@ -42,12 +42,12 @@ public final class ChunkServer {
 
   public void asked(NodeId from, Part part) {
     boolean present = local.has(part) || !uploads.of(part).isEmpty();
-    world.send(from, present ? new StorageMessage.Present(part) : new StorageMessage.Absent(part));
+    io.send(from, present ? new StorageMessage.Present(part) : new StorageMessage.Absent(part));
   }
 
   public void wanted(NodeId from, Part part, int chunk) {
     ChunkRequest request = new ChunkRequest(from, part, chunk);
-    boolean valid = chunk >= 0 && chunk < world.chunking().count(part);
+    boolean valid = chunk >= 0 && chunk < io.chunking().count(part);
     if (valid && waiting.size() < MAX_WAITING && !reading.contains(request)) {
       waiting.add(request);
     }
@@ -61,7 +61,7 @@ public final class ChunkServer {
 
   private void serve(ChunkRequest request) {
     Part part = request.part();
-    long start = world.chunking().start(request.chunk());
+    long start = io.chunking().start(request.chunk());
     for (PartUpload upload : uploads.of(part)) {
       Optional<MemorySegment> bytes = upload.acquire();
       if (bytes.isPresent()) {
@@ -75,7 +75,7 @@ public final class ChunkServer {
     if (local.has(part)) {
       send(request, into -> files.read(part, start, into), () -> {});
     } else {
-      world.send(request.from(), new StorageMessage.Absent(part));
+      io.send(request.from(), new StorageMessage.Absent(part));
     }
   }
 
@@ -91,14 +91,14 @@ public final class ChunkServer {
           afterwards.run();
         };
     reading.add(request);
-    world.runBlocking(
+    io.runBlocking(
         () -> {
           StorageFrame frame =
               StorageFrame.of(
                   new StorageMessage.Chunk(part, request.chunk()),
-                  world.chunking().length(part, request.chunk()));
+                  io.chunking().length(part, request.chunk()));
           filler.fill(frame.payload());
-          world.send(request.from(), frame);
+          io.send(request.from(), frame);
         },
         finish,
         _ -> {

@@ -22,10 +22,10 @@ import org.accrete.storage.message.StorageIo;
 import org.accrete.storage.message.StorageMessage;
 
 /**
- * One new part on its way to its keepers.
+ * One new part on its way to its replicas.
  *
- * <p>It succeeds only when the keepers of the current manifest have each said that they fsynced it,
- * and they span enough hosts. It ends only when no errand is reading the publisher's bytes.
+ * <p>It succeeds only when the replicas of the current manifest have each said that they fsynced
+ * it, and they span enough hosts. It ends only when no disk call is reading the publisher's bytes.
  */
 public final class PartUpload {
   private static final long REPEAT_NANOS = SECOND / 2;
@@ -33,12 +33,12 @@ public final class PartUpload {
   /** Bytes in an offer pass no window, so only a part of this fraction of a chunk rides in one. */
   private static final int INLINE_DIVISOR = 4;
 
-  /** By then a keeper whose disk is full has been replaced, if the cluster can spare it. */
+  /** By then a replica whose disk is full has been replaced, if the cluster can spare it. */
   private static final long REFUSAL_PATIENCE_NANOS = 10 * SECOND;
 
   private record Refusal(String reason, long sinceNanos) {}
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final ManifestView view;
   private final Part part;
   private final MemorySegment bytes;
@@ -50,12 +50,12 @@ public final class PartUpload {
   private boolean ending;
 
   public PartUpload(
-      StorageIo world,
+      StorageIo io,
       ManifestView view,
       Part part,
       MemorySegment bytes,
       CompletableFuture<DurablePart> outcome) {
-    this.world = world;
+    this.io = io;
     this.view = view;
     this.part = part;
     this.bytes = bytes;
@@ -76,8 +76,8 @@ public final class PartUpload {
   }
 
   public void refusedAt(NodeId node, String reason) {
-    refusals.putIfAbsent(node, new Refusal(reason, world.nanos()));
-    offeredNanos.put(node, world.nanos());
+    refusals.putIfAbsent(node, new Refusal(reason, io.nanos()));
+    offeredNanos.put(node, io.nanos());
   }
 
   /** The bytes, which stay valid until a matching {@link #release}; nothing once it is ending. */
@@ -93,21 +93,21 @@ public final class PartUpload {
     readers--;
   }
 
-  /** Reminds the keepers that have not answered, and says whether the publication is over. */
+  /** Reminds the replicas that have not answered, and says whether the upload is over. */
   boolean advance(Consumer<PartUpload> keepHere) {
     // A node that left may come back with an empty disk.
     holders.removeIf(node -> !view.isUp(node));
-    List<NodeId> keepers = view.requiredReplicas(part.partition());
-    refusals.keySet().retainAll(keepers);
+    List<NodeId> replicas = view.requiredReplicas(part.partition());
+    refusals.keySet().retainAll(replicas);
     Optional<String> failure = failure();
-    boolean durable = holders.containsAll(keepers) && view.spanEnoughHosts(keepers);
+    boolean durable = holders.containsAll(replicas) && view.spanEnoughHosts(replicas);
     ending = durable || failure.isPresent();
     if (!ending) {
-      for (NodeId keeper : keepers) {
-        if (!holders.contains(keeper)) {
-          if (!keeper.equals(world.self())) {
-            offer(keeper);
-          } else if (!refusals.containsKey(keeper) || isDue(keeper)) {
+      for (NodeId replica : replicas) {
+        if (!holders.contains(replica)) {
+          if (!replica.equals(io.self())) {
+            offer(replica);
+          } else if (!refusals.containsKey(replica) || isDue(replica)) {
             keepHere.accept(this);
           }
         }
@@ -115,7 +115,7 @@ public final class PartUpload {
     } else if (readers == 0) {
       failure.ifPresentOrElse(
           reason -> outcome.completeExceptionally(new IOException(reason)),
-          () -> outcome.complete(new DurablePart(part, keepers)));
+          () -> outcome.complete(new DurablePart(part, replicas)));
       return true;
     }
     return false;
@@ -126,26 +126,25 @@ public final class PartUpload {
       return Optional.of("table " + part.table() + " is no longer wanted");
     }
     return refusals.entrySet().stream()
-        .filter(each -> world.nanos() - each.getValue().sinceNanos() > REFUSAL_PATIENCE_NANOS)
+        .filter(each -> io.nanos() - each.getValue().sinceNanos() > REFUSAL_PATIENCE_NANOS)
         .findFirst()
         .map(
             each -> "node " + each.getKey() + " cannot store a table: " + each.getValue().reason());
   }
 
-  private boolean isDue(NodeId keeper) {
-    Long last = offeredNanos.get(keeper);
-    return last == null || world.nanos() - last > REPEAT_NANOS;
+  private boolean isDue(NodeId replica) {
+    Long last = offeredNanos.get(replica);
+    return last == null || io.nanos() - last > REPEAT_NANOS;
   }
 
-  private void offer(NodeId keeper) {
-    if (isDue(keeper)) {
-      Long last = offeredNanos.put(keeper, world.nanos());
-      boolean inline =
-          last == null && part.bytes() <= world.chunking().chunkBytes() / INLINE_DIVISOR;
+  private void offer(NodeId replica) {
+    if (isDue(replica)) {
+      Long last = offeredNanos.put(replica, io.nanos());
+      boolean inline = last == null && part.bytes() <= io.chunking().chunkBytes() / INLINE_DIVISOR;
       StorageFrame frame =
           StorageFrame.of(new StorageMessage.Offer(part), inline ? (int) part.bytes() : 0);
       frame.payload().copyFrom(bytes.asSlice(0, frame.payload().byteSize()));
-      world.send(keeper, frame);
+      io.send(replica, frame);
     }
   }
 }

@@ -17,7 +17,7 @@ import org.accrete.storage.message.StorageIo;
 public final class PartUploads {
   private static final int MAX_UNDER_WAY = 128;
 
-  private final StorageIo world;
+  private final StorageIo io;
   private final PartFiles files;
   private final LocalParts local;
   private final PartFetcher fetcher;
@@ -26,8 +26,8 @@ public final class PartUploads {
   /** Bounded by the publishers' memory, which holds the bytes of each. */
   private final Queue<PartUpload> waiting = new ArrayDeque<>();
 
-  public PartUploads(StorageIo world, PartFiles files, LocalParts local, PartFetcher fetcher) {
-    this.world = world;
+  public PartUploads(StorageIo io, PartFiles files, LocalParts local, PartFetcher fetcher) {
+    this.io = io;
     this.files = files;
     this.local = local;
     this.fetcher = fetcher;
@@ -58,7 +58,7 @@ public final class PartUploads {
   private void storeLocally(PartUpload upload) {
     Part part = upload.part();
     if (local.isVerified(part)) {
-      world.post(() -> upload.storedAt(world.self()));
+      io.post(() -> upload.storedAt(io.self()));
     } else if (local.isAbsent(part)) {
       upload.acquire().ifPresent(bytes -> write(upload, bytes));
     } else {
@@ -70,7 +70,7 @@ public final class PartUploads {
     Part part = upload.part();
     boolean needsFsync = upload.needsFsync();
     local.claim(part);
-    world.runBlocking(
+    io.runBlocking(
         () -> {
           files.write(part, 0, bytes);
           files.finish(part, needsFsync);
@@ -78,12 +78,12 @@ public final class PartUploads {
         () -> {
           upload.release();
           fetcher.install(part);
-          upload.storedAt(world.self());
+          upload.storedAt(io.self());
         },
         failure -> {
           upload.release();
           local.abandon(part);
-          upload.refusedAt(world.self(), String.valueOf(failure.getMessage()));
+          upload.refusedAt(io.self(), String.valueOf(failure.getMessage()));
         });
   }
 }

@@ -1,2 +1,2 @@
-/** Offers new parts to their keepers, and answers other nodes' downloads. */
+/** Offers new parts to their replicas, and answers other nodes' downloads. */
 package org.accrete.storage.upload;
