@@ -54,8 +54,8 @@ public interface ClusterService {
 
   CompletableFuture<QueryReport> status(long query);
 
-  /** Answers as soon as the query has ended, or else after {@code patience} (a minute at most). */
-  CompletableFuture<QueryReport> await(long query, Duration patience);
+  /** Answers as soon as the query has ended, or else after {@code timeout} (a minute at most). */
+  CompletableFuture<QueryReport> await(long query, Duration timeout);
 
   /** A query's text, whatever its state. */
   CompletableFuture<String> program(long query);

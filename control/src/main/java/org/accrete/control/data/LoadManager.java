@@ -34,11 +34,11 @@ import org.accrete.core.table.Part;
  * <p>A block is named by its relation and number, and only the first record of it counts, so a
  * client may send it any number of times, to any nodes. Records are committed as they come, so no
  * fault sends a load back to its start. A load is acknowledged only after its tables are committed
- * and, in a later audit, two live hosts have vouched for each part.
+ * and, in a later report version, two live hosts have vouched for each part.
  */
 public final class LoadManager {
   private static final long ABANDONED_AFTER_MILLIS = 15 * 60_000;
-  private static final long PATIENCE_MILLIS = 20_000;
+  private static final long TIMEOUT_MILLIS = 20_000;
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -47,7 +47,7 @@ public final class LoadManager {
   private final DatasetManager datasets;
   private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
   private final Map<Long, Long> touchedAtMillis = new TreeMap<>();
-  private long listedForAudit;
+  private long listedForReportVersion;
 
   public LoadManager(
       WorkingState workingState,
@@ -73,7 +73,7 @@ public final class LoadManager {
     DeferredReply begun =
         () -> rebalancer.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
     return begun.within(
-        workingState, PATIENCE_MILLIS, () -> unavailable("the cluster is still forming"));
+        workingState, TIMEOUT_MILLIS, () -> unavailable("the cluster is still forming"));
   }
 
   private LeaderReply open(Caller caller, LoadRequest request) {
@@ -127,7 +127,7 @@ public final class LoadManager {
       close(load, blocks);
     }
     DeferredReply safe = () -> acknowledge(find(id));
-    return safe.within(workingState, PATIENCE_MILLIS, () -> whyUnsafe(find(id)));
+    return safe.within(workingState, TIMEOUT_MILLIS, () -> whyUnsafe(find(id)));
   }
 
   public void abort(Caller caller, long id) {
@@ -136,10 +136,10 @@ public final class LoadManager {
     load.filter(found -> found.phase() != LoadEntry.Phase.COMMITTED).ifPresent(this::discard);
   }
 
-  /** Must be called after whatever may start an audit, and before that is committed. */
+  /** Must be called after whatever may raise the report version, and before that is committed. */
   public void step() {
-    if (listedForAudit != state.epoch().reportVersion()) {
-      listedForAudit = state.epoch().reportVersion();
+    if (listedForReportVersion != state.epoch().reportVersion()) {
+      listedForReportVersion = state.epoch().reportVersion();
       listBlocks();
     }
     forgetAbandoned();

@@ -27,7 +27,7 @@ final class LoadingTable {
   private final long[] rowsByPartition;
   private final int[] blocksByPartition;
   private final Map<Integer, Integer> partitionByBlock = new HashMap<>();
-  private final Map<Long, Integer> partitionByStretch = new HashMap<>();
+  private final Map<Long, Integer> partitionByRange = new HashMap<>();
   private final Map<Integer, Part> parts = new TreeMap<>();
   private Statistics statistics = Statistics.EMPTY;
   private long highestTicket = Long.MAX_VALUE;
@@ -76,9 +76,9 @@ final class LoadingTable {
   }
 
   /**
-   * The input is cut into a stretch of splits for each partition, and a block joins the others of
-   * its stretch. A stretch that outgrows a fair share of the rows goes on in the emptiest
-   * partition. Clients send the stretches abreast, so the first blocks foretell that share.
+   * The input is cut into a range of splits for each partition, and a block joins the others of its
+   * range. A range that outgrows a fair share of the rows goes on in the emptiest partition.
+   * Clients send the stretches abreast, so the first blocks foretell that share.
    */
   private int partitionNearNeighbours(
       LeaderRequest.PlaceBlock block, NodeId gateway, List<ReplicaSet> placement) {
@@ -87,10 +87,10 @@ final class LoadingTable {
     if (origin.splits() <= partitions) {
       return choose(gateway, placement);
     }
-    long stretch = (long) origin.split() * partitions / origin.splits();
+    long range = (long) origin.split() * partitions / origin.splits();
     double growth = Math.max(1, (double) origin.splits() / (partitionByBlock.size() + 1));
     double share = growth * (LongStream.of(rowsByPartition).sum() + block.rows()) / partitions;
-    Integer partition = partitionByStretch.get(stretch);
+    Integer partition = partitionByRange.get(range);
     if (partition == null && Arrays.stream(blocksByPartition).anyMatch(blocks -> blocks == 0)) {
       partition = choose(gateway, placement);
     } else if (partition == null || rowsByPartition[partition] + block.rows() / 2 > share * SLACK) {
@@ -100,7 +100,7 @@ final class LoadingTable {
               .min(Comparator.comparingLong(each -> rowsByPartition[each]))
               .orElseThrow();
     }
-    partitionByStretch.put(stretch, partition);
+    partitionByRange.put(range, partition);
     return partition;
   }
 

@@ -16,7 +16,7 @@ import org.accrete.core.table.TableWriter;
 
 /** Turns a client's block into a durable part of a load. The rows never pass through the leader. */
 public final class BlockUploader {
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
   /** More blocks than this in memory at once are refused as unavailable. */
   private static final int MOST_BLOCKS = 256;
@@ -55,7 +55,7 @@ public final class BlockUploader {
             .thenCompose(image -> publish(request, placement, image))
             .whenComplete((_, _) -> blocks.decrementAndGet());
     return leaderClient.within(
-        PATIENCE, "a block could not be written to two hosts in time", stored.copy());
+        TIMEOUT, "a block could not be written to two hosts in time", stored.copy());
   }
 
   private CompletableFuture<LeaderRequest> publish(

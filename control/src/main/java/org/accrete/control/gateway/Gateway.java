@@ -30,7 +30,7 @@ import org.accrete.storage.manifest.Manifest;
 
 /** The {@link ClusterService} of one node: rows go to and from storage, the rest to the leader. */
 public final class Gateway implements ClusterService {
-  private static final Duration READ_PATIENCE = Duration.ofSeconds(60);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(60);
 
   private final LeaderClient leaderClient;
   private final BlockUploader uploader;
@@ -131,8 +131,8 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<QueryReport> await(long query, Duration patience) {
-    return askStatus(new LeaderRequest.Await(query, TimeUnit.NANOSECONDS.convert(patience)))
+  public CompletableFuture<QueryReport> await(long query, Duration timeout) {
+    return askStatus(new LeaderRequest.Await(query, TimeUnit.NANOSECONDS.convert(timeout)))
         .exceptionally(failure -> {
           Refusal refusal = Refusal.of(failure);
           throw refusal.kind() == Refusal.Kind.UNAVAILABLE && wasRunning.test(query)
@@ -192,7 +192,7 @@ public final class Gateway implements ClusterService {
               }
             });
     return leaderClient.within(
-        READ_PATIENCE, "no node that has part of the answer can be reached", read);
+        READ_TIMEOUT, "no node that has part of the answer can be reached", read);
   }
 
   @Override

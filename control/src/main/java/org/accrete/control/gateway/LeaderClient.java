@@ -30,7 +30,7 @@ public final class LeaderClient {
   private static final int MEMBERS_PER_RESEND = 100;
 
   /** With no sign of any leader for this long, a request is refused. */
-  private static final long PATIENCE_NANOS = 12_000_000_000L;
+  private static final long TIMEOUT_NANOS = 12_000_000_000L;
 
   /** More are refused as unavailable. */
   private static final int MOST_CALLS = 4_096;
@@ -127,7 +127,7 @@ public final class LeaderClient {
     long now = clock.nanos();
     for (Map.Entry<Long, Call> entry : List.copyOf(calls.entrySet())) {
       Call call = entry.getValue();
-      if (now - call.heardAt > PATIENCE_NANOS) {
+      if (now - call.heardAt > TIMEOUT_NANOS) {
         calls.remove(entry.getKey());
         call.reply.completeExceptionally(
             Refusal.unavailable(

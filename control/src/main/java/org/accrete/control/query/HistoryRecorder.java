@@ -21,7 +21,7 @@ final class HistoryRecorder {
   private static final long SAME_FAULT_MILLIS = 2_000;
 
   private static final int LONGEST_CAUSE = 200;
-  private static final int MOST_SETBACKS = 1_000;
+  private static final int MOST_RECOVERIES = 1_000;
 
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -45,7 +45,7 @@ final class HistoryRecorder {
           recoveries.size() - 1,
           new QueryHistoryEntry.Recovery(
               causes, epoch, Math.min(atMillis, open.atMillis()), Optional.empty()));
-    } else if (recoveries.size() < MOST_SETBACKS) {
+    } else if (recoveries.size() < MOST_RECOVERIES) {
       recoveries.add(new QueryHistoryEntry.Recovery(cause, epoch, atMillis, Optional.empty()));
     }
     workingState.put(history.withSetbacks(recoveries));
@@ -64,7 +64,7 @@ final class HistoryRecorder {
           .filter(seen -> seen.epoch() == state.epoch().number())
           .ifPresent(seen -> {
             if (seen.redoing()) {
-              closeSetbacks(run, seen.redoneEpoch());
+              closeRecoveries(run, seen.redoneEpoch());
             } else {
               recovered(run);
             }
@@ -75,10 +75,10 @@ final class HistoryRecorder {
   void recovered(ActiveQuery run) {
     run.rebuilding = false;
     run.abandonedStage = Optional.empty();
-    closeSetbacks(run, Long.MAX_VALUE);
+    closeRecoveries(run, Long.MAX_VALUE);
   }
 
-  private void closeSetbacks(ActiveQuery run, long redoneEpoch) {
+  private void closeRecoveries(ActiveQuery run, long redoneEpoch) {
     QueryHistoryEntry history = state.get(QueryHistoryEntry.class, run.id());
     List<QueryHistoryEntry.Recovery> recoveries =
         history.recoveries().stream()

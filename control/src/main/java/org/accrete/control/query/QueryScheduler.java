@@ -157,11 +157,11 @@ final class QueryScheduler {
     long work = context.progress().apply(stage.id()).map(QueryAdmission::work).orElse(0L);
     boolean untouched = !stages.isShown(stage) && stage.rewinds().size() == 1;
     long ageMillis = untouched ? workingState.millis() - stage.startedAtMillis() : Long.MAX_VALUE;
-    boolean turnsBack = QueryAdmission.mustRequeue(run, work, ageMillis, runs.values());
-    if (turnsBack) {
+    boolean requeues = QueryAdmission.mustRequeue(run, work, ageMillis, runs.values());
+    if (requeues) {
       stages.end(run, stage, false);
     }
-    return turnsBack;
+    return requeues;
   }
 
   private void replanIfSkewed(ActiveQuery run, RunningStage stage) {

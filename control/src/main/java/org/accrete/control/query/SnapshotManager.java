@@ -40,8 +40,8 @@ import org.accrete.runtime.port.StageDecisions;
  * sealed.
  */
 final class SnapshotManager {
-  private static final long PATIENCE_MILLIS = 120_000;
-  private static final long STALLED_PATIENCE_MILLIS = 3_000;
+  private static final long TIMEOUT_MILLIS = 120_000;
+  private static final long STALLED_TIMEOUT_MILLIS = 3_000;
   private static final int MOST_SHOWN = 16;
   private static final int MOST_SHOWN_WITH_REPEATS = 256;
 
@@ -84,9 +84,8 @@ final class SnapshotManager {
           && ordered.equals(
               state.find(RunningStage.class, query).flatMap(SnapshotManager::exposure))) {
         long waited = workingState.millis() - orderedAtMillis;
-        Optional<String> stalled =
-            waited > STALLED_PATIENCE_MILLIS ? stall.get() : Optional.empty();
-        if (stalled.isPresent() || waited > PATIENCE_MILLIS) {
+        Optional<String> stalled = waited > STALLED_TIMEOUT_MILLIS ? stall.get() : Optional.empty();
+        if (stalled.isPresent() || waited > TIMEOUT_MILLIS) {
           throw Refusal.unavailable(
               "no snapshot yet: " + stalled.orElse("it is still being written"));
         }

@@ -128,8 +128,8 @@ final class StageLifecycle {
   }
 
   /**
-   * Commits a store's table, as its latest showing if it is an output's. If a part's holders have
-   * changed since it was written, every node is asked again what it has.
+   * Commits a store's table, as its snapshot watermark if it is an output's. If a part's holders
+   * have changed since it was written, every node is asked again what it has.
    */
   void commit(RunningStage stage, int index, long table, StageDecisions.WrittenTable written) {
     Store store = stage.plan().stores().get(index);

@@ -101,7 +101,7 @@ class CatalogGcTest {
     return state.all(QueryOutcome.class).stream().map(QueryOutcome::query).toList();
   }
 
-  /** The sweeper only edits the working state, so the log need never answer. */
+  /** The collector only edits the working state, so the log need never answer. */
   private LeaderContext context() {
     Consensus silent =
         new Consensus() {

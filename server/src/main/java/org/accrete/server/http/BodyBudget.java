@@ -7,7 +7,7 @@ import java.util.concurrent.TimeUnit;
 final class BodyBudget {
   static final int MAX_BODY_BYTES = 64 << 20;
   private static final int SMALL_BYTES = 32 << 10;
-  private static final long PATIENCE_SECONDS = 20;
+  private static final long TIMEOUT_SECONDS = 20;
 
   private final int totalBytes;
   private final Semaphore free;
@@ -18,7 +18,7 @@ final class BodyBudget {
   }
 
   boolean acquire(int bytes) throws InterruptedException {
-    return cost(bytes) == 0 || free.tryAcquire(cost(bytes), PATIENCE_SECONDS, TimeUnit.SECONDS);
+    return cost(bytes) == 0 || free.tryAcquire(cost(bytes), TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   void release(int bytes) {

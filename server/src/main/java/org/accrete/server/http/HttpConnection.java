@@ -23,7 +23,7 @@ import org.accrete.client.api.Problem;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class HttpConnection {
   private static final String BEARER = "Bearer ";
-  private static final long WRITE_PATIENCE_SECONDS = 60;
+  private static final long WRITE_TIMEOUT_SECONDS = 60;
 
   /** Netty copies what it writes into direct memory, of which a slow reader may hold this much. */
   private static final int WRITE_BYTES = 256 << 10;
@@ -107,7 +107,7 @@ final class HttpConnection {
         .set("x-content-type-options", "nosniff")
         .set(HttpHeaderNames.X_FRAME_OPTIONS, "DENY")
         .set(HttpHeaderNames.CONTENT_SECURITY_POLICY, CONSOLE_POLICY)
-        // A console goes on at other nodes. There are no cookies, so a stranger's page gains
+        // A console goes on at other nodes. There are no cookies, so an unknown client's page gains
         // nothing.
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_ORIGIN, "*")
         .set(HttpHeaderNames.ACCESS_CONTROL_ALLOW_HEADERS, "authorization")
@@ -122,7 +122,7 @@ final class HttpConnection {
 
   private void send(Object piece) throws IOException, InterruptedException {
     ChannelFuture sent = channel.writeAndFlush(piece);
-    if (!sent.await(WRITE_PATIENCE_SECONDS, TimeUnit.SECONDS) || !sent.isSuccess()) {
+    if (!sent.await(WRITE_TIMEOUT_SECONDS, TimeUnit.SECONDS) || !sent.isSuccess()) {
       throw new IOException("the client is not reading");
     }
   }

@@ -5,7 +5,7 @@ import org.accrete.client.api.HttpReply;
 
 /** What a {@link HttpServer} serves. It may block, and never throws. */
 public interface RequestHandler {
-  /** A refusal that the headers alone justify, so that a stranger's body is never read. */
+  /** A refusal that the headers alone justify, so that an unknown client's body is never read. */
   Optional<HttpReply> answerFromHeaders(Head head);
 
   HttpReply answer(Head head, byte[] body);

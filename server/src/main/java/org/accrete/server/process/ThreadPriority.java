@@ -9,8 +9,8 @@ import java.util.Optional;
 import java.util.concurrent.ThreadFactory;
 
 /**
- * Makes the threads that do bulk work give way to those that answer heartbeats, so that a host with
- * no processor to spare is slow without being silent. Only Linux has a niceness for each thread.
+ * Puts the threads that do bulk work behind those that answer heartbeats, so that a host with no
+ * processor to spare is slow without being silent. Only Linux has a niceness for each thread.
  */
 public final class ThreadPriority {
   private static final int NICENESS = 5;
@@ -30,7 +30,7 @@ public final class ThreadPriority {
 
   private ThreadPriority() {}
 
-  /** The calling thread gives way from now on. If the system refuses, it simply does not. */
+  /** Lowers the calling thread's priority for good, unless the system refuses. */
   public static void lower() {
     try {
       if (SET_PRIORITY.isPresent()) {
@@ -41,7 +41,7 @@ public final class ThreadPriority {
     }
   }
 
-  /** Makes the same threads as the factory does, except that they give way. */
+  /** Makes the same threads as the factory does, but with a lower priority. */
   public static ThreadFactory lowered(ThreadFactory threads) {
     return task ->
         threads.newThread(() -> {

@@ -10,7 +10,7 @@ import org.accrete.server.process.ThreadPriority;
  * Bounds how many requests hold decoded rows at once. The rest wait, and then are told to retry.
  */
 final class ConcurrencyLimit {
-  private static final long PATIENCE_SECONDS = 20;
+  private static final long TIMEOUT_SECONDS = 20;
 
   private final Semaphore free;
 
@@ -20,7 +20,7 @@ final class ConcurrencyLimit {
 
   <T> T run(Supplier<T> work) {
     try {
-      if (!free.tryAcquire(PATIENCE_SECONDS, TimeUnit.SECONDS)) {
+      if (!free.tryAcquire(TIMEOUT_SECONDS, TimeUnit.SECONDS)) {
         throw Refusal.unavailable("this node is busy with other rows");
       }
     } catch (InterruptedException e) {

@@ -55,10 +55,10 @@ final class LoadTaskPlanner {
   /**
    * What a task says: which split of an origin to read, and its number in its relation.
    *
-   * @param files as they were seen by {@code cutter}, the node that gave out the task
+   * @param files as they were seen by {@code issuer}, the node that gave out the task
    */
   record TaskDescriptor(
-      Origin origin, NodeId cutter, FileFingerprint files, int index, int number) {}
+      Origin origin, NodeId issuer, FileFingerprint files, int index, int number) {}
 
   /** A task that is ready to be read. */
   record Split(RowSource source, int index, int number) {
@@ -150,11 +150,11 @@ final class LoadTaskPlanner {
           throw Refusal.badRequest("that is too much for one load; append it in pieces");
         }
         for (int index = 0; index < splits; index++) {
-          byte[] ticket =
+          byte[] encoded =
               Codec.encode(
                   TaskDescriptor.class,
                   new TaskDescriptor(origin, self, found.fingerprint(), index, first + index));
-          tasks.add(new LoadApi.Task(Base64.getEncoder().encodeToString(ticket)));
+          tasks.add(new LoadApi.Task(Base64.getEncoder().encodeToString(encoded)));
         }
       }
     }
@@ -167,7 +167,7 @@ final class LoadTaskPlanner {
     if (descriptor.origin() instanceof Input input) {
       String which =
           "the files of %s in %s on nodes %s and %s"
-              .formatted(input.heading().relation(), input.folder(), self, descriptor.cutter());
+              .formatted(input.heading().relation(), input.folder(), self, descriptor.issuer());
       found.fingerprint().mustMatch(descriptor.files(), which);
     }
     RowSource source =

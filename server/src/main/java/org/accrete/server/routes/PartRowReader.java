@@ -24,7 +24,7 @@ import org.accrete.storage.download.PartLease;
  */
 public final class PartRowReader {
   /** A silent holder costs this much before the other copy is tried. */
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
   /** Some rows of one part. */
   record Range(Part part, int from, int count) {}
@@ -48,7 +48,7 @@ public final class PartRowReader {
     for (NodeId holder : holders.contains(self) ? List.<NodeId>of() : holders) {
       try {
         byte[] request = Codec.encode(Range.class, range);
-        return RowBlock.decode(RpcChannel.await(rpc.call(holder, request, PATIENCE)), symbols);
+        return RowBlock.decode(RpcChannel.await(rpc.call(holder, request, TIMEOUT)), symbols);
       } catch (IOException _) {
         // Another holder may answer, and failing that this node fetches the part itself.
       }

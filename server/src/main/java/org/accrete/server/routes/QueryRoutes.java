@@ -72,10 +72,10 @@ final class QueryRoutes {
 
   private QueryStatus status(RouteRequest request) {
     double seconds = request.optional("wait").map(Double::parseDouble).orElse(0.0);
-    Duration patience = Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
+    Duration timeout = Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
     long query = request.id("query");
     return view(
-        await(patience.isPositive() ? service.await(query, patience) : service.status(query)));
+        await(timeout.isPositive() ? service.await(query, timeout) : service.status(query)));
   }
 
   private QueryStatus cancel(RouteRequest request) {

@@ -54,13 +54,13 @@ public final class RpcChannel {
     this.server = server;
   }
 
-  public CompletableFuture<byte[]> call(NodeId to, byte[] request, Duration patience) {
+  public CompletableFuture<byte[]> call(NodeId to, byte[] request, Duration timeout) {
     long number = numbers.incrementAndGet();
     CompletableFuture<byte[]> answer = new CompletableFuture<>();
     pending.put(number, new Call(to, answer));
     send(to, REQUEST, number, request);
     return answer
-        .orTimeout(patience.toNanos(), TimeUnit.NANOSECONDS)
+        .orTimeout(timeout.toNanos(), TimeUnit.NANOSECONDS)
         .whenComplete((_, _) -> pending.remove(number));
   }
 

@@ -23,8 +23,9 @@ enum Lane {
   }
 
   /**
-   * How long a link to a stranger may stay idle. Urgent frames are all sent again until they are
-   * answered, so that lane need not wait to be sure of them, and a coordinator has many strangers.
+   * How long a link to a non-neighbour may stay idle. Urgent frames are all sent again until they
+   * are answered, so that lane need not wait to be sure of them, and a coordinator has many such
+   * links.
    */
   long idleNanos(Duration longest) {
     return this == URGENT ? Math.min(URGENT_IDLE_NANOS, longest.toNanos()) : longest.toNanos();

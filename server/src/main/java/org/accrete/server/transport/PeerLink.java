@@ -187,8 +187,8 @@ final class PeerLink {
   }
 
   /**
-   * Joining, probing and loading dial nodes that are otherwise strangers, and those links would add
-   * up to a full mesh. The system still delivers what was written, and by now a connection with
+   * Joining, probing and loading dial nodes that are not neighbours, and those links would add up
+   * to a full mesh. The system still delivers what was written, and by now a connection with
    * unacknowledged facts has failed.
    */
   private void retireIfIdle(Channel open) {

@@ -19,34 +19,34 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Looks at the first bytes of a connection, and replaces itself with a {@link FrameReader} for a
- * peer that knows the cluster's secret, or with the guests' handlers for anything that is not a
+ * peer that knows the cluster's secret, or with the clients' handlers for anything that is not a
  * peer.
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class ProtocolDetector extends ByteToMessageDecoder {
-  private static final int PATIENCE_SECONDS = 30;
+  private static final int TIMEOUT_SECONDS = 30;
 
   private final PeerHandshake own;
   private final BuildMismatches buildMismatches;
   private final Function<NodeId, FrameReader> readers;
-  private final Consumer<ChannelPipeline> guests;
+  private final Consumer<ChannelPipeline> clients;
   private @Nullable Future<?> deadline;
 
   ProtocolDetector(
       PeerHandshake own,
       BuildMismatches buildMismatches,
       Function<NodeId, FrameReader> readers,
-      Consumer<ChannelPipeline> guests) {
+      Consumer<ChannelPipeline> clients) {
     this.own = own;
     this.buildMismatches = buildMismatches;
     this.readers = readers;
-    this.guests = guests;
+    this.clients = clients;
   }
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
     deadline =
-        context.executor().schedule(() -> context.close(), PATIENCE_SECONDS, TimeUnit.SECONDS);
+        context.executor().schedule(() -> context.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
 
   @Override
@@ -58,7 +58,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
     int start = in.readerIndex();
     if (in.getByte(start) != (byte) (PeerHandshake.MAGIC >>> 24)) {
-      guests.accept(context.pipeline());
+      clients.accept(context.pipeline());
       context.pipeline().remove(this);
     } else if (in.readableBytes() >= PeerHandshake.PREFIX_BYTES) {
       int length = in.getUnsignedShort(start + Integer.BYTES);

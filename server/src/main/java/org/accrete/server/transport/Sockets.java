@@ -39,7 +39,7 @@ import org.accrete.server.security.NodeTls;
 /**
  * The event loops, and every socket option. Linux's epoll is used where it is available.
  *
- * <p>One turn of a loop with hundreds of busy links can outlast a heartbeat's patience. So the
+ * <p>One turn of a loop with hundreds of busy links can outlast a heartbeat's timeout. So the
  * urgent lane has a loop to itself, and connections are taken, and clients served, on yet others.
  */
 final class Sockets implements AutoCloseable {
@@ -60,14 +60,14 @@ final class Sockets implements AutoCloseable {
 
   private static final int LOOPS = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 4);
 
-  private final EventLoopGroup acceptLoops = loops(named("door"), LOOPS);
+  private final EventLoopGroup acceptLoops = loops(named("accept"), LOOPS);
   private final EventLoopGroup urgentLoop = loops(named("urgent"), 1);
   private final EventLoopGroup bulkLoops = loops(ThreadPriority.lowered(named("network")), LOOPS);
   private final Optional<NodeTls> tls;
-  private final int slack;
+  private final int timeoutMultiplier;
 
-  Sockets(Optional<NodeTls> tls, int slack) {
-    this.slack = slack;
+  Sockets(Optional<NodeTls> tls, int timeoutMultiplier) {
+    this.timeoutMultiplier = timeoutMultiplier;
     this.tls = tls;
   }
 
@@ -100,11 +100,12 @@ final class Sockets implements AutoCloseable {
             .disableResolver()
             .option(ChannelOption.ALLOCATOR, BUFFERS)
             .option(ChannelOption.TCP_NODELAY, true)
-            .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, slack * CONNECT_TIMEOUT_MILLIS)
+            .option(
+                ChannelOption.CONNECT_TIMEOUT_MILLIS, timeoutMultiplier * CONNECT_TIMEOUT_MILLIS)
             .option(ChannelOption.WRITE_BUFFER_WATER_MARK, WRITE_BUFFER)
             .handler(secured(true, () -> handler));
     if (EPOLL) {
-      dialler.option(EpollChannelOption.TCP_USER_TIMEOUT, slack * lane.silenceMillis);
+      dialler.option(EpollChannelOption.TCP_USER_TIMEOUT, timeoutMultiplier * lane.silenceMillis);
     }
     return dialler.connect(address);
   }

@@ -47,11 +47,16 @@ public final class TcpTransport implements Network, AutoCloseable {
    * @param peerSecret what a peer must show before any of its frames is read
    * @param build and what it must run
    * @param tls if present, every connection in either direction uses it
-   * @param slack how many times the usual silence a connection is allowed
+   * @param timeoutMultiplier how many times the usual silence a connection is allowed
    */
   public TcpTransport(
-      NodeId self, String peerSecret, String build, Optional<NodeTls> tls, int slack) {
-    this(self, peerSecret, build, new Sockets(tls, slack), LONGEST_IDLE.multipliedBy(slack));
+      NodeId self, String peerSecret, String build, Optional<NodeTls> tls, int timeoutMultiplier) {
+    this(
+        self,
+        peerSecret,
+        build,
+        new Sockets(tls, timeoutMultiplier),
+        LONGEST_IDLE.multipliedBy(timeoutMultiplier));
   }
 
   TcpTransport(
@@ -68,14 +73,14 @@ public final class TcpTransport implements Network, AutoCloseable {
    * can have reached this node to give it work.
    *
    * @param receiver whatever it throws closes the connection that the frame came by
-   * @param guests adds handlers for a connection that is not a peer's, after TLS
+   * @param clients adds handlers for a connection that is not a peer's, after TLS
    * @throws java.net.BindException if the address is taken or is not this machine's
    */
   public void listen(
       InetSocketAddress address,
       Receiver receiver,
       LinkListener watcher,
-      Consumer<ChannelPipeline> guests)
+      Consumer<ChannelPipeline> clients)
       throws IOException {
     listening =
         new Listening(
@@ -90,7 +95,7 @@ public final class TcpTransport implements Network, AutoCloseable {
                 handshake,
                 buildMismatches,
                 peer -> new FrameReader(peer, receiver, sockets),
-                guests));
+                clients));
   }
 
   @Override

@@ -10,11 +10,11 @@ import org.jspecify.annotations.Nullable;
  * Holds a link back after a write, so that its next one is larger. In a large cluster each link
  * gets a trickle, and a packet costs both ends far more than its bytes do.
  *
- * <p>The rest is in proportion to the write. So a steady flow gathers into large writes, while the
+ * <p>The delay is in proportion to the write. So a steady flow gathers into large writes, while the
  * few bytes that a deep query is waiting for are hardly delayed.
  */
 final class WriteCoalescer {
-  /** A flow of over 100 kB a second makes each rest longer than the last. */
+  /** A flow of over 100 kB a second makes each delay longer than the last. */
   private static final long NANOS_PER_BYTE = 10_000;
 
   private final EventLoop loop;
@@ -29,7 +29,7 @@ final class WriteCoalescer {
     this.resume = resume;
   }
 
-  /** The write earns a rest of {@code longestNanos} at most, but a debt is always sat out. */
+  /** The write earns a delay of {@code longestNanos} at most, but a debt is always sat out. */
   void wrote(int bytes, long debtNanos, long longestNanos) {
     long earnedNanos = Math.min(longestNanos, bytes * NANOS_PER_BYTE);
     untilNanos = System.nanoTime() + Math.max(debtNanos, earnedNanos);

@@ -7,7 +7,7 @@ import java.util.concurrent.atomic.AtomicLong;
  *
  * <p>A node with time to spare sends each row as soon as it has it, and its peers pay for each
  * packet whether or not they have time. So the slowest node, which every stage waits for, would
- * spend its core on the others' packets. Over budget, each link rests after a write for as long as
+ * spend its core on the others' packets. Over budget, each link waits after a write for as long as
  * the node is in debt. That settles where the busy links together just keep to the budget, and a
  * link that has been quiet is not held back at all.
  */
@@ -25,7 +25,7 @@ final class WriteRateLimiter {
     paidUntilNanos = new AtomicLong(nowNanos - SAVINGS_NANOS);
   }
 
-  /** Pays for one write, and says how long its link should rest. */
+  /** Pays for one write, and says how long its link should wait. */
   long spend(long nowNanos) {
     long paidUntil =
         paidUntilNanos.updateAndGet(before ->

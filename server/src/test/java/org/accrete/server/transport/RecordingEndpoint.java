@@ -15,7 +15,7 @@ import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.security.NodeTls;
 
-/** A transport on loopback that records what it hears, and echoes to guests. */
+/** A transport on loopback that records what it hears, and echoes to clients. */
 final class RecordingEndpoint implements LinkListener, AutoCloseable {
   @SuppressWarnings("ArrayRecordComponent")
   record Received(NodeId from, Traffic traffic, byte[] frame) {}

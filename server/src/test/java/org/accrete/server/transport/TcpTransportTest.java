@@ -155,9 +155,9 @@ class TcpTransportTest {
   @Test
   void guestsGetTheirFirstBytesToo() throws Exception {
     byte[] request = "GET / HTTP/1.1".getBytes(UTF_8);
-    try (Socket guest = new Socket(InetAddress.getLoopbackAddress(), open().port)) {
-      guest.getOutputStream().write(request);
-      assertArrayEquals(request, guest.getInputStream().readNBytes(request.length));
+    try (Socket client = new Socket(InetAddress.getLoopbackAddress(), open().port)) {
+      client.getOutputStream().write(request);
+      assertArrayEquals(request, client.getInputStream().readNBytes(request.length));
     }
   }
 
