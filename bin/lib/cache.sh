@@ -21,7 +21,7 @@ make_cache() (
   # Profiles of a toy query would mislead the compiler about real ones, so only classes are kept.
   env -u ACCRETE_TOKEN -u ACCRETE_CREDENTIALS HOME="$stage" "${java[@]}" -Xmx1g \
     -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining -XX:AOTCacheOutput=classes.aot \
-    org.accrete.cli.Rehearsal >"$runtime/cache/log" 2>&1 </dev/null || : >classes.aot
+    org.accrete.cli.AotCacheTraining >"$runtime/cache/log" 2>&1 </dev/null || : >classes.aot
   mv classes.aot "$cache.new" && mv "$cache.new" "$cache"
 )
 

@@ -43,10 +43,10 @@ public final class Client {
    * Nothing is sent yet.
    *
    * @param addresses the {@code HOST:PORT} of at least one node
-   * @param patience how long to try before the first answer; three times as long afterwards
+   * @param timeout how long to try before the first answer; three times as long afterwards
    */
-  public Client(ClientTransport transport, List<String> addresses, Duration patience) {
-    connection = new ClusterConnection(transport, addresses, patience);
+  public Client(ClientTransport transport, List<String> addresses, Duration timeout) {
+    connection = new ClusterConnection(transport, addresses, timeout);
   }
 
   public ClusterStatus cluster() {

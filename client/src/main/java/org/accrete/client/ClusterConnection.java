@@ -17,7 +17,7 @@ final class ClusterConnection {
   /** A cluster that has never answered and is not listening is more likely stopped than busy. */
   private static final Duration TIMEOUT_IF_NOTHING_LISTENS = Duration.ofSeconds(2);
 
-  /** Once work is under way, giving up costs more, and an outage deserves more patience. */
+  /** Once work is under way, giving up costs more, and an outage deserves a longer wait. */
   private static final int TIMEOUT_FACTOR_ONCE_CONNECTED = 3;
 
   private final ClientTransport transport;
@@ -25,10 +25,10 @@ final class ClusterConnection {
   private final Duration timeout;
   private volatile boolean answered;
 
-  ClusterConnection(ClientTransport transport, List<String> addresses, Duration patience) {
+  ClusterConnection(ClientTransport transport, List<String> addresses, Duration timeout) {
     this.transport = transport;
     this.knownNodes = new KnownNodes(addresses);
-    this.timeout = patience;
+    this.timeout = timeout;
   }
 
   /** A name as it may appear in a path. */

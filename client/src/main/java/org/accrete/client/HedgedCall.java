@@ -71,13 +71,13 @@ final class HedgedCall {
   /**
    * The body of the first success.
    *
-   * @param patience how long to go on while no node answers or is seen to be working on it
-   * @param patienceIfAbsent the same, while nothing at all listens at any address
+   * @param timeout how long to go on while no node answers or is seen to be working on it
+   * @param timeoutIfAbsent the same, while nothing at all listens at any address
    */
-  byte[] run(Duration patience, Duration patienceIfAbsent) {
+  byte[] run(Duration timeout, Duration timeoutIfAbsent) {
     try {
       while (true) {
-        Duration limit = absent.containsAll(knownNodes.order(0)) ? patienceIfAbsent : patience;
+        Duration limit = absent.containsAll(knownNodes.order(0)) ? timeoutIfAbsent : timeout;
         if (System.nanoTime() - lastHeardNanos > limit.toNanos()) {
           throw giveUp();
         }
@@ -210,7 +210,7 @@ final class HedgedCall {
     String nodes =
         errorsByNode.entrySet().stream()
             .limit(MOST_ERRORS_SHOWN)
-            .map(complaint -> "\n  " + complaint.getKey() + ": " + complaint.getValue())
+            .map(error -> "\n  " + error.getKey() + ": " + error.getValue())
             .collect(joining());
     if (stalled) {
       return new ClusterError(

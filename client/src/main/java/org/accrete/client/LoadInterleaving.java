@@ -12,7 +12,7 @@ record LoadInterleaving(int jobs, int partitions) {
     return jobs <= partitions ? job : (int) ((long) job * partitions / jobs);
   }
 
-  /** Each lane's first job, then each lane's second, and so on. */
+  /** Each partition's first job, then each one's second, and so on. */
   int[] roundRobinOrder() {
     int[] places = new int[jobs];
     for (int job = 1; job < jobs; job++) {

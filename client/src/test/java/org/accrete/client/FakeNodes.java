@@ -39,8 +39,8 @@ final class FakeNodes implements ClientTransport {
     return this;
   }
 
-  Client client(Duration patience) {
-    return new Client(this, List.copyOf(nodes.keySet()), patience);
+  Client client(Duration timeout) {
+    return new Client(this, List.copyOf(nodes.keySet()), timeout);
   }
 
   List<Asked> asked(String pathPart) {

@@ -48,11 +48,11 @@ public record ClusterFolder(Path path) {
   }
 
   /** A client with the operator's token. */
-  public Client connect(Duration patience) throws IOException {
-    return connect(new Credentials(credentials()).operatorToken(), patience);
+  public Client connect(Duration timeout) throws IOException {
+    return connect(new Credentials(credentials()).operatorToken(), timeout);
   }
 
-  public Client connect(String token, Duration patience) throws IOException {
+  public Client connect(String token, Duration timeout) throws IOException {
     LocalClusterConfig config = config();
     Credentials credentials = new Credentials(credentials());
     HttpTransport transport =
@@ -61,7 +61,7 @@ public record ClusterFolder(Path path) {
             config.settings().tls()
                 ? Optional.of(Tls.forClient(credentials.certificate()))
                 : Optional.empty());
-    return new Client(transport, config.addresses(), patience);
+    return new Client(transport, config.addresses(), timeout);
   }
 
   /** Waits for any other command that is starting or stopping this cluster. Close it to let go. */

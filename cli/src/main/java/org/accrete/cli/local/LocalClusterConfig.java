@@ -63,7 +63,7 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
     return new LocalClusterConfig(settings, List.of()).plus(ports, coordinators);
   }
 
-  /** This layout with a worker for each of the ports. */
+  /** This configuration with a worker for each of the ports. */
   LocalClusterConfig plus(List<Integer> ports) {
     return plus(ports, Set.of());
   }

@@ -34,7 +34,7 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
     Client client = folder.connect(POLL_TIMEOUT);
     long mostUp = 0;
     long progressNanos = System.nanoTime();
-    String hindrance = "";
+    String notReadyBecause = "";
     while (System.nanoTime() - progressNanos < TIMEOUT_WITHOUT_PROGRESS.toNanos()) {
       requireAllRunning();
       try {
@@ -47,12 +47,12 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
           mostUp = up;
           progressNanos = System.nanoTime();
         }
-        hindrance = up + " of the " + launched.size() + " nodes that were started are up";
+        notReadyBecause = up + " of the " + launched.size() + " nodes that were started are up";
       } catch (ClusterError notYet) {
         if (notYet.kind() != Problem.Kind.UNAVAILABLE) {
           throw notYet;
         }
-        hindrance = notYet.getMessage();
+        notReadyBecause = notYet.getMessage();
       }
       terminal.progress("Starting: " + mostUp + " of " + launched.size() + " nodes are up");
       LockSupport.parkNanos(POLL_INTERVAL.toNanos());
@@ -60,7 +60,7 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
     throw new CommandFailure(
         CommandFailure.UNAVAILABLE,
         "the cluster is not ready: %s\nIts nodes are still running. See the logs in %s."
-            .formatted(hindrance, folder.path().resolve("logs")));
+            .formatted(notReadyBecause, folder.path().resolve("logs")));
   }
 
   private void requireAllRunning() throws IOException {

@@ -15,7 +15,7 @@ import org.accrete.compiler.syntax.Token;
 import org.accrete.core.plan.ScalarOperator;
 
 /**
- * Flattens one body, a rule's or an aggregate's, into goals, and settles what each name means.
+ * Flattens one body, a rule's or an aggregate's, into literals, and settles what each name means.
  *
  * <p>A name inside an aggregate means the enclosing body's variable if that body uses it too, with
  * Soufflé's two exceptions. A variable of the aggregated value that the aggregate binds itself is

@@ -31,8 +31,8 @@ final class Declarations {
       }
     }
     for (Statement statement : statements) {
-      if (statement instanceof Statement.IoStatement transfer) {
-        errors.collect(() -> ioStatementsOf(declaration(transfer.relation()).name()).add(transfer));
+      if (statement instanceof Statement.IoStatement io) {
+        errors.collect(() -> ioStatementsOf(declaration(io.relation()).name()).add(io));
       }
     }
     written.forEach((name, each) -> errors.collect(() -> relations.put(name, resolve(each))));

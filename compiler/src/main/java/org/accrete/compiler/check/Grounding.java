@@ -29,7 +29,7 @@ final class Grounding {
     }
   }
 
-  /** The given variables, and all that the goals can bind from them. */
+  /** The given variables, and all that the literals can bind from them. */
   static Set<String> bound(List<UntypedLiteral> literals, Set<String> given) {
     Set<String> bound = new HashSet<>(given);
     boolean grew = true;

@@ -7,7 +7,7 @@ import java.util.Set;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.ScalarOperator;
 
-/** The types of one use of an operator. Places that must agree share an {@link TypeVariable}. */
+/** The types of one use of an operator. Places that must agree share a {@link TypeVariable}. */
 record OperatorSignature(List<TypeVariable> operands, TypeVariable result) {
   static OperatorSignature of(ScalarOperator operator) {
     return switch (operator) {

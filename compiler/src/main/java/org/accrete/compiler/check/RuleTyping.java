@@ -19,7 +19,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.MatchPatterns;
 import org.accrete.core.plan.ScalarOperator;
 
-/** Turns one rule's goals into typed literals, deferred as in {@link TermTyping}. */
+/** Turns one rule's untyped literals into typed ones, deferred as in {@link TermTyping}. */
 final class RuleTyping {
   private final Declarations declarations;
   private final SourceMap sourceMap;
@@ -37,25 +37,25 @@ final class RuleTyping {
     return () -> new Literal.Atom(relation.name(), TermTyping.all(arguments));
   }
 
-  Supplier<List<Literal>> body(List<UntypedLiteral> goals) {
+  Supplier<List<Literal>> body(List<UntypedLiteral> untyped) {
     // Atoms go first, so that a mismatch is blamed on a calculation rather than on a declaration.
     Map<Integer, Supplier<Literal>> literals = new TreeMap<>();
-    IntStream.range(0, goals.size())
+    IntStream.range(0, untyped.size())
         .boxed()
-        .sorted(Comparator.comparing(index -> !(goals.get(index) instanceof Conjunct.Atom)))
-        .forEachOrdered(index -> literals.put(index, literal(goals.get(index))));
+        .sorted(Comparator.comparing(index -> !(untyped.get(index) instanceof Conjunct.Atom)))
+        .forEachOrdered(index -> literals.put(index, literal(untyped.get(index))));
     return () -> TermTyping.all(List.copyOf(literals.values()));
   }
 
-  private Supplier<Literal> literal(UntypedLiteral goal) {
+  private Supplier<Literal> literal(UntypedLiteral untyped) {
     Supplier<Literal> literal =
-        switch (goal) {
+        switch (untyped) {
           case Conjunct.Atom atom -> atom(atom.atom(), atom.negated());
           case Conjunct.Comparison comparison -> comparison(comparison);
           case UntypedLiteral.Range range -> range(range);
           case UntypedLiteral.Aggregate aggregate -> aggregate(aggregate);
         };
-    return () -> sourceMap.note(literal.get(), goal.span());
+    return () -> sourceMap.note(literal.get(), untyped.span());
   }
 
   private Supplier<Literal> atom(Formula.Atom atom, boolean negated) {

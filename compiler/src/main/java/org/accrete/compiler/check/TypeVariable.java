@@ -6,7 +6,7 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.accrete.core.columns.Type;
 
-/** A type that is being inferred: the types it may still be. Unknowns found equal are joined. */
+/** A type that is being inferred: the types it may still be. Variables found equal are unified. */
 final class TypeVariable {
   static final Set<Type> ANY = Collections.unmodifiableSet(EnumSet.allOf(Type.class));
   static final Set<Type> NUMERIC = Set.of(Type.NUMBER, Type.UNSIGNED, Type.FLOAT);

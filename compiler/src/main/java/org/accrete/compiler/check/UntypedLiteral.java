@@ -14,7 +14,7 @@ sealed interface UntypedLiteral
     permits Conjunct.Atom, Conjunct.Comparison, UntypedLiteral.Range, UntypedLiteral.Aggregate {
   SourceSpan span();
 
-  /** What the goal shares with the rest of its body. */
+  /** What the literal shares with the rest of its body. */
   List<Argument> arguments();
 
   record Range(Argument.Variable result, List<Argument> bounds, SourceSpan span)

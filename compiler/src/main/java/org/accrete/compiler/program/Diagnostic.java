@@ -11,18 +11,18 @@ public record Diagnostic(
     SourcePosition position, int length, String sourceLine, String message, String remedy) {
   private static final int CONTEXT_CHARACTERS = 100;
 
-  /** The place, the cause, the line with carets beneath the fault, and the remedy. */
+  /** The place, the cause, the line with carets beneath the mistake, and the remedy. */
   public String render() {
-    int fault = Math.min(position.column() - 1, sourceLine.length());
-    int from = Math.max(0, fault - CONTEXT_CHARACTERS);
-    int to = Math.min(sourceLine.length(), fault + CONTEXT_CHARACTERS);
+    int start = Math.min(position.column() - 1, sourceLine.length());
+    int from = Math.max(0, start - CONTEXT_CHARACTERS);
+    int to = Math.min(sourceLine.length(), start + CONTEXT_CHARACTERS);
     // Tabs are kept so that the carets line up however wide a terminal draws them.
-    String indent = sourceLine.substring(from, fault).replaceAll("[^\t]", " ");
+    String indent = sourceLine.substring(from, start).replaceAll("[^\t]", " ");
     return String.join(
         "\n",
         position + ": error: " + message,
         "  " + sourceLine.substring(from, to).replaceAll("[\\p{Cc}&&[^\t]]", "?"),
-        "  " + indent + "^".repeat(Math.max(1, Math.min(length, to - fault))),
+        "  " + indent + "^".repeat(Math.max(1, Math.min(length, to - start))),
         "  help: " + remedy);
   }
 }
