@@ -75,6 +75,18 @@ final class HostileTextTest {
   }
 
   @Test
+  void aBraceInAPatternIsARepeatOrIsQuoted() {
+    String rule = DECLARED + "a(1) :- match(\"%s\", \"a\").";
+    for (String pattern :
+        List.of("a{2}b{1,}c{0,3}", "a[{]", "a\\{x}", "\\p{Greek}\\x{41}", "\\Q{\\E")) {
+      assertTrue(survives(rule.formatted(pattern)), pattern);
+    }
+    for (String pattern : List.of("a{,3}", "a{2", "a{ 2}", "[a]{x}", "a{3,1}")) {
+      assertFalse(survives(rule.formatted(pattern)), pattern);
+    }
+  }
+
+  @Test
   void longProgramsAreAccepted() {
     StringBuilder text = new StringBuilder(".decl r0(x: number)\n");
     for (int link = 0; link < 20_000; link++) {

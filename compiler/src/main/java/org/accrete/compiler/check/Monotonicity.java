@@ -174,7 +174,10 @@ final class Monotonicity {
     }
   }
 
-  /** Refuses a calculation that is not monotone, unless that is the test which the caller will refuse. */
+  /**
+   * Refuses a calculation that is not monotone, unless that is the test which the caller will
+   * refuse.
+   */
   private void requireMonotone(Dependence dependence, @Nullable Term test) {
     if (dependence.trend() == Trend.NON_MONOTONE && !dependence.blame().equals(test)) {
       throw error(

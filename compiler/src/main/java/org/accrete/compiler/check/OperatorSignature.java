@@ -12,6 +12,28 @@ record OperatorSignature(List<TypeVariable> operands, TypeVariable result) {
   static OperatorSignature of(ScalarOperator operator) {
     return switch (operator) {
       case ADD, SUBTRACT, MULTIPLY, DIVIDE, POWER -> uniform(2, TypeVariable.NUMERIC);
+      case ABS -> uniform(1, TypeVariable.NUMERIC);
+      case SQRT,
+          CBRT,
+          EXP,
+          LOG,
+          LOG2,
+          LOG10,
+          SIN,
+          COS,
+          TAN,
+          ASIN,
+          ACOS,
+          ATAN,
+          SINH,
+          COSH,
+          TANH,
+          FLOOR,
+          CEIL,
+          ROUND ->
+          fixed(Type.FLOAT, Type.FLOAT);
+      case ATAN2, HYPOT -> fixed(Type.FLOAT, Type.FLOAT, Type.FLOAT);
+      case RANGE_END -> uniform(3, Set.of(Type.FLOAT));
       case NEGATE -> uniform(1, TypeVariable.SIGNED);
       case MODULO,
           BIT_AND,
@@ -38,6 +60,11 @@ record OperatorSignature(List<TypeVariable> operands, TypeVariable result) {
           new OperatorSignature(
               uniform(2, TypeVariable.ANY).operands, new TypeVariable(Type.NUMBER));
     };
+  }
+
+  /** Whether the operator is a function of floats, to which integers are converted. */
+  static boolean isRealFunction(ScalarOperator operator) {
+    return of(operator).operands.stream().allMatch(type -> type.resolve() == Type.FLOAT);
   }
 
   private static OperatorSignature uniform(int arity, Set<Type> candidates) {

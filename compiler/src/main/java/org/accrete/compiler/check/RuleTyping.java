@@ -117,7 +117,7 @@ final class RuleTyping {
           .span()
           .error(
               "this pattern is not supported: " + e.getMessage(),
-              "write a regular expression without back-references or look-around");
+              "write a well-formed regular expression, without back-references or look-around");
     }
   }
 
@@ -130,7 +130,11 @@ final class RuleTyping {
         new Literal.Range(
             terms.resolved(range.result()),
             bounds.get(0).get(),
-            bounds.get(1).get(),
+            type.resolve() == Type.FLOAT
+                ? sourceMap.note(
+                    new Term.Apply(ScalarOperator.RANGE_END, TermTyping.all(bounds), Type.FLOAT),
+                    range.span())
+                : bounds.get(1).get(),
             bounds.stream().skip(2).findFirst().map(Supplier::get));
   }
 

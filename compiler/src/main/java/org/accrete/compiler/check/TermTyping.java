@@ -48,7 +48,10 @@ final class TermTyping {
       ScalarOperator operator, OperatorSignature signature, List<Argument> operands, String user) {
     List<Supplier<Term>> terms = new ArrayList<>();
     for (Argument operand : operands) {
-      terms.add(require(operand, signature.operands().get(terms.size()), user));
+      terms.add(
+          OperatorSignature.isRealFunction(operator)
+              ? asFloat(operand, user)
+              : require(operand, signature.operands().get(terms.size()), user));
     }
     return () -> new Term.Apply(operator, all(terms), signature.result().resolve());
   }
@@ -61,6 +64,19 @@ final class TermTyping {
 
   static <T> List<T> all(List<Supplier<T>> suppliers) {
     return suppliers.stream().map(Supplier::get).toList();
+  }
+
+  /** Numerals are floats here, so that {@code sqrt(1 / 2)} is not the root of 0. */
+  private Supplier<Term> asFloat(Argument argument, String user) {
+    TypeVariable type = new TypeVariable(TypeVariable.NUMERIC);
+    type.prefer(Type.FLOAT);
+    Supplier<Term> operand = require(argument, type, user);
+    return () ->
+        type.resolve() == Type.FLOAT
+            ? operand.get()
+            : sourceMap.note(
+                new Term.Apply(ScalarOperator.TO_FLOAT, List.of(operand.get()), Type.FLOAT),
+                argument.span());
   }
 
   private Typed infer(Argument argument) {

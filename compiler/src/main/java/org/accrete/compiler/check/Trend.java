@@ -41,6 +41,7 @@ enum Trend {
       case SUBTRACT, GREATER, GREATER_OR_EQUAL -> left.with(right.reversed());
       case LESS, LESS_OR_EQUAL -> right.with(left.reversed());
       case NEGATE -> left.reversed();
+      case SQRT, EXP, LOG, LOG10, FLOOR, CEIL, ROUND -> left;
       case MULTIPLY ->
           left == FIXED
               ? right.scaledBy(first)
@@ -75,6 +76,7 @@ enum Trend {
       return term instanceof Term.Constant constant && constant.bits() >= 0;
     }
     return switch (operator) {
+      case ABS, EXP, HYPOT -> true;
       case MAX -> operands.stream().anyMatch(Trend::isNeverNegative);
       case ADD, MULTIPLY, DIVIDE, MIN, POWER, TO_NUMBER, TO_FLOAT ->
           operands.stream().allMatch(Trend::isNeverNegative);

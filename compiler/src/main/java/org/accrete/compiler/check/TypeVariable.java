@@ -15,6 +15,7 @@ final class TypeVariable {
 
   private final EnumSet<Type> candidates;
   private TypeVariable representative = this;
+  private Type preferred = Type.NUMBER;
 
   TypeVariable(Set<Type> candidates) {
     this.candidates = EnumSet.copyOf(candidates);
@@ -32,13 +33,25 @@ final class TypeVariable {
       return false;
     }
     mine.candidates.retainAll(theirs.candidates);
+    if (theirs.preferred != Type.NUMBER) {
+      mine.preferred = theirs.preferred;
+    }
     theirs.representative = mine;
     return true;
   }
 
-  /** Where several types would do, as for {@code 1 < 2}, a number is preferred. */
+  /**
+   * Chooses the type to take if several would do. Otherwise that is a number, as in {@code 1 < 2}.
+   */
+  void prefer(Type type) {
+    root().preferred = type;
+  }
+
   Type resolve() {
-    return root().candidates.iterator().next();
+    TypeVariable root = root();
+    return root.candidates.contains(root.preferred)
+        ? root.preferred
+        : root.candidates.iterator().next();
   }
 
   /** For instance "a number or a float". */

@@ -151,8 +151,8 @@ final class ArgumentParser {
           .error(
               "there is no function " + name.describe(),
               "relations, match and contains are conditions and have no value; the functions are"
-                  + " min, max, cat, strlen, substr, range, as and to_number, to_unsigned, to_float"
-                  + " and to_string");
+                  + " as, range, "
+                  + String.join(", ", OperatorSyntax.CALLS.keySet()));
     }
     List<Argument> operands =
         callArguments(name, call.arity(), call.chains() ? Integer.MAX_VALUE : call.arity());

@@ -2,7 +2,15 @@ package org.accrete.compiler.syntax;
 
 import static java.util.Map.entry;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.accrete.core.plan.ScalarOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -59,19 +67,29 @@ final class OperatorSyntax {
   static final Map<String, ScalarOperator> PREDICATES =
       Map.of("match", ScalarOperator.MATCH, "contains", ScalarOperator.CONTAINS);
 
-  static final Map<String, Call> CALLS =
-      Map.ofEntries(
-          entry("min", new Call(ScalarOperator.MIN, 2, true)),
-          entry("max", new Call(ScalarOperator.MAX, 2, true)),
-          entry("cat", new Call(ScalarOperator.CAT, 2, true)),
-          entry("strlen", new Call(ScalarOperator.STRLEN, 1, false)),
-          entry("substr", new Call(ScalarOperator.SUBSTR, 3, false)),
-          entry("to_number", new Call(ScalarOperator.TO_NUMBER, 1, false)),
-          entry("to_unsigned", new Call(ScalarOperator.TO_UNSIGNED, 1, false)),
-          entry("to_float", new Call(ScalarOperator.TO_FLOAT, 1, false)),
-          entry("to_string", new Call(ScalarOperator.TO_STRING, 1, false)));
+  static final Map<String, Call> CALLS = calls();
 
   private OperatorSyntax() {}
+
+  /** Each function is spelled as its operator is named. */
+  private static Map<String, Call> calls() {
+    List<Call> calls = new ArrayList<>();
+    Stream.of(ScalarOperator.MIN, ScalarOperator.MAX, ScalarOperator.CAT)
+        .forEach(operator -> calls.add(new Call(operator, 2, true)));
+    Stream.of(
+            EnumSet.range(ScalarOperator.ABS, ScalarOperator.ROUND),
+            EnumSet.range(ScalarOperator.TO_NUMBER, ScalarOperator.TO_STRING),
+            EnumSet.of(ScalarOperator.STRLEN))
+        .flatMap(Set::stream)
+        .forEach(operator -> calls.add(new Call(operator, 1, false)));
+    calls.add(new Call(ScalarOperator.ATAN2, 2, false));
+    calls.add(new Call(ScalarOperator.HYPOT, 2, false));
+    calls.add(new Call(ScalarOperator.SUBSTR, 3, false));
+    Map<String, Call> byName =
+        new TreeMap<>(Map.of("pow", new Call(ScalarOperator.POWER, 2, false)));
+    calls.forEach(call -> byName.put(call.operator().name().toLowerCase(Locale.ROOT), call));
+    return Collections.unmodifiableMap(byName);
+  }
 
   /** Looks a token up in one of these tables. A string is never an operator. */
   static <T> @Nullable T find(Map<String, T> table, Token token) {

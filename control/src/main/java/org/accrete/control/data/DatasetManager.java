@@ -67,6 +67,27 @@ public final class DatasetManager {
           "schema mismatch: data set %s has %s, but the program declares %s; make the types agree"
               .formatted(dataset, declaration(stored), declaration(declared)));
     }
+    // Columns go by position, and may be called anything but what another of them is stored as.
+    List<String> storedNames = stored.columns().stream().map(DatasetManager::plain).toList();
+    for (int column = 0; column < declared.arity(); column++) {
+      String name = plain(declared.columns().get(column));
+      if (!storedNames.get(column).equals(name) && storedNames.contains(name)) {
+        throw Refusal.badRequest(
+            "schema mismatch: data set %s has %s, but the program declares %s, with %s as column %d and not %d; put the columns in the stored order"
+                .formatted(
+                    dataset,
+                    declaration(stored),
+                    declaration(declared),
+                    declared.columns().get(column),
+                    column + 1,
+                    storedNames.indexOf(name) + 1));
+      }
+    }
+  }
+
+  /** Tools disagree on spelling, so {@code halo_id} and {@code haloId} count as one name. */
+  private static String plain(String column) {
+    return column.replace("_", "").toLowerCase(Locale.ROOT);
   }
 
   /** A relation as a program would declare it. */

@@ -9,6 +9,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -18,6 +19,7 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
@@ -50,6 +52,28 @@ class QueryingTest extends QueryScenario {
     assertTrue(refusal(request(REACH.replace("edge", "link"))).contains("no such relation"));
     assertTrue(refusal(request(REACH + "reach(z) :- reach(x).")).contains("program.dl:7"));
     assertEquals(0, cluster.state().count(SubmissionEntry.class));
+  }
+
+  @Test
+  void aColumnMayBeRenamedButNotTakeAnotherColumnsName() {
+    String program = ".decl edge(%s: number, %s: number) .input edge .output edge";
+    List<String> stored =
+        cluster
+            .state()
+            .find(DatasetEntry.class, "sky")
+            .orElseThrow()
+            .find("edge")
+            .orElseThrow()
+            .heading()
+            .columns();
+    String second = stored.getLast();
+    assertTrue(
+        refusal(request(program.formatted(second, stored.getFirst())))
+            .contains("as column 1 and not 2"));
+    assertTrue(
+        refusal(request(program.formatted("_" + second.toUpperCase(Locale.ROOT), "other")))
+            .contains("stored order"));
+    submit(ADA, request(program.formatted("other", second)));
   }
 
   @Test

@@ -11,7 +11,8 @@ public record EvaluationError(int rule, Kind kind) {
     DIVISION_BY_ZERO,
     NOT_A_NUMBER,
     BAD_ARGUMENT,
-    SYMBOL_TOO_LONG;
+    SYMBOL_TOO_LONG,
+    STEP_TOO_SMALL;
 
     /** How the kind is written in a column, where 0 means no fault. */
     public byte code() {

@@ -12,6 +12,10 @@ public final class MatchPatterns {
   private static final java.util.regex.Pattern REPEAT =
       java.util.regex.Pattern.compile("\\{(\\d{1,4})(?:,(\\d{1,4})?)?}");
 
+  private static final Pattern ESCAPE_OR_CLASS =
+      Pattern.compile(
+          "(?s)\\\\Q.*?(?:\\\\E|$)|\\\\[pPx]\\{[^}]*\\}|\\\\.|\\[\\^?\\]?(?:\\[:\\^?[a-z]+:\\]|\\\\.|[^\\]])*\\]");
+
   private MatchPatterns() {}
 
   /** Throws {@link IllegalArgumentException}, saying why, if the text is not a usable pattern. */
@@ -19,6 +23,7 @@ public final class MatchPatterns {
     if (text.length() > MOST_STATES || states(text) > MOST_STATES) {
       throw new IllegalArgumentException("it is too long, or repeats too often");
     }
+    requireWellFormedRepeats(text);
     try {
       return Pattern.compile(text);
     } catch (PatternSyntaxException e) {
@@ -47,5 +52,16 @@ public final class MatchPatterns {
       }
     }
     return states;
+  }
+
+  /**
+   * RE2 reads a brace that starts no repeat as itself, which hides a slip such as {@code a{,3}}.
+   */
+  private static void requireWellFormedRepeats(String text) {
+    String braces = REPEAT.matcher(ESCAPE_OR_CLASS.matcher(text).replaceAll("x")).replaceAll("");
+    if (braces.contains("{")) {
+      throw new IllegalArgumentException(
+          "a `{` must start a repeat such as {2,5}, or be written [{]");
+    }
   }
 }

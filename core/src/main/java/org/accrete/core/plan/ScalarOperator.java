@@ -29,6 +29,35 @@ public enum ScalarOperator {
   LOGICAL_NOT,
   MIN,
   MAX,
+  /** One operand of any numeric type. */
+  ABS,
+  /** One float, as for the functions down to {@link #ROUND}. */
+  SQRT,
+  CBRT,
+  EXP,
+  LOG,
+  LOG2,
+  LOG10,
+  SIN,
+  COS,
+  TAN,
+  ASIN,
+  ACOS,
+  ATAN,
+  SINH,
+  COSH,
+  TANH,
+  FLOOR,
+  CEIL,
+  ROUND,
+  /** Two floats, as for {@link #HYPOT}. */
+  ATAN2,
+  HYPOT,
+  /**
+   * The start, the end and perhaps the step of a range of floats. Yields the end, unless the floats
+   * in the range lie so far apart that adding the step could leave one unchanged.
+   */
+  RANGE_END,
   /** One operand of any type, as for the other conversions. */
   TO_NUMBER,
   TO_UNSIGNED,

@@ -50,6 +50,8 @@ final class ExpressionCompiler {
       case Expression.Text text -> constant(symbols.intern(text.text()));
       case Expression.Apply apply when apply.operator() == ScalarOperator.SUBSTR ->
           substring(apply, free);
+      case Expression.Apply apply when apply.operator() == ScalarOperator.RANGE_END ->
+          rangeEnd(apply.operands(), free);
       case Expression.Apply apply -> apply(apply, free);
       case Expression.OrElse orElse -> orElse(orElse, free);
       case Expression.ErrorCode errorCode -> errorCode(errorCode, free);
@@ -98,6 +100,27 @@ final class ExpressionCompiler {
       long[] lengths = length.values(registers, rows, errors);
       for (int row = 0; row < rows; row++) {
         out[row] = kernels.substring(texts[row], starts[row], lengths[row]);
+      }
+      return out;
+    };
+  }
+
+  private CompiledExpression rangeEnd(List<Expression> bounds, int free) {
+    Operand start = operand(bounds.get(0), free);
+    Operand end = operand(bounds.get(1), free + 1);
+    Operand step = bounds.size() > 2 ? operand(bounds.get(2), free + 2) : null;
+    return (registers, rows, out, errors) -> {
+      long[] starts = start.values(registers, rows, errors);
+      long[] ends = end.values(registers, rows, errors);
+      long[] steps = step == null ? null : step.values(registers, rows, errors);
+      for (int row = 0; row < rows; row++) {
+        double from = Double.longBitsToDouble(starts[row]);
+        double to = Double.longBitsToDouble(ends[row]);
+        double by = steps == null ? (from < to ? 1 : -1) : Double.longBitsToDouble(steps[row]);
+        out[row] =
+            MathKernels.isStepTooSmall(from, to, by)
+                ? errors.raise(row, EvaluationError.Kind.STEP_TOO_SMALL)
+                : ends[row];
       }
       return out;
     };

@@ -39,13 +39,34 @@ interface ExpressionKernel {
    */
   static ExpressionKernel of(ScalarOperator operator, Type type, SymbolDictionary symbols) {
     return switch (operator) {
-      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER, NEGATE ->
+      case ADD, SUBTRACT, MULTIPLY, DIVIDE, MODULO, POWER, NEGATE, ABS ->
           switch (type) {
             case NUMBER -> SignedKernels.of(operator);
             case UNSIGNED -> UnsignedKernels.of(operator);
             case FLOAT -> FloatKernels.of(operator);
             case SYMBOL -> throw undefined(operator);
           };
+      case SQRT,
+          CBRT,
+          EXP,
+          LOG,
+          LOG2,
+          LOG10,
+          SIN,
+          COS,
+          TAN,
+          ASIN,
+          ACOS,
+          ATAN,
+          SINH,
+          COSH,
+          TANH,
+          FLOOR,
+          CEIL,
+          ROUND,
+          ATAN2,
+          HYPOT ->
+          MathKernels.of(operator);
       case BIT_AND -> total((left, right) -> left & right);
       case BIT_OR -> total((left, right) -> left | right);
       case BIT_XOR -> total((left, right) -> left ^ right);
@@ -70,7 +91,7 @@ interface ExpressionKernel {
       case STRLEN -> total((symbol, _) -> symbols.length(symbol));
       case CONTAINS -> total(new SymbolKernels(symbols)::contains);
       case MATCH -> checked(new SymbolKernels(symbols)::match);
-      case SUBSTR -> throw undefined(operator);
+      case SUBSTR, RANGE_END -> throw undefined(operator);
     };
   }
 

@@ -17,6 +17,7 @@ final class FloatKernels {
       case MULTIPLY -> FloatKernels::multiply;
       case DIVIDE -> ExpressionKernel.checked(FloatKernels::quotient);
       case POWER -> ExpressionKernel.checked(FloatKernels::power);
+      case ABS -> ExpressionKernel.total((value, _) -> value & Long.MAX_VALUE);
       case NEGATE -> ExpressionKernel.total((value, _) -> value ^ Long.MIN_VALUE);
       default -> throw ExpressionKernel.undefined(operator);
     };
@@ -56,7 +57,7 @@ final class FloatKernels {
         : bits(StrictMath.pow(base, exponent), row, errors);
   }
 
-  private static long bits(double value, int row, RowErrors errors) {
+  static long bits(double value, int row, RowErrors errors) {
     return Double.isNaN(value)
         ? errors.raise(row, NOT_A_NUMBER)
         : Double.doubleToRawLongBits(value);

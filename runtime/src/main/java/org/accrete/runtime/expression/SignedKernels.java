@@ -22,6 +22,9 @@ final class SignedKernels {
           ExpressionKernel.checked((left, right, row, errors) ->
               right == 0 ? errors.raise(row, DIVISION_BY_ZERO) : left % right);
       case POWER -> ExpressionKernel.checked(SignedKernels::power);
+      case ABS ->
+          ExpressionKernel.checked(
+              (value, _, row, faults) -> product(value, value < 0 ? -1 : 1, row, faults));
       case NEGATE ->
           ExpressionKernel.checked((value, _, row, errors) -> product(value, -1, row, errors));
       default -> throw ExpressionKernel.undefined(operator);

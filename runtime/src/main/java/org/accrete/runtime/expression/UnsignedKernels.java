@@ -17,6 +17,7 @@ final class UnsignedKernels {
       case MULTIPLY -> ExpressionKernel.checked(UnsignedKernels::product);
       case DIVIDE -> dividing(Long::divideUnsigned);
       case MODULO -> dividing(Long::remainderUnsigned);
+      case ABS -> ExpressionKernel.total((value, _) -> value);
       case POWER ->
           ExpressionKernel.checked((base, exponent, row, errors) ->
               Powers.bySquaring(base, exponent, UnsignedKernels::product, row, errors));

@@ -5,7 +5,10 @@ import java.util.Collection;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Step;
 
-/** Runs {@code range}. It stops rather than pass its end, wrap around, or stand still. */
+/**
+ * Runs {@code range}. It stops rather than pass its end or wrap around. A step of 0 yields the
+ * start alone; any other step moves every float in the range, as {@code RANGE_END} has checked.
+ */
 final class RangeOperator extends ExpandingOperator {
   private final Step.Range step;
   private final Type type;

@@ -14,6 +14,7 @@ import org.accrete.core.plan.ScalarOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvFileSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class ExpressionEvaluatorTest {
   private static final Expression X = new Expression.Register(0, Type.NUMBER);
@@ -36,6 +37,30 @@ final class ExpressionEvaluatorTest {
                 ? apply(ScalarOperator.EQUAL, expression(left), expression(right))
                 : expression(literal.terms().getFirst());
     assertEquals(List.of(expected), new ExpressionRows(1).evaluate(expression));
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      value = {
+        "9007199254740990.0, 9007199254741000.0 | STEP_TOO_SMALL",
+        "9007199254741000.0, 9007199254740990.0 | STEP_TOO_SMALL",
+        "-9007199254741000.0, 0.0 | STEP_TOO_SMALL",
+        "9007199254740990.0, 9007199254740992.0 | 9007199254740992",
+        "9007199254740990.0, 9007199254741000.0, 2 | 9007199254741000",
+        "1.0, 2.0, 1e-17 | STEP_TOO_SMALL",
+        "0.0, exp(1000) | STEP_TOO_SMALL",
+        "log(0), 0.0, exp(1000) | STEP_TOO_SMALL",
+        "1.0, 2.0, -1e-17 | 2",
+        "1.0, 2.0, 0 | 2",
+        "1e300, 1e300 | 1e+300"
+      })
+  void aRangeOfFloatsFailsWhereItsStepWouldBeLost(String bounds, String expected) {
+    String text = ".decl a() a() :- x = range(" + bounds + ").";
+    Literal range = Compiler.compile("case.dl", text).rules().getFirst().body().getFirst();
+    assertEquals(
+        List.of(expected),
+        new ExpressionRows(1).evaluate(expression(((Literal.Range) range).to())));
   }
 
   @Test

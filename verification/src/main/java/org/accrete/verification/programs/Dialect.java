@@ -2,8 +2,10 @@ package org.accrete.verification.programs;
 
 /** How much of the language an example may use. */
 public enum Dialect {
-  /** All of it. */
+  /** All but the mathematical functions. The simulator's seeds are drawn in this dialect. */
   WHOLE,
+  /** All of it, with the mathematical functions used often. */
+  MATHEMATICAL,
   /** Every rule shape, but only the small integers and opaque symbols that other solvers have. */
   PORTABLE
 }

@@ -122,6 +122,9 @@ final class ExpressionWriter {
     if (depth == 0) {
       return leaf(type);
     }
+    if (domain.dialect() == Dialect.MATHEMATICAL && type != Type.SYMBOL && random.chance(0.5)) {
+      return function(type, depth - 1);
+    }
     if (!portable() && random.chance(scope.steady(type).isEmpty() ? 0.8 : 0.15)) {
       return conversion(type, depth - 1);
     }
@@ -129,6 +132,24 @@ final class ExpressionWriter {
       case NUMBER, UNSIGNED -> integer(type, depth - 1);
       case FLOAT -> arithmetic(type, depth - 1);
       case SYMBOL -> portable() ? leaf(type) : text(depth - 1);
+    };
+  }
+
+  private String function(Type type, int depth) {
+    String operand = tame(random.oneOf(Type.FLOAT, Type.FLOAT, Type.NUMBER, Type.UNSIGNED), depth);
+    if (type != Type.FLOAT) {
+      return type == Type.NUMBER && random.chance(0.7)
+          ? "to_number(round(4 * %s(%s)))"
+              .formatted(random.oneOf("sin", "cos", "atan", "tanh"), operand)
+          : "abs(%s)".formatted(tame(type, depth));
+    }
+    return switch (random.below(4)) {
+      case 0 -> "%s(%s, %s)".formatted(random.oneOf("atan2", "hypot"), operand, tame(type, 0));
+      case 1 ->
+          (reckless() ? "%s(%s)" : "%s(1 / (2 + hypot(%s, 0)))")
+              .formatted(random.oneOf("sqrt", "log", "log2", "log10", "asin", "acos"), operand);
+      case 2 -> "%s(%s)".formatted(random.oneOf("floor", "ceil", "round", "cbrt"), operand);
+      default -> "%s(%s)".formatted(random.oneOf("exp", "tan", "sinh", "cosh"), operand);
     };
   }
 

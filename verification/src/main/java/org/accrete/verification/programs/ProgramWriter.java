@@ -24,7 +24,7 @@ final class ProgramWriter {
 
   private ProgramWriter(SeededRandom random, Dialect dialect, int values) {
     this.random = random;
-    this.recklessness = dialect == Dialect.WHOLE ? random.oneOf(0.0, 0.0, 0.03, 0.3) : 0;
+    this.recklessness = dialect != Dialect.PORTABLE ? random.oneOf(0.0, 0.0, 0.03, 0.3) : 0;
     this.domain = new ValueDomain(random, dialect, values);
   }
 

@@ -42,7 +42,7 @@ final class ValueDomain {
   ValueDomain(SeededRandom random, Dialect dialect, int size) {
     this.random = random;
     this.dialect = dialect;
-    this.wild = dialect == Dialect.WHOLE && random.chance(0.4);
+    this.wild = dialect != Dialect.PORTABLE && random.chance(0.4);
     for (Type type : Type.values()) {
       pools.put(type, IntStream.range(0, size).mapToObj(index -> invent(type, index)).toList());
     }
@@ -66,7 +66,7 @@ final class ValueDomain {
     if (random.chance(0.72)) {
       return Type.NUMBER;
     }
-    return dialect == Dialect.WHOLE ? random.oneOf(Type.values()) : Type.SYMBOL;
+    return dialect != Dialect.PORTABLE ? random.oneOf(Type.values()) : Type.SYMBOL;
   }
 
   /** A value as a program would spell it. */

@@ -22,6 +22,7 @@ final class Arithmetic {
     Value left = operands.getFirst();
     Value right = operands.getLast();
     return switch (operator) {
+      case RANGE_END -> Ranges.checkedEnd(operands);
       case MIN -> Collections.min(operands);
       case MAX -> Collections.max(operands);
       case EQUAL -> truth(left.compareTo(right) == 0);
@@ -73,6 +74,7 @@ final class Arithmetic {
       case MODULO -> whole(type, left.remainder(nonZero(right)));
       case POWER -> whole(type, power(left, right));
       case NEGATE -> whole(type, left.negate());
+      case ABS -> whole(type, left.abs());
       case BIT_AND -> whole(type, left.and(right));
       case BIT_OR -> whole(type, left.or(right));
       case BIT_XOR -> whole(type, left.xor(right));
@@ -97,7 +99,7 @@ final class Arithmetic {
       case DIVIDE -> right == 0 ? Double.NaN : left / right;
       case POWER -> left == 0 && right < 0 ? Double.NaN : StrictMath.pow(left, right);
       case NEGATE -> -left;
-      default -> throw new IllegalArgumentException(operator + " of floats");
+      default -> RealFunctions.apply(operator, left, right);
     };
   }
 

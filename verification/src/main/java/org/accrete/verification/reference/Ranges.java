@@ -28,6 +28,19 @@ final class Ranges {
     return values;
   }
 
+  /** The end of a range of floats, unless twice the step fits between two floats that it lists. */
+  static Value checkedEnd(List<Value> bounds) {
+    double[] reals = bounds.stream().mapToDouble(bound -> ((Value.Real) bound).value()).toArray();
+    double step = reals.length > 2 ? reals[2] : Math.signum(reals[1] - reals[0]);
+    if (Math.signum(step) * Math.signum(reals[1] - reals[0]) > 0) {
+      double last = step > 0 ? Math.nextDown(reals[1]) : Math.nextUp(reals[1]);
+      if (Math.max(Math.ulp(reals[0]), Math.ulp(last)) >= Math.abs(step + step)) {
+        throw new UndefinedValue();
+      }
+    }
+    return bounds.get(1);
+  }
+
   private static boolean isShortOf(Value at, Value to, int direction) {
     return at instanceof Value.Real(double position)
         ? position * direction < ((Value.Real) to).value() * direction

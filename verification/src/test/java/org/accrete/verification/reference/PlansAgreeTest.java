@@ -36,6 +36,16 @@ class PlansAgreeTest {
   }
 
   @Test
+  void onRandomProgramsWithMathematicalFunctions() {
+    IntStream.range(0, 300)
+        .parallel()
+        .forEach(seed ->
+            check(
+                Example.draw(new SeededRandom(seed), Dialect.MATHEMATICAL, ExampleSize.SMALL),
+                seed));
+  }
+
+  @Test
   void whenAFaultPicksTheGroupOfAnEmptyAggregate() {
     Example example =
         Example.of(

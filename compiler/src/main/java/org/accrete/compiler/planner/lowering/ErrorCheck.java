@@ -83,6 +83,7 @@ public final class ErrorCheck {
       case DIVISION_BY_ZERO -> "division by zero";
       case NOT_A_NUMBER -> "a result that is not a number (NaN)";
       case SYMBOL_TOO_LONG -> "a symbol longer than 1 MiB";
+      case STEP_TOO_SMALL -> "a range whose step is too small to tell its floats apart";
       case BAD_ARGUMENT -> "an argument that the function cannot take";
     };
   }
