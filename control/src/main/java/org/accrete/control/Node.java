@@ -223,7 +223,7 @@ public final class Node implements Network.Receiver {
           ifLeading(leader -> leader.membership().suspicion(from, doubt));
       case ControlMessage.Call call -> ifLeading(leader -> leader.ask(from, call));
       case ControlMessage.CallReply callReply -> leaderClient.onReply(from, callReply);
-      case ControlMessage.Forwarded _ -> {} // The courier has unwrapped it.
+      case ControlMessage.Forwarded _ -> {} // The tree router has unwrapped it.
     }
   }
 

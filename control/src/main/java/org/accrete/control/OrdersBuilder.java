@@ -25,7 +25,7 @@ final class OrdersBuilder {
   private final List<Replicas> placement;
   private final Map<NodeId, String> hosts = new LinkedHashMap<>();
 
-  /** Good for as long as the state has this roster. */
+  /** Good for as long as the state has this view. */
   OrdersBuilder(ClusterView view) {
     this.view = view;
     this.placement =

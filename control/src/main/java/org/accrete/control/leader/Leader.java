@@ -29,8 +29,8 @@ import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageDecisions;
 
 /**
- * One reign of one coordinator. It starts from the committed state alone and with a new epoch, and
- * is thrown away whole when it ends, so there is no stepping down to get wrong.
+ * One coordinator, for one term as leader. It starts from the committed state alone and with a new
+ * epoch, and is thrown away whole when it ends, so there is no stepping down to get wrong.
  */
 public final class Leader {
   /** How long a commit is held back for a plan that could join it. */
@@ -50,9 +50,9 @@ public final class Leader {
   private long flushBy = Long.MAX_VALUE;
 
   /**
-   * Begins a reign.
+   * Begins a term.
    *
-   * @param author different for every reign of every node
+   * @param author different for every term of every node
    */
   public Leader(
       LeaderContext context,

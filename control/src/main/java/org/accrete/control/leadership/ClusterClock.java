@@ -27,7 +27,7 @@ final class ClusterClock {
     startMillis = last.millis() + idleMillis + guessedMillis;
   }
 
-  /** How far this reign moved the clock on the word of two wall clocks, which may disagree. */
+  /** How far this term moved the clock on the word of two wall clocks, which may disagree. */
   long guessedMillis() {
     return guessedMillis;
   }

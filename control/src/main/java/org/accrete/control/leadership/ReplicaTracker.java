@@ -16,8 +16,9 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 
 /**
- * What the leader knows of where parts are. Only reports of the current audit count, so nothing is
- * called safe on the word of a node that has since been lost, restarted or given other partitions.
+ * What the leader knows of where parts are. Only reports of the current report version count, so
+ * nothing is called safe on the word of a node that has since been lost, restarted or given other
+ * partitions.
  */
 public final class ReplicaTracker {
   private final Catalogue state;

@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Edits are committed in order and in batches, each atomically. The leader decides from the
  * working state at once, but nothing leaves it, to a worker or a client, before the edits that it
- * rests on are committed. If a batch fails, the reign is over and the working state is thrown away.
+ * rests on are committed. If a batch fails, the term is over and the working state is thrown away.
  */
 public final class WorkingState {
   private static final long COMMIT_PATIENCE_NANOS = 20_000_000_000L;
@@ -88,12 +88,12 @@ public final class WorkingState {
     return time.millis();
   }
 
-  /** Time that the clock skipped when this reign began, and that may not really have passed. */
+  /** Time that the clock skipped when this term began, and that may not really have passed. */
   public long guessedMillis() {
     return time.guessedMillis();
   }
 
-  /** When an earlier reign last committed anything. */
+  /** When an earlier term last committed anything. */
   public long inheritedMillis() {
     return inheritedMillis;
   }
@@ -140,7 +140,7 @@ public final class WorkingState {
 
   /**
    * Runs the action once the present working state is committed, and a quorum has shown, after this
-   * call, that no other leader has changed it. Never, if the reign ends first.
+   * call, that no other leader has changed it. Never, if the term ends first.
    */
   public void afterCommit(Runnable action) {
     waiting.add(action);
@@ -151,7 +151,7 @@ public final class WorkingState {
     afterCommit(() -> log.accept(news));
   }
 
-  /** Whether the reign is over. */
+  /** Whether the term is over. */
   public boolean failed() {
     return failed || (round != null && clock.nanos() - round.began > COMMIT_PATIENCE_NANOS);
   }

@@ -2,7 +2,7 @@ package org.accrete.control.membership;
 
 import org.accrete.control.port.Timings;
 
-/** How long silence is borne: longer while members have lately been seen to answer late. */
+/** How long silence is tolerated: longer while members have lately been seen to answer late. */
 final class AdaptiveTimeout {
   private static final double HALF_LIFE_NANOS = 20e9;
   private static final int MOST_TIMES_USUAL = 4;

@@ -67,7 +67,7 @@ final class FailureDetector {
   private final PauseFreeClock clock;
   private final ControlSender sender;
   private final AdaptiveTimeout timeout;
-  private final Map<NodeId, AdaptiveTimeout> patienceWith = new TreeMap<>();
+  private final Map<NodeId, AdaptiveTimeout> timeoutByNode = new TreeMap<>();
   private final SlowHosts hosts;
   private final PartialPartitions partialPartitions;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
@@ -183,7 +183,7 @@ final class FailureDetector {
    * whose loss should still be noticed promptly.
    */
   void evictedWrongly(NodeId node, long silentNanos) {
-    patienceWith
+    timeoutByNode
         .computeIfAbsent(node, _ -> new AdaptiveTimeout(timings))
         .observe(silentNanos, clock.nanos());
   }
@@ -270,7 +270,7 @@ final class FailureDetector {
   /** However long others have waited, the leader's own probes get some time. */
   private boolean isSilent(NodeId node, Suspect suspect, long now, long limit) {
     long extra =
-        Math.max(0, patienceWith.getOrDefault(node, timeout).nanos(now) - timeout.nanos(now));
+        Math.max(0, timeoutByNode.getOrDefault(node, timeout).nanos(now) - timeout.nanos(now));
     long leastProbing = suspect.accused ? 2 * timings.heartbeatNanos() : timings.suspicionNanos();
     long silence = now - suspect.silentSince;
     return silence >= limit + extra

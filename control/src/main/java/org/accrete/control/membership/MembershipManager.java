@@ -24,8 +24,8 @@ import org.accrete.runtime.port.StageProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Starts epochs. Any fault is handled one way: the members are changed, the seats of the lost are
- * filled, and the epoch rises, all in one commit.
+ * Starts epochs. Any fault is handled one way: the members are changed, the replicas of the lost
+ * are reassigned, and the epoch rises, all in one commit.
  *
  * <p>A process is a member only from an epoch that began after it started, since admitting it is
  * what starts that epoch. So no node ever acts on orders that its earlier incarnation had.

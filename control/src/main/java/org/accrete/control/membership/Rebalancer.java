@@ -26,8 +26,8 @@ import org.accrete.runtime.port.StageProgress;
 /**
  * Keeps the placement whole and even.
  *
- * <p>Lost seats are filled at once. Evening out is never urgent: the nodes that should hold a
- * partition first become its followers, and once they have its parts and checkpoints, the handovers
+ * <p>Lost replicas are reassigned at once. Evening out is never urgent: the nodes that should hold
+ * a partition first become its backups, and once they have its parts and checkpoints, the handovers
  * are made together, when that disturbs running stages least.
  */
 public final class Rebalancer {
@@ -180,7 +180,7 @@ public final class Rebalancer {
 
   /**
    * An owner has no recent checkpoint of its own partition, so it cannot go straight to being the
-   * backup of a long stage. A follower that has one stays the backup until the old owner has too.
+   * backup of a long stage. A backup that has one stays the backup until the old owner has too.
    */
   private ReplicaSet towards(ReplicaSet aim, ReplicaSet now) {
     if (!aim.backups().contains(now.owner()) || !hasLongStage()) {
@@ -196,10 +196,10 @@ public final class Rebalancer {
   }
 
   /**
-   * Fills lost seats, and aims at an even placement.
+   * Reassigns lost replicas, and aims at an even placement.
    *
    * @param atOnce whether to start copying towards it now. A node that returns must be given its
-   *     seats before it deletes its files; after a loss, the recovery needs the network more.
+   *     replicas before it deletes its files; after a loss, the recovery needs the network more.
    */
   void membersChanged(Set<NodeId> restarted, boolean atOnce) {
     List<Member> live = fullDisks.eligible();
@@ -227,8 +227,8 @@ public final class Rebalancer {
   }
 
   /**
-   * Takes a full node's seats at once, as if it were lost, and says why if so: that needs an epoch.
-   * A node that has room again gets its share as a new one would.
+   * Takes a full node's replicas at once, as if it were lost, and says why if so: that needs an
+   * epoch. A node that has room again gets its share as a new one would.
    */
   Optional<String> followDisks() {
     boolean returned = fullDisks.takeBack();
@@ -259,7 +259,7 @@ public final class Rebalancer {
         .anyMatch(replicaSet -> replicaSet.holders().contains(node));
   }
 
-  /** Makes the nodes that partitions are moving to their followers. */
+  /** Makes the nodes that partitions are moving to their backups. */
   private void addTargetsAsBackups(List<ReplicaSet> placement) {
     List<ReplicaSet> widened = new ArrayList<>();
     for (ReplicaSet now : placement) {
@@ -271,7 +271,7 @@ public final class Rebalancer {
     commitPlacement(widened, false);
   }
 
-  /** An owner and its only follower cannot change places in a long stage: see {@link #towards}. */
+  /** An owner and its only backup cannot change places in a long stage: see {@link #towards}. */
   private boolean isReady(ReplicaSet aim) {
     ReplicaSet now = state.view().placement().get(aim.partition());
     boolean backupIsStale = towards(aim, now).backups().indexOf(now.owner()) == 0 && hasLongStage();

@@ -41,7 +41,7 @@ final class SlowHosts {
     this.heardAt = heardAt;
   }
 
-  /** How long the silences and disputes of a slow host's nodes are borne. */
+  /** How long the silences and disputes of a slow host's nodes are tolerated. */
   long limitNanos() {
     return TIMEOUTS_TOLERATED * timings.silenceNanos();
   }

@@ -11,7 +11,7 @@ public sealed interface ControlMessage {
    * A parent's heartbeat to its child in the tree.
    *
    * @param acknowledged the highest {@link Pong#sequence} that it has had from the child in this
-   *     audit
+   *     report version
    */
   record Ping(long version, long reportVersion, long acknowledged) implements ControlMessage {}
 

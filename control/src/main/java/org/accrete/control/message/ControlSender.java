@@ -13,7 +13,7 @@ import org.accrete.core.wire.Codec;
  * @param down carries the replies
  */
 public record ControlSender(Network direct, Network up, Network down) {
-  /** A post that sends everything directly. */
+  /** A sender that sends everything directly. */
   public ControlSender(Network direct) {
     this(direct, direct, direct);
   }

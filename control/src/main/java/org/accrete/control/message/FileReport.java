@@ -6,7 +6,7 @@ import org.accrete.core.env.NodeId;
 
 /**
  * What a node says of its files. All the sets are empty when all is well, so reports are sent only
- * after a new audit and while copies are being made.
+ * after a new report version and while copies are being made.
  *
  * @param serial orders one node's reports
  * @param partial partitions placed on it of which it lacks some part

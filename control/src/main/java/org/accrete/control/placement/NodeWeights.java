@@ -4,7 +4,7 @@ import java.util.List;
 import org.accrete.control.state.Member;
 
 /**
- * What each node's share of the seats is in proportion to: its workers, with one exception.
+ * What each node's share of the replicas is in proportion to: its workers, with one exception.
  *
  * <p>Among many nodes, leading takes most of a core, and every stage would wait for what is left of
  * it. So a coordinator with a single worker gets a token share. Any of them may lead next.

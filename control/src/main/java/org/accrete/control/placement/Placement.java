@@ -66,8 +66,8 @@ public final class Placement {
   }
 
   /**
-   * Fills the seats of nodes that are no longer live, moving nothing else. A follower takes over
-   * from an owner that was lost or has restarted, since the follower has its checkpoints.
+   * Reassigns the replicas of nodes that are no longer live, moving nothing else. A backup takes
+   * over from an owner that was lost or has restarted, since the backup has its checkpoints.
    *
    * @param whole whether a node is known to have all of a partition's parts
    */

@@ -16,7 +16,7 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 
-/** Counts the seats that each live node has, and gives new ones to those that have fewest. */
+/** Counts the replicas that each live node has, and gives new ones to those that have fewest. */
 final class ReplicaCounts {
   private static final double ROUNDING_ERROR = 1e-6;
 
@@ -129,7 +129,7 @@ final class ReplicaCounts {
     List<NodeId> holders = replicaSet.holders();
     Optional<NodeId> backup =
         replicaSet.backups().stream()
-            .filter(follower -> apart(owner, holder(follower)))
+            .filter(node -> apart(owner, holder(node)))
             .findFirst()
             .or(() -> takeBackup(owner, backers, node -> apart(owner, node)))
             .or(() -> takeBackup(owner, live.values(), node -> apart(owner, node)))

@@ -6,27 +6,27 @@ package org.accrete.control.port;
  * @param silenceNanos a node that answers nobody for this long is evicted; longer after nodes have
  *     been seen to answer late
  * @param fanOut how many children a node has in the tree
- * @param helloNanos how often a worker that is outside the cluster asks to be let in
+ * @param joinRequestNanos how often a worker that is outside the cluster asks to be let in
  */
 public record Timings(long heartbeatNanos, long silenceNanos, int fanOut, long joinRequestNanos) {
   public static final Timings DEFAULT = new Timings(100_000_000, 1_500_000_000, 32, 100_000_000);
 
-  private static final int HELLOS_PER_HEARTBEAT = 8;
-  private static final int MOST_ADMISSIONS_PER_HELLO = 8;
+  private static final int JOIN_REQUESTS_PER_HEARTBEAT = 8;
+  private static final int MOST_ADMISSIONS_PER_JOIN_REQUEST = 8;
 
   /**
-   * These timings for a cluster of so many nodes, which bears silence for {@code slack} times as
-   * long. If all of them start at once, the coordinators are dialled at a rate that does not depend
-   * on how many they are.
+   * These timings for a cluster of so many nodes, which tolerates silence for {@code slack} times
+   * as long. If all of them start at once, the coordinators are dialled at a rate that does not
+   * depend on how many they are.
    */
   public Timings forCluster(int nodes, int slack) {
-    long heartbeats = Math.max(1, (nodes - fanOut) / HELLOS_PER_HEARTBEAT);
+    long heartbeats = Math.max(1, (nodes - fanOut) / JOIN_REQUESTS_PER_HEARTBEAT);
     return new Timings(heartbeatNanos, silenceNanos * slack, fanOut, heartbeats * heartbeatNanos);
   }
 
   /** Joining costs a running stage an epoch, so nodes that start together join together. */
   public long admissionNanos() {
-    return Math.max(heartbeatNanos / 2, joinRequestNanos / MOST_ADMISSIONS_PER_HELLO);
+    return Math.max(heartbeatNanos / 2, joinRequestNanos / MOST_ADMISSIONS_PER_JOIN_REQUEST);
   }
 
   /** How often the roll is called, while it is. */

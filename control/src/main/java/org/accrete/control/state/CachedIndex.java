@@ -6,6 +6,6 @@ import java.util.List;
 public record CachedIndex(String name, long table, List<Long> sources) implements CatalogueEntry {
   @Override
   public EntryKey key() {
-    return EntryKey.of(EntryKind.KEPT, name);
+    return EntryKey.of(EntryKind.CACHED_INDEX, name);
   }
 }

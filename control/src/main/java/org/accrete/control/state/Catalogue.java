@@ -104,7 +104,7 @@ public final class Catalogue {
   private NavigableMap<EntryKey, CatalogueEntry> changing(EntryKey key) {
     if (key.kind() == EntryKind.EPOCH
         || key.kind() == EntryKind.MEMBER
-        || key.kind() == EntryKind.SEATS) {
+        || key.kind() == EntryKind.REPLICA_SET) {
       view = null;
     }
     return ofKind(key.kind());

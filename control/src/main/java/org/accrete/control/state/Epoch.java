@@ -5,8 +5,8 @@ import org.accrete.core.env.NodeId;
 /**
  * The current epoch.
  *
- * @param audit rises whenever what nodes have reported about their files may no longer be true, and
- *     so with every change of members or placement
+ * @param reportVersion rises whenever what nodes have reported about their files may no longer be
+ *     true, and so with every change of members or placement
  * @param redundant whether the cluster has ever had two hosts
  */
 public record Epoch(long number, NodeId leader, long reportVersion, boolean redundant)

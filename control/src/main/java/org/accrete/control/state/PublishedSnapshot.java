@@ -8,6 +8,6 @@ public record PublishedSnapshot(long query, long sequence, long atMillis, Map<St
 
   @Override
   public EntryKey key() {
-    return new EntryKey(EntryKind.SHOWN, query, Long.toString(sequence));
+    return new EntryKey(EntryKind.PUBLISHED_SNAPSHOT, query, Long.toString(sequence));
   }
 }

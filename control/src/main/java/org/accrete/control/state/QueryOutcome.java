@@ -20,6 +20,6 @@ public record QueryOutcome(
 
   @Override
   public EntryKey key() {
-    return EntryKey.of(EntryKind.ENDING, query);
+    return EntryKey.of(EntryKind.OUTCOME, query);
   }
 }

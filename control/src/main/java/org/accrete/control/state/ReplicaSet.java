@@ -7,24 +7,28 @@ import org.accrete.core.env.NodeId;
 /**
  * Who holds a partition.
  *
- * @param followers the backup first, then any nodes that the partition is moving to
- * @param formers holders that were lost, latest first; they are preferred when they return, since
- *     they may still have the files
+ * @param backups the main backup first, then any nodes that the partition is moving to
+ * @param formerHolders holders that were lost, latest first; they are preferred when they return,
+ *     since they may still have the files
  */
 public record ReplicaSet(
     int partition, NodeId owner, List<NodeId> backups, List<NodeId> formerHolders)
     implements CatalogueEntry {
 
-  /** Seats of which the first is the owner's. */
-  public static ReplicaSet of(int partition, List<NodeId> holders, List<NodeId> formers) {
+  /** The first of the holders is the owner. */
+  public static ReplicaSet of(int partition, List<NodeId> holders, List<NodeId> formerHolders) {
     return new ReplicaSet(
         partition,
         holders.getFirst(),
         List.copyOf(holders.subList(1, holders.size())),
-        formers.stream().filter(former -> !holders.contains(former)).distinct().limit(2).toList());
+        formerHolders.stream()
+            .filter(former -> !holders.contains(former))
+            .distinct()
+            .limit(2)
+            .toList());
   }
 
-  /** The owner, then the followers. */
+  /** The owner, then the backups. */
   public List<NodeId> holders() {
     List<NodeId> holders = new ArrayList<>(backups.size() + 1);
     holders.add(owner);
@@ -34,6 +38,6 @@ public record ReplicaSet(
 
   @Override
   public EntryKey key() {
-    return EntryKey.of(EntryKind.SEATS, partition);
+    return EntryKey.of(EntryKind.REPLICA_SET, partition);
   }
 }

@@ -32,6 +32,6 @@ public record SnapshotWatermark(long query, long sequence, Map<String, Latest> l
 
   @Override
   public EntryKey key() {
-    return EntryKey.of(EntryKind.SHOWING, query);
+    return EntryKey.of(EntryKind.SNAPSHOT_WATERMARK, query);
   }
 }

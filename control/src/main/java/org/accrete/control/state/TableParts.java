@@ -7,6 +7,6 @@ import org.accrete.core.table.Part;
 public record TableParts(long table, List<Part> parts) implements CatalogueEntry {
   @Override
   public EntryKey key() {
-    return EntryKey.of(EntryKind.CONTENTS, table);
+    return EntryKey.of(EntryKind.TABLE_PARTS, table);
   }
 }

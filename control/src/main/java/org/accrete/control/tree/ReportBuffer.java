@@ -7,8 +7,8 @@ import org.accrete.control.message.FileReport;
 import org.accrete.core.env.NodeId;
 
 /**
- * The reports of one subtree in one audit. The tree cannot change within an audit, so a report that
- * the parent has acknowledged need never be sent again.
+ * The reports of one subtree in one report version. The tree cannot change within a report version,
+ * so a report that the parent has acknowledged need never be sent again.
  */
 final class ReportBuffer {
   private record NumberedReport(FileReport report, long sequence) {}

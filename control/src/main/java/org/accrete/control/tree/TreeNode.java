@@ -48,9 +48,9 @@ public final class TreeNode {
   private OptionalLong pingedAt = OptionalLong.empty();
   private long beatAt = Long.MIN_VALUE;
   private long reportAt = Long.MIN_VALUE;
-  private long helloTurn = Long.MIN_VALUE;
+  private long joinRequestTurn = Long.MIN_VALUE;
 
-  /** Makes a relay that tells {@code reported} of each new report from its subtree. */
+  /** Makes a tree node that tells {@code reported} of each new report from its subtree. */
   public TreeNode(
       NodeIdentity self,
       List<NodeId> coordinators,
@@ -153,7 +153,7 @@ public final class TreeNode {
             self.incarnation(), sharedState.version(), behind, reportVersion, sequence, reports));
   }
 
-  /** Passes a report towards the leader, unless it belongs to another audit. */
+  /** Passes a report towards the leader, unless it belongs to another report version. */
   public void report(FileReport report) {
     if (report.reportVersion() == reportVersion && reportBuffer.add(report)) {
       reported.accept(report);
@@ -180,16 +180,16 @@ public final class TreeNode {
   /** Workers' turns are spread by their incarnations, which are random, and not by their starts. */
   private boolean isTurnToAskToJoin(long now) {
     long period = timings.joinRequestNanos();
-    long last = helloTurn;
-    helloTurn = Math.floorDiv(now + Math.floorMod(self.incarnation(), period), period);
+    long last = joinRequestTurn;
+    joinRequestTurn = Math.floorDiv(now + Math.floorMod(self.incarnation(), period), period);
     return self.coordinator()
         || period == timings.heartbeatNanos()
-        || (last != Long.MIN_VALUE && helloTurn != last);
+        || (last != Long.MIN_VALUE && joinRequestTurn != last);
   }
 
   /**
    * Whether this node may have been evicted, which nobody would tell it. That includes a deposed
-   * leader, so the root says hello too.
+   * leader, so the root asks to join too.
    */
   private boolean outOfTouch(long now) {
     return parent.isEmpty()

@@ -41,7 +41,7 @@ public final class TreeRouter implements Network {
   private final Map<Accusation, Long> passedAt = new HashMap<>();
 
   /**
-   * Makes a courier for the control agent, whose thread alone may use it.
+   * Makes a router for the control agent, whose thread alone may use it.
    *
    * @param wayUp this node's ancestors below the root, nearest first
    * @param receiver takes what has reached this node, and who wrote it

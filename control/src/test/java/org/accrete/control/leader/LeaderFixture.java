@@ -67,7 +67,7 @@ final class LeaderFixture implements Consensus {
   /** The tables that the nodes report that they lack, and that no node has. */
   final Set<Long> lacking = new TreeSet<>();
 
-  /** The partitions whose new followers never get their checkpoints. */
+  /** The partitions whose new backups never get their checkpoints. */
   final Set<Integer> uncheckpointed = new TreeSet<>();
 
   /** What the engine says of every stage. */
@@ -261,7 +261,7 @@ final class LeaderFixture implements Consensus {
   }
 
   private void report() {
-    long audit = state().epoch().reportVersion();
+    long reportVersion = state().epoch().reportVersion();
     Set<Integer> partial =
         lacking.isEmpty() && unavailable.isEmpty() ? Set.of() : Set.of(0, 1, 2, 3);
     Set<Long> all = new TreeSet<>(lacking);
@@ -270,7 +270,7 @@ final class LeaderFixture implements Consensus {
       leader.report(
           new FileReport(
               node,
-              audit,
+              reportVersion,
               ++serial,
               partial,
               all,

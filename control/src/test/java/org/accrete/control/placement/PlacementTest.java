@@ -56,7 +56,7 @@ class PlacementTest {
   }
 
   @Test
-  void aLossMovesOnlyTheLostSeatsAndTheBackupTakesOver() {
+  void aLossMovesOnlyTheLostReplicasAndTheBackupTakesOver() {
     List<Member> members = Members.of(6, 2, 2);
     List<Member> rest = members.subList(1, 6);
     NodeId lost = members.getFirst().id();
@@ -80,7 +80,7 @@ class PlacementTest {
   }
 
   @Test
-  void aFollowerWithAllThePartsIsPreferredAsOwner() {
+  void aBackupWithAllThePartsIsPreferredAsOwner() {
     List<Member> members = Members.of(3, 1, 1);
     List<NodeId> ids = members.stream().map(Member::id).toList();
     List<ReplicaSet> repaired =
@@ -125,7 +125,7 @@ class PlacementTest {
   }
 
   @Test
-  void aReturningNodeIsSeatedWhereItStillHasFiles() {
+  void aReturningNodeIsPlacedWhereItStillHasFiles() {
     List<Member> members = Members.of(16, 1, 2);
     NodeId back = members.getFirst().id();
     List<ReplicaSet> before = fresh(members);

@@ -10,7 +10,7 @@ import org.accrete.server.rpc.RpcChannel;
 /**
  * The other coordinators, and the means to ask them things.
  *
- * @param slack how many times the usual silence is borne from them
+ * @param slack how many times the usual silence is tolerated from them
  */
 record CoordinatorPeers(NodeId self, List<NodeId> others, RpcChannel rpc, int slack) {
 

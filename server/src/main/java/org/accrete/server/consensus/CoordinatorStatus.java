@@ -5,7 +5,7 @@ import java.util.Comparator;
 /**
  * What a coordinator says of itself when another asks, several times a second.
  *
- * @param life drawn at random each time that it opens its log
+ * @param openingId drawn at random each time that it opens its log
  * @param witnessed whether it has heard enough terms to follow anyone
  * @param proven see {@link Quorums}
  * @param syncedIndex the last entry that is safe on its disk

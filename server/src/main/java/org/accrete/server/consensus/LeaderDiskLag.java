@@ -10,7 +10,7 @@ final class LeaderDiskLag {
   private long awaitedIndex;
   private long sinceNanos;
 
-  /** Takes the latest standings, and returns for how long the leader has lacked an entry. */
+  /** Takes the latest statuses, and returns for how long the leader has lacked an entry. */
   long observe(CoordinatorStatus leader, CoordinatorStatus own, long nowNanos) {
     if (leader.term() != term || leader.syncedIndex() >= awaitedIndex) {
       term = leader.term();

@@ -34,12 +34,12 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
 
   private static final Duration HEARTBEAT_PATIENCE = Duration.ofSeconds(1);
 
-  private final CoordinatorPeers fellows;
+  private final CoordinatorPeers peers;
   private final VoteCollector voteCollector;
 
-  LinkRpc(CoordinatorPeers fellows, RestartGuard restartGuard) {
-    this.fellows = fellows;
-    voteCollector = new VoteCollector(fellows, restartGuard);
+  LinkRpc(CoordinatorPeers peers, RestartGuard restartGuard) {
+    this.peers = peers;
+    voteCollector = new VoteCollector(peers, restartGuard);
   }
 
   @Override
@@ -55,10 +55,10 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             RpcChannel.await(
-                fellows.ask(
+                peers.ask(
                     to,
                     new ConsensusRequest.Append(request.toByteArray()),
-                    patience.multipliedBy(fellows.slack()))));
+                    patience.multipliedBy(peers.slack()))));
     withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
     return reply;
   }
@@ -70,7 +70,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     InstallSnapshotReplyProto reply =
         InstallSnapshotReplyProto.parseFrom(
             RpcChannel.await(
-                fellows.ask(
+                peers.ask(
                     to, new ConsensusRequest.Install(request.toByteArray()), WRITE_PATIENCE)));
     withholdIf(reply.getResult() == InstallSnapshotResult.NOT_LEADER);
     return reply;
@@ -79,7 +79,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   @Override
   public CompletableFuture<ReadIndexReplyProto> readIndexAsync(ReadIndexRequestProto request) {
     NodeId to = addressee(request.getServerRequest());
-    return fellows
+    return peers
         .ask(to, new ConsensusRequest.ReadIndex(request.toByteArray()), WRITE_PATIENCE)
         .thenApply(answer -> {
           try {

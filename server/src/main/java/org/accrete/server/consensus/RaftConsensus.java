@@ -44,7 +44,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private volatile boolean closed;
   private volatile String complaint = "";
 
-  /** A silent leader is borne for {@code slack} times as long as is usual. */
+  /** A silent leader is tolerated for {@code slack} times as long as is usual. */
   public RaftConsensus(
       Path folder, NodeId self, List<NodeId> coordinators, Network network, int slack) {
     this.folder = new LogFolder(folder);

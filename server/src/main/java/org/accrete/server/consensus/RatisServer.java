@@ -24,7 +24,7 @@ import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.statemachine.SnapshotInfo;
 
-/** One life of a coordinator's Ratis server: from opening its log until it stops or fails. */
+/** A coordinator's Ratis server, from opening its log until it stops or fails. */
 final class RatisServer implements AutoCloseable {
   private final ClientId client = ClientId.randomId();
   private final AtomicLong callNumbers = new AtomicLong();
@@ -74,7 +74,7 @@ final class RatisServer implements AutoCloseable {
         .map(id -> RatisIds.node(id.toByteString()));
   }
 
-  /** Throws the reason, if this life is over. */
+  /** Throws the reason, if the server has stopped. */
   void mustBeAlive() throws IOException {
     Optional<Throwable> failure = reader.failure();
     if (failure.isPresent() || !division.getInfo().isAlive()) {

@@ -33,7 +33,7 @@ final class RatisSettings {
     ThreadPool.setClientSize(properties, 1);
     if (peers.quorums().coordinators() > 1) {
       // A power cut can tear the last entry on every disk at once. Keeping the good prefix is
-      // safe: it is a rolled-back log, which is what probation is for.
+      // safe: it is a rolled-back log, which is what RestartGuard is for.
       Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     }
     timing(properties, peers.slack());

@@ -47,9 +47,9 @@ final class RatisStateMachine extends BaseStateMachine {
     return message(ByteBuffer.allocate(1 + entry.length).put(CHANGE).put(entry));
   }
 
-  /** An entry that proves, to the coordinator whose life it names, that it has caught up. */
-  static Message admission(long life) {
-    return message(ByteBuffer.allocate(1 + Long.BYTES).put(ADMISSION).putLong(life));
+  /** An entry that proves, to the coordinator whose opening id it names, that it has caught up. */
+  static Message admission(long openingId) {
+    return message(ByteBuffer.allocate(1 + Long.BYTES).put(ADMISSION).putLong(openingId));
   }
 
   /** Why the log can no longer be written, if so. */

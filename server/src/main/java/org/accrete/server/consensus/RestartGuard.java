@@ -28,7 +28,7 @@ final class RestartGuard {
     return proven;
   }
 
-  /** The log has delivered an entry that names this life, or another's. */
+  /** The log has delivered an entry that names this opening of it, or another. */
   void admit(long admitted) {
     if (admitted == openingId && !proven) {
       proven = true;
@@ -36,7 +36,9 @@ final class RestartGuard {
     }
   }
 
-  /** Notes another coordinator's term, from an answer to a question asked in this life. */
+  /**
+   * Notes another coordinator's term, from an answer to a question asked since the log was opened.
+   */
   synchronized void witness(NodeId other, long term) {
     if (!witnessed() && witnesses.add(other)) {
       highestTerm = Math.max(highestTerm, term);

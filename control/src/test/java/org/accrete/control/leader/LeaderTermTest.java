@@ -18,7 +18,7 @@ import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;
 
-class ReignTest {
+class LeaderTermTest {
   private final LeaderFixture cluster = new LeaderFixture();
 
   @Test

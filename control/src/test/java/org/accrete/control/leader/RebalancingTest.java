@@ -14,7 +14,7 @@ import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.StageProgress;
 import org.junit.jupiter.api.Test;
 
-class ReseatingTest extends QueryScenario {
+class RebalancingTest extends QueryScenario {
 
   @Test
   void aHandoverWaitsForALongStageToBeSealed() {
