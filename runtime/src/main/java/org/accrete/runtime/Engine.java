@@ -27,10 +27,10 @@ import org.accrete.runtime.progress.WaveAgent;
 import org.accrete.runtime.progress.WaveMessage;
 import org.accrete.runtime.recovery.CheckpointMessage;
 import org.accrete.runtime.recovery.CheckpointReceiver;
-import org.accrete.runtime.worker.MemoryAdmission;
-import org.accrete.runtime.worker.StageAssignment;
+import org.accrete.runtime.memory.MemoryAdmission;
+import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.worker.Worker;
-import org.accrete.runtime.worker.WorkerContext;
+import org.accrete.runtime.assignment.WorkerContext;
 
 /**
  * One node's engine: its {@link Worker}s, its place in the {@link WaveAgent}, and the {@link
@@ -55,10 +55,10 @@ public final class Engine implements Network.Receiver {
   private final WaveAgent waves;
   private final Runnable wavesWaker;
   private final CheckpointReceiver checkpointReceiver;
-  private final Runnable keeperWaker;
+  private final Runnable receiverWaker;
 
   /** Bounded by the senders' credits, which this node does not return until it knows the stage. */
-  private final Deque<EarlyFrame> earlyFrame = new ArrayDeque<>();
+  private final Deque<EarlyFrame> earlyFrames = new ArrayDeque<>();
 
   private volatile Map<Long, StageAssignment> assignments = Map.of();
   private long epoch = Long.MIN_VALUE;
@@ -76,7 +76,7 @@ public final class Engine implements Network.Receiver {
       StageDecisions decisions) {
     this.self = self;
     this.scheduler = scheduler;
-    WorkerContext around =
+    WorkerContext context =
         new WorkerContext(
             self,
             workerCount,
@@ -89,7 +89,7 @@ public final class Engine implements Network.Receiver {
             checkpoints);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
     for (int number = 0; number < workerCount; number++) {
-      Worker worker = new Worker(around, number, this::toWaves);
+      Worker worker = new Worker(context, number, this::toWaves);
       Runnable waker = scheduler.start("worker-" + number, worker);
       workers.add(worker);
       workerWakers.add(waker);
@@ -116,7 +116,7 @@ public final class Engine implements Network.Receiver {
             (to, reply) ->
                 network.send(
                     to, Traffic.CHECKPOINTS, Codec.encode(CheckpointMessage.class, reply)));
-    keeperWaker = scheduler.start("keeper", checkpointReceiver);
+    receiverWaker = scheduler.start("keeper", checkpointReceiver);
   }
 
   /** Takes the latest orders, which must come in the order in which they were committed. */
@@ -133,12 +133,12 @@ public final class Engine implements Network.Receiver {
     checkpointReceiver.update(orders);
     epoch = orders.epoch();
     assignments = next;
-    List<EarlyFrame> waiting = List.copyOf(earlyFrame);
-    earlyFrame.clear();
+    List<EarlyFrame> waiting = List.copyOf(earlyFrames);
+    earlyFrames.clear();
     waiting.forEach(this::deliverOrHold);
     workerWakers.forEach(Runnable::run);
     wavesWaker.run();
-    keeperWaker.run();
+    receiverWaker.run();
   }
 
   @Override
@@ -162,7 +162,7 @@ public final class Engine implements Network.Receiver {
     return waves.progress(stage);
   }
 
-  /** Whether this node, as a follower, has a recent checkpoint of every running stage. */
+  /** Whether this node, as a backup, has a recent checkpoint of every running stage. */
   public boolean holdsCheckpoints(int partition) {
     return assignments.keySet().stream()
         .allMatch(stage -> checkpointReceiver.holds(stage, partition));
@@ -171,7 +171,7 @@ public final class Engine implements Network.Receiver {
   private void receive(NodeId from, CheckpointMessage message) {
     if (message instanceof CheckpointMessage.FromOwner fromOwner) {
       checkpointReceiver.offer(from, fromOwner);
-      keeperWaker.run();
+      receiverWaker.run();
       return;
     }
     StageAssignment assignment = assignments.get(message.stream().stage());
@@ -201,11 +201,11 @@ public final class Engine implements Network.Receiver {
     if (assignment != null && assignment.epoch() == frame.epoch()) {
       frame.delivery().accept(assignment);
     } else if (frame.epoch() >= epoch) {
-      earlyFrame.add(frame);
+      earlyFrames.add(frame);
     }
-    while (!earlyFrame.isEmpty()
-        && scheduler.nanos() - earlyFrame.peek().arrivedNanos() > EARLY_NANOS) {
-      earlyFrame.remove();
+    while (!earlyFrames.isEmpty()
+        && scheduler.nanos() - earlyFrames.peek().arrivedNanos() > EARLY_NANOS) {
+      earlyFrames.remove();
     }
   }
 }

@@ -6,7 +6,7 @@ import org.accrete.core.plan.EvaluationError;
 import org.accrete.runtime.state.SequentialPending;
 
 /**
- * All of a partition but its stores' facts. It closes each cut of a checkpoint.
+ * All of a partition but its stores' facts. It closes each checkpoint of a checkpoint.
  *
  * @param attempt the last of the stage's rewinds that the partition has undergone
  * @param covers every consequence of a firing up to this generation that was meant for the

@@ -50,7 +50,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
 
-  /** By channel: for the stores, and then for the exchanges and sidings. */
+  /** By channel: for the stores, and then for the exchanges and materialisation points. */
   private final List<Backlog> backlogs = new ArrayList<>();
 
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
@@ -58,7 +58,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final List<PendingFacts> firingSources = new ArrayList<>();
   private final List<SpanningForestSource> forests = new ArrayList<>();
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
-  private final List<NativeArray> arraies = new ArrayList<>();
+  private final List<NativeArray> arrays = new ArrayList<>();
   private final Memory memory;
   private boolean sealing;
   private int attempt;
@@ -171,7 +171,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return pending;
   }
 
-  /** What is pending at each of the blueprint's origins. */
+  /** What is pending at each of the plan's origins. */
   public List<PendingFacts> firingSources() {
     return firingSources;
   }
@@ -208,8 +208,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   @Override
   public NativeArray newSpan() {
-    arraies.add(new NativeArray(memory));
-    return arraies.getLast();
+    arrays.add(new NativeArray(memory));
+    return arrays.getLast();
   }
 
   @Override
@@ -295,7 +295,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   }
 
   /**
-   * All that a cut saves, in order. Backlogs come first, since a row that leaves one unsaved must
+   * All that a checkpoint saves, in order. Backlogs come first, since a row that leaves one unsaved must
    * be saved by its store.
    */
   public List<Checkpointed> checkpointed() {
@@ -363,7 +363,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   @Override
   public void close() {
-    arraies.forEach(NativeArray::close);
+    arrays.forEach(NativeArray::close);
     stores.forEach(StoreState::close);
     backlogs.forEach(Backlog::close);
     forests.forEach(SpanningForestSource::close);

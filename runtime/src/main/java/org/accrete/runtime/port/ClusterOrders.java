@@ -11,7 +11,7 @@ import org.accrete.core.storage.Replicas;
  * whole of it after each change, and works out what to start, stop and recover.
  *
  * <p>The epoch must rise whenever the leader, the members or an owner changes, a member restarts,
- * or a frame between members may have been lost. Followers may change within an epoch.
+ * or a frame between members may have been lost. Backups may change within an epoch.
  *
  * @param leader conducts the waves; one of the members
  * @param members the nodes that take part in this epoch, in the same order everywhere

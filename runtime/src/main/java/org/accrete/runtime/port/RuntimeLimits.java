@@ -10,7 +10,7 @@ package org.accrete.runtime.port;
  * @param creditBytes what a worker may have unmerged at all nodes together, for each credit level
  * @param cacheAfterRows a worker remembers what it sends to a store once it has sent this many
  * @param cacheBytes what that memory may grow to, for a store whose values improve
- * @param pieceBytes the size of a checkpoint piece
+ * @param chunkBytes the size of a checkpoint chunk
  * @param generationNanos the shortest generation; they lengthen as a stage ages
  * @param firingNanos a heavy firing that has gone on for this long parks its half-joined rows
  * @param symbolBytes the most heap that one stage's symbols may take on one node
@@ -53,15 +53,15 @@ public record RuntimeLimits(
     long heapBytes = Runtime.getRuntime().maxMemory();
     long heapPerThread = heapBytes / Runtime.getRuntime().availableProcessors();
     int cacheBytes = (int) Math.min(32 << 20, heapPerThread / 16);
-    // Each partition of each stage may have a window of pieces on the heap, twice over.
-    int pieceBytes = Math.clamp(heapPerThread / 2048, 32 << 10, 256 << 10);
+    // Each partition of each stage may have a window of chunks on the heap, twice over.
+    int chunkBytes = Math.clamp(heapPerThread / 2048, 32 << 10, 256 << 10);
     return new RuntimeLimits(
         1024,
         16_384,
         4 << 20,
         4096,
         cacheBytes,
-        pieceBytes,
+        chunkBytes,
         100_000_000,
         1_000_000_000,
         heapBytes / 3);

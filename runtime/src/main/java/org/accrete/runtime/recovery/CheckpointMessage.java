@@ -2,7 +2,7 @@ package org.accrete.runtime.recovery;
 
 import org.accrete.core.storage.CheckpointStorage.Stream;
 
-/** What an owner and a follower say to each other about a checkpoint stream. */
+/** What an owner and a backup say to each other about a checkpoint stream. */
 public sealed interface CheckpointMessage {
   Stream stream();
 
@@ -10,14 +10,14 @@ public sealed interface CheckpointMessage {
   sealed interface FromOwner extends CheckpointMessage {}
 
   /**
-   * One numbered piece, from the owner.
+   * One numbered chunk, from the owner.
    *
-   * @param stored how many pieces the owner believes that the follower has
+   * @param stored how many chunks the owner believes that the backup has
    */
   @SuppressWarnings("ArrayRecordComponent")
   record Chunk(Stream stream, int number, int stored, Effect effect, byte[] bytes)
       implements FromOwner {
-    /** What the stream covers with this piece. */
+    /** What the stream covers with this chunk. */
     public enum Effect {
       NONE,
       /** Something new. */
@@ -28,16 +28,16 @@ public sealed interface CheckpointMessage {
   }
 
   /**
-   * The owner has heard nothing for a while. This follows the {@code sent} pieces down their link.
+   * The owner has heard nothing for a while. This follows the {@code sent} chunks down their link.
    */
   record StatusRequest(Stream stream, int sent, long atNanos) implements FromOwner {}
 
-  /** The answer to a reminder: the follower had only {@code stored} pieces when it came. */
+  /** The answer to a reminder: the backup had only {@code stored} chunks when it came. */
   record Missing(Stream stream, int stored, StatusRequest request) implements CheckpointMessage {}
 
-  /** The follower has the stream's first {@code pieces} pieces. */
-  record Stored(Stream stream, int pieces) implements CheckpointMessage {}
+  /** The backup has the stream's first {@code chunks} chunks. */
+  record Stored(Stream stream, int chunks) implements CheckpointMessage {}
 
-  /** The follower cannot continue this stream: it has lost it, or its disk is full. */
+  /** The backup cannot continue this stream: it has lost it, or its disk is full. */
   record Refused(Stream stream) implements CheckpointMessage {}
 }

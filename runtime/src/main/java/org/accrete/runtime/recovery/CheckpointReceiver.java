@@ -22,13 +22,13 @@ import org.accrete.runtime.recovery.CheckpointMessage.StatusRequest;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The follower's end of checkpoint streams: puts pieces on disk, in order.
+ * The backup's end of checkpoint streams: puts chunks on disk, in order.
  *
- * <p>It takes pieces only from a partition's present owner, which fences an old one. It keeps the
- * previous stream until the next has closed a cut, so starting afresh never leaves it with less.
+ * <p>It takes chunks only from a partition's present owner, which fences an old one. It keeps the
+ * previous stream until the next has closed a checkpoint, so starting afresh never leaves it with less.
  */
 public final class CheckpointReceiver implements Agent {
-  /** Owners repeat what is missing, so further pieces can be dropped. */
+  /** Owners repeat what is missing, so further chunks can be dropped. */
   private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private record Arrival(NodeId from, FromOwner message) {

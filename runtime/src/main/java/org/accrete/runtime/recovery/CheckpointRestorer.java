@@ -6,24 +6,24 @@ import java.util.List;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.runtime.partition.Partition;
 
-/** Fills an empty partition from whatever this node kept as its follower, which may be nothing. */
+/** Fills an empty partition from whatever this node kept as its backup, which may be nothing. */
 public final class CheckpointRestorer {
   private final Partition partition;
-  private final Iterator<byte[]> pieces;
+  private final Iterator<byte[]> chunks;
 
   public CheckpointRestorer(CheckpointStorage checkpoints, long stage, Partition partition) {
     this.partition = partition;
-    // A stream outlives the start of its successor only until the successor closes a cut.
+    // A stream outlives the start of its successor only until the successor closes a checkpoint.
     List<CheckpointStorage.Stream> streams = checkpoints.streams(stage, partition.number());
-    pieces = streams.isEmpty() ? Collections.emptyIterator() : checkpoints.read(streams.getFirst());
+    chunks = streams.isEmpty() ? Collections.emptyIterator() : checkpoints.read(streams.getFirst());
   }
 
-  /** Applies one piece, or returns false when there are no more. */
+  /** Applies one chunk, or returns false when there are no more. */
   public boolean step() {
-    if (!pieces.hasNext()) {
+    if (!chunks.hasNext()) {
       return false;
     }
-    IncrementalCheckpoint.apply(pieces.next(), partition);
+    IncrementalCheckpoint.apply(chunks.next(), partition);
     return true;
   }
 }

@@ -17,14 +17,14 @@ import org.accrete.runtime.state.Checkpointed;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Streams one partition's changes to its followers: a cut whenever the partition covers more.
+ * Streams one partition's changes to its backups: a checkpoint whenever the partition covers more.
  *
  * <p>Nothing depends on this for safety. It bounds how much a crash makes the cluster do again, so
- * when it falls behind it asks for firing to pause; but when a follower refuses, work goes on
+ * when it falls behind it asks for firing to pause; but when a backup refuses, work goes on
  * without it. A stream survives a change of epoch. It starts afresh, with the whole state, for a
- * new follower, or when replaying it would take much longer than reading the state once.
+ * new backup, or when replaying it would take much longer than reading the state once.
  *
- * <p>A piece is sent again only when its follower says that it is missing. Silence more often means
+ * <p>A chunk is sent again only when its backup says that it is missing. Silence more often means
  * a slow link or disk, which more copies would choke.
  */
 public final class CheckpointSender {
@@ -61,24 +61,24 @@ public final class CheckpointSender {
   public CheckpointSender(
       long stage,
       Partition partition,
-      int pieceBytes,
+      int chunkBytes,
       long nowNanos,
       BiConsumer<NodeId, CheckpointMessage> post) {
     this.stage = stage;
     this.partition = partition;
-    this.chunkBytes = pieceBytes;
+    this.chunkBytes = chunkBytes;
     this.post = post;
     retryNanos = nowNanos;
   }
 
-  public void setBackups(long currentEpoch, List<NodeId> followers, boolean afterFault) {
+  public void setBackups(long currentEpoch, List<NodeId> backups, boolean afterFault) {
     epoch = currentEpoch;
-    storedByBackup.keySet().retainAll(followers);
-    repeatedNanos.keySet().retainAll(followers);
+    storedByBackup.keySet().retainAll(backups);
+    repeatedNanos.keySet().retainAll(backups);
     replacesBackup |= afterFault && storedByBackup.isEmpty();
-    if (storedByBackup.size() < followers.size() || followers.isEmpty()) {
+    if (storedByBackup.size() < backups.size() || backups.isEmpty()) {
       abandon();
-      followers.forEach(follower -> storedByBackup.put(follower, 0));
+      backups.forEach(backup -> storedByBackup.put(backup, 0));
     }
     forgetConfirmed();
   }
@@ -88,7 +88,7 @@ public final class CheckpointSender {
       return;
     }
     if (message instanceof CheckpointMessage.Stored stored) {
-      storedByBackup.merge(from, stored.pieces(), Math::max);
+      storedByBackup.merge(from, stored.chunks(), Math::max);
       remindNanos = nowNanos + REMINDER_NANOS;
       forgetConfirmed();
     } else if (message instanceof CheckpointMessage.Missing missing) {
@@ -101,14 +101,14 @@ public final class CheckpointSender {
     }
   }
 
-  /** Begins no cut for a while, since the stage may well be sealed before one would be of use. */
+  /** Begins no checkpoint for a while, since the stage may well be sealed before one would be of use. */
   public void postpone(long nowNanos, long forNanos) {
     if (nowNanos + forNanos - retryNanos > 0) {
       retryNanos = nowNanos + forNanos;
     }
   }
 
-  /** From now on it only adds to a checkpoint that the followers have already. */
+  /** From now on it only adds to a checkpoint that the backups have already. */
   public void skipFullCheckpoints() {
     skipsFullCheckpoints = true;
     if (checkpointsCompleted == 0) {
@@ -117,7 +117,7 @@ public final class CheckpointSender {
   }
 
   /**
-   * Whether a cut has been under way for so long that firing should wait for it. It does not wait
+   * Whether a checkpoint has been under way for so long that firing should wait for it. It does not wait
    * for a lost backup to be replaced, or a crash would cost more the more there is to copy.
    */
   public boolean lags(long nowNanos) {
@@ -126,17 +126,17 @@ public final class CheckpointSender {
         && nowNanos - checkpointStartNanos > MAX_LAG_NANOS;
   }
 
-  /** Whether the next step would save the whole partition, for a follower that has none of it. */
+  /** Whether the next step would save the whole partition, for a backup that has none of it. */
   public boolean needsFullCheckpoint(long nowNanos) {
     return stream == null && checkpointIsDue(nowNanos);
   }
 
-  /** Whether a stream's first cut is being written. */
+  /** Whether a stream's first checkpoint is being written. */
   public boolean isWritingFullCheckpoint() {
     return checkpoint != null && checkpointsCompleted == 0;
   }
 
-  /** Sends at most one new piece, using {@code out} to build it, and says whether it did. */
+  /** Sends at most one new chunk, using {@code out} to build it, and says whether it did. */
   public boolean step(ByteSink out, long nowNanos) {
     if (!unconfirmed.isEmpty() && nowNanos - remindNanos > 0) {
       remindNanos = nowNanos + REMINDER_NANOS;
@@ -153,11 +153,11 @@ public final class CheckpointSender {
     streamBytes += out.size();
     remindNanos = nowNanos + REMINDER_NANOS;
     unconfirmed.add(new Chunk(stream, chunks++, 0, effect, out.take()));
-    storedByBackup.keySet().forEach(follower -> send(follower, unconfirmed.getLast()));
+    storedByBackup.keySet().forEach(backup -> send(backup, unconfirmed.getLast()));
     return true;
   }
 
-  /** A stream's first cut holds the whole state, which may be long out of date when it closes. */
+  /** A stream's first checkpoint holds the whole state, which may be long out of date when it closes. */
   private Chunk.Effect completeCheckpoint(long nowNanos) {
     checkpoint = null;
     long allowedNanos = checkpointsCompleted++ == 0 ? QUICK_FIRST_CUT_NANOS : MAX_LAG_NANOS;
@@ -192,29 +192,29 @@ public final class CheckpointSender {
   }
 
   private void requestStatus(Stream current, long nowNanos) {
-    storedByBackup.forEach((follower, stored) -> {
+    storedByBackup.forEach((backup, stored) -> {
       if (stored < chunks) {
-        post.accept(follower, new CheckpointMessage.StatusRequest(current, chunks, nowNanos));
+        post.accept(backup, new CheckpointMessage.StatusRequest(current, chunks, nowNanos));
       }
     });
   }
 
   /** A reminder from before the last repeat knows nothing of that repeat. */
-  private void resend(NodeId follower, CheckpointMessage.StatusRequest request, long nowNanos) {
-    Long last = repeatedNanos.get(follower);
+  private void resend(NodeId backup, CheckpointMessage.StatusRequest request, long nowNanos) {
+    Long last = repeatedNanos.get(backup);
     if (last == null || request.atNanos() - last > 0) {
-      repeatedNanos.put(follower, nowNanos);
+      repeatedNanos.put(backup, nowNanos);
       unconfirmed.stream()
           .filter(chunk -> chunk.number() < request.sent())
-          .forEach(chunk -> send(follower, chunk));
+          .forEach(chunk -> send(backup, chunk));
     }
   }
 
-  private void send(NodeId follower, Chunk chunk) {
-    int stored = storedByBackup.getOrDefault(follower, 0);
+  private void send(NodeId backup, Chunk chunk) {
+    int stored = storedByBackup.getOrDefault(backup, 0);
     if (chunk.number() >= stored) {
       post.accept(
-          follower,
+          backup,
           new Chunk(chunk.stream(), chunk.number(), stored, chunk.effect(), chunk.bytes()));
     }
   }

@@ -10,11 +10,11 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.state.Checkpointed;
 
 /**
- * A partition's changes since its last cut, written a piece at a time while the partition works on.
+ * A partition's changes since its last checkpoint, written a chunk at a time while the partition works on.
  *
- * <p>The standing is taken when the cut begins and written when it ends, after every change made up
- * to that beginning. So any prefix of a stream is a sound state that covers what its last standing
- * says. A store's share of the cut begins only when the backlogs' have ended.
+ * <p>The metadata is taken when the checkpoint begins and written when it ends, after every change made up
+ * to that beginning. So any prefix of a stream is a sound state that covers what its last metadata
+ * says. A store's share of the checkpoint begins only when the backlogs' have ended.
  */
 final class IncrementalCheckpoint {
   private static final int STANDING = -1;
@@ -29,10 +29,10 @@ final class IncrementalCheckpoint {
     metadata = partition.metadata();
   }
 
-  /** Writes about {@code pieceBytes}, and says whether that closed the cut. */
-  boolean writeChunk(ByteSink out, int pieceBytes) {
+  /** Writes about {@code chunkBytes}, and says whether that closed the checkpoint. */
+  boolean writeChunk(ByteSink out, int chunkBytes) {
     while (part < parts.size()) {
-      if (out.size() >= pieceBytes) {
+      if (out.size() >= chunkBytes) {
         return false;
       } else if (!partBegun) {
         parts.get(part).beginCheckpoint();
@@ -49,8 +49,8 @@ final class IncrementalCheckpoint {
     return true;
   }
 
-  static void apply(byte[] piece, Partition partition) {
-    ByteBuffer in = ColumnCodec.reader(piece);
+  static void apply(byte[] chunk, Partition partition) {
+    ByteBuffer in = ColumnCodec.reader(chunk);
     List<Checkpointed> parts = partition.checkpointed();
     while (in.hasRemaining()) {
       int part = in.getInt();

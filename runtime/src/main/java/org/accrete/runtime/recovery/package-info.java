@@ -1,5 +1,5 @@
 /**
- * Streaming a partition's changes to its followers, and restoring it from them. Start at {@link
+ * Streaming a partition's changes to its backups, and restoring it from them. Start at {@link
  * CheckpointSender}.
  */
 package org.accrete.runtime.recovery;

@@ -148,7 +148,7 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   }
 
   /**
-   * How many of the rows in the checkpoint have since been taken. They are its first, and a cut
+   * How many of the rows in the checkpoint have since been taken. They are its first, and a checkpoint
    * that begins now will have them in their store.
    */
   public long savedAndTaken() {

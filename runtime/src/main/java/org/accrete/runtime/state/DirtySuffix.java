@@ -23,7 +23,7 @@ final class DirtySuffix {
     cutEnd = rows.size();
   }
 
-  /** Appends a count and that many rows, at most a vector. False if the cut has no more. */
+  /** Appends a count and that many rows, at most a vector. False if the checkpoint has no more. */
   boolean save(ByteSink out) {
     int count = Math.min(scratch.vectorRows, cutEnd - start);
     if (count <= 0) {
@@ -42,7 +42,7 @@ final class DirtySuffix {
     start = 0;
   }
 
-  /** The rows in this range have changed places, so a cut that wanted any must now take all. */
+  /** The rows in this range have changed places, so a checkpoint that wanted any must now take all. */
   void reordered(int from, int to) {
     start = Math.min(start, from);
     if (cutEnd > from) {

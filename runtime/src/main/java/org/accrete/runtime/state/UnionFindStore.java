@@ -17,7 +17,7 @@ import org.accrete.core.table.KeyColumns;
  * shallow whatever the ids, because vertices are ordered by a hash.
  *
  * <p>Invariant: the pairs connect all the parents that one vertex was ever offered. So any of those
- * will do, and a checkpoint holds each vertex only once, however often its parent changes. A cut
+ * will do, and a checkpoint holds each vertex only once, however often its parent changes. A checkpoint
  * ends with the pairs made up to the moment when its last vertex was written.
  */
 public final class UnionFindStore implements StoreState {

@@ -1,5 +1,13 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.recovery.ReplayProgress;
+import org.accrete.runtime.schedule.DeltaScheduler;
+import org.accrete.runtime.spill.SpillScheduler;
+
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -82,21 +90,21 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** The partitions have undergone the rewind, and the {@code arrears} include it. */
   EpochEvaluation(
-      WorkerContext around,
+      WorkerContext context,
       StageAssignment assignment,
       int worker,
-      Collection<OwnedPartition> owneds,
+      Collection<OwnedPartition> ownedPartitions,
       ReplayProgress replay,
       Memory memory,
       ScratchBuffers scratch,
       WorkCounters counters) {
     this.scratch = scratch;
     this.counters = counters;
-    partitions = owneds.stream().map(owned -> owned.partition).toList();
+    partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     RuntimeLimits limits =
         assignment.fragmentedPlan.firesBestFirst()
-            ? around.limits().forBestFirst(assignment.orders.members().size())
-            : around.limits();
+            ? context.limits().forBestFirst(assignment.orders.members().size())
+            : context.limits();
     stepRows = limits.stepRows();
     budgetPerFlush = (long) stepsPerFlush(assignment.orders.members().size()) * stepRows;
     overdueNanos = OVERDUE_GENERATIONS * limits.generationNanos();
@@ -106,13 +114,13 @@ final class EpochEvaluation implements AutoCloseable {
     outbox =
         new Outbox(
             channels,
-            routes(around, assignment, worker),
+            routes(context, assignment, worker),
             rewinds.getLast(),
             limits,
             memory,
             assignment.symbols);
     spillScheduler =
-        new SpillScheduler(around, assignment.fragmentedPlan, owneds, outbox, counters);
+        new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
     Function<PlanFragment, OperatorChain> chains =
         fragment ->
             new OperatorChain(
@@ -130,7 +138,7 @@ final class EpochEvaluation implements AutoCloseable {
             limits.vectorRows(),
             stepRows,
             limits.firingNanos(),
-            around.scheduler()::nanos);
+            context.scheduler()::nanos);
     assignment
         .fragmentedPlan
         .fragmentsByExchange()
@@ -153,23 +161,23 @@ final class EpochEvaluation implements AutoCloseable {
     return STEPS_PER_FLUSH * (manyLinks ? members / 2 : 1);
   }
 
-  private static RoutingTable routes(WorkerContext around, StageAssignment assignment, int worker) {
+  private static RoutingTable routes(WorkerContext context, StageAssignment assignment, int worker) {
     ClusterOrders orders = assignment.orders;
-    int self = orders.members().indexOf(around.self());
+    int self = orders.members().indexOf(context.self());
     return new RoutingTable(
         new FrameCodec.Header(assignment.order.id(), orders.epoch(), self, worker),
         orders.members().size(),
         assignment.owners(),
-        around.workers(),
+        context.workers(),
         member -> {
-          NodeId hop = around.network().nextHop(orders.members().get(member));
+          NodeId hop = context.network().nextHop(orders.members().get(member));
           return assignment.places().getOrDefault(hop, member);
         },
         (frame, member) -> {
           if (member == self) {
             assignment.deliver(frame);
           } else {
-            around.network().send(orders.members().get(member), Network.Traffic.FACTS, frame);
+            context.network().send(orders.members().get(member), Network.Traffic.FACTS, frame);
           }
         });
   }

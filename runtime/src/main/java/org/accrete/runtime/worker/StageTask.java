@@ -1,5 +1,13 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.memory.MemoryAccount;
+import org.accrete.runtime.recovery.ReplayProgress;
+import org.accrete.runtime.spill.OutOfCoreRecovery;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -46,18 +54,18 @@ final class StageTask implements AutoCloseable {
   private @Nullable Failure failure;
 
   /** The {@code buffer} is the worker's, and holds nothing between steps. */
-  StageTask(WorkerContext around, int worker, StageAssignment assignment, ByteSink buffer) {
-    this.context = around;
+  StageTask(WorkerContext context, int worker, StageAssignment assignment, ByteSink buffer) {
+    this.context = context;
     this.worker = worker;
     this.assignment = assignment;
     this.buffer = buffer;
-    bornNanos = around.scheduler().nanos();
+    bornNanos = context.scheduler().nanos();
     assigned = assignment.partitionsOf(worker);
-    memory = new MemoryAccount(around.memory());
-    scratch = new ScratchBuffers(memory, assignment.symbols, around.limits().vectorRows());
+    memory = new MemoryAccount(context.memory());
+    scratch = new ScratchBuffers(memory, assignment.symbols, context.limits().vectorRows());
     counters = new WorkCounters(assignment.order.plan().pipelines().size());
     recovery = new OutOfCoreRecovery(memory.pager(), partitions.values());
-    waveHandler = new WaveHandler(around, partitions.values(), counters, memory);
+    waveHandler = new WaveHandler(context, partitions.values(), counters, memory);
   }
 
   StageAssignment assignment() {

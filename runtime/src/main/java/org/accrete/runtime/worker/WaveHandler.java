@@ -1,5 +1,12 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.runtime.assignment.InputPart;
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.memory.MemoryAccount;
+
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -40,12 +47,12 @@ final class WaveHandler {
   private long snapshotAskedNanos;
 
   WaveHandler(
-      WorkerContext around,
-      Collection<OwnedPartition> owneds,
+      WorkerContext context,
+      Collection<OwnedPartition> ownedPartitions,
       WorkCounters counters,
       MemoryAccount memory) {
-    this.context = around;
-    this.partitions = owneds;
+    this.context = context;
+    this.partitions = ownedPartitions;
     this.counters = counters;
     this.memory = memory;
   }

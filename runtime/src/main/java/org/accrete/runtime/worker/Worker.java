@@ -1,5 +1,9 @@
 package org.accrete.runtime.worker;
 
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.schedule.LongQueryThrottle;
+
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -55,11 +59,11 @@ public final class Worker implements Agent {
   private long served;
   private boolean resting;
 
-  public Worker(WorkerContext around, int number, Consumer<Echo> echoes) {
-    this.context = around;
+  public Worker(WorkerContext context, int number, Consumer<Echo> echoes) {
+    this.context = context;
     this.number = number;
     this.echoes = echoes;
-    throttle = new LongQueryThrottle(around.limits());
+    throttle = new LongQueryThrottle(context.limits());
   }
 
   /** Takes the assignments of all the stages that should be running, by stage. */
@@ -87,9 +91,9 @@ public final class Worker implements Agent {
   @Override
   public int step() {
     int work = 0;
-    for (Runnable errand; (errand = mailbox.poll()) != null; work++) {
+    for (Runnable message; (message = mailbox.poll()) != null; work++) {
       adoptLatest();
-      errand.run();
+      message.run();
     }
     adoptLatest();
     return work + runNextTask();

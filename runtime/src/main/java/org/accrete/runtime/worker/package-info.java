@@ -1,2 +1,2 @@
-/** The threads that evaluate, and how each shares its time. Start at {@link EpochEvaluation}. */
+/** The worker thread, and its evaluation of each stage through each epoch. */
 package org.accrete.runtime.worker;

@@ -1,4 +1,8 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.spill;
+
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
 
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
@@ -19,10 +23,10 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What waits is in its partition's backlog, so generations drain and checkpoints follow as
  * quickly as ever. Batches for stores are left in transit only while the backlogs are full. That
- * cannot deadlock: each visit merges its backlog, which takes no credit, and no visit waits for
+ * cannot deadlock: each turn merges its backlog, which takes no credit, and no turn waits for
  * long.
  */
-final class SpillScheduler implements AutoCloseable {
+public final class SpillScheduler implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(SpillScheduler.class.getName());
 
   /** A stage that has done fewer steps' work than this may be a lookup, and is left alone. */
@@ -47,28 +51,28 @@ final class SpillScheduler implements AutoCloseable {
   private boolean begun;
   private @Nullable PartitionResidency residency;
 
-  SpillScheduler(
-      WorkerContext around,
+  public SpillScheduler(
+      WorkerContext context,
       FragmentedPlan fragmentedPlan,
-      Collection<OwnedPartition> owneds,
+      Collection<OwnedPartition> ownedPartitions,
       Outbox outbox,
       WorkCounters counters) {
-    this.context = around;
+    this.context = context;
 
     this.outbox = outbox;
     this.counters = counters;
-    recovery = new OutOfCoreRecovery(around.memory().pager(), owneds);
+    recovery = new OutOfCoreRecovery(context.memory().pager(), ownedPartitions);
     title = fragmentedPlan.plan().title();
     channels = fragmentedPlan.channels();
     onlyAppends =
         fragmentedPlan.onlyMovesRows()
             && channels.stream().allMatch(channel -> channel.merge() == Store.Merge.COLLECT);
-    partitions = owneds.stream().map(owned -> owned.partition).toList();
-    queue = new ArrayDeque<>(owneds);
+    partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
+    queue = new ArrayDeque<>(ownedPartitions);
   }
 
   /** Says whether the partitions take turns, as they then will for the rest of the epoch. */
-  boolean beginIfShort() {
+  public boolean beginIfShort() {
     if (!begun && isShort()) {
       begun = true;
       LOG.log(Level.INFO, "memory is short, so partitions take turns in " + title);
@@ -76,12 +80,12 @@ final class SpillScheduler implements AutoCloseable {
     return begun;
   }
 
-  boolean hasBegun() {
+  public boolean hasBegun() {
     return begun;
   }
 
   /** The partitions that may start firing. */
-  List<Partition> active() {
+  public List<Partition> active() {
     if (!begun) {
       // Appends need no turns, but even scans thrash if they all go on at once.
       return onlyAppends && isShort()
@@ -94,12 +98,12 @@ final class SpillScheduler implements AutoCloseable {
   }
 
   /** Whether what arrives for the partition must wait for its turn. */
-  boolean isPagedOut(Partition partition) {
+  public boolean isPagedOut(Partition partition) {
     return begun && !partition.isFinished() && !active().contains(partition);
   }
 
   /** Whether no more may be put in the stores' backlogs. */
-  boolean isFull() {
+  public boolean isFull() {
     if (!begun) {
       return false;
     }
@@ -114,7 +118,7 @@ final class SpillScheduler implements AutoCloseable {
   }
 
   /** Moves the turns on, and returns the work that this was. */
-  int step(boolean mayFire) {
+  public int step(boolean mayFire) {
     if (onlyAppends ? !begun : !beginIfShort()) {
       return 0;
     }
@@ -135,7 +139,7 @@ final class SpillScheduler implements AutoCloseable {
     return counters.effort > (long) LIGHT_STEPS * context.limits().stepRows() && recovery.isShort();
   }
 
-  /** Only work that has credit earns a visit, so a stage that has lost some is seen to be stuck. */
+  /** Only work that has credit earns a turn, so a stage that has lost some is seen to be stuck. */
   private void beginResidency(boolean mayFire) {
     endResidency();
     for (int tried = 0; residency == null && tried < queue.size(); tried++) {

@@ -1,4 +1,6 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.spill;
+
+import org.accrete.runtime.assignment.OwnedPartition;
 
 import java.util.Collection;
 import java.util.List;
@@ -7,34 +9,34 @@ import org.accrete.core.memory.Pager;
 import org.accrete.runtime.port.Rewind;
 
 /**
- * The chores of a new epoch that go through whole partitions: restoring, rewinding, and a first
- * checkpoint for a new follower. Done where a partition lies on disk, each would take a page at a
+ * The tasks of a new epoch that go through whole partitions: restoring, rewinding, and a first
+ * checkpoint for a new backup. Done where a partition lies on disk, each would take a page at a
  * time. So when memory is short, they are done for one partition after another, in memory.
  */
-final class OutOfCoreRecovery {
+public final class OutOfCoreRecovery {
   /** A stage that would fit this many times over is left where it is. */
   private static final int SMALL_STAGES = 4;
 
   private final Pager pager;
   private final Collection<OwnedPartition> partitions;
 
-  OutOfCoreRecovery(Pager pager, Collection<OwnedPartition> owneds) {
+  public OutOfCoreRecovery(Pager pager, Collection<OwnedPartition> ownedPartitions) {
     this.pager = pager;
-    this.partitions = owneds;
+    this.partitions = ownedPartitions;
   }
 
   /**
    * Whether memory is short, and these partitions are enough to matter. A small stage that took
-   * turns would spend its time waiting for the visits of large ones.
+   * turns would spend its time waiting for the turns of large ones.
    */
-  boolean isShort() {
+  public boolean isShort() {
     return pager.isUnderPressure()
         && partitions.stream().mapToLong(each -> each.workingSet.bytes()).sum()
             > pager.capacityBytes() / SMALL_STAGES;
   }
 
   /** Does a step of restoring, and says whether there was one. */
-  boolean restore() {
+  public boolean restore() {
     OwnedPartition next =
         partitions.stream().filter(each -> !each.isRestored()).findFirst().orElse(null);
     if (next == null) {
@@ -51,7 +53,7 @@ final class OutOfCoreRecovery {
   }
 
   /** Rewinds every partition, and says how many facts that makes pending again. */
-  long rewind(List<Rewind> rewinds) {
+  public long rewind(List<Rewind> rewinds) {
     long again = 0;
     for (OwnedPartition owned : partitions) {
       if (isShort() && owned.partition.rewindScansFacts(rewinds)) {
@@ -65,8 +67,8 @@ final class OutOfCoreRecovery {
     return again;
   }
 
-  /** Sends at most one piece of the partition's checkpoint, and says whether it did. */
-  boolean checkpoint(OwnedPartition owned, ByteSink buffer, long nowNanos) {
+  /** Sends at most one chunk of the partition's checkpoint, and says whether it did. */
+  public boolean checkpoint(OwnedPartition owned, ByteSink buffer, long nowNanos) {
     if (owned.checkpointSender.needsFullCheckpoint(nowNanos) && isShort()) {
       if (partitions.stream().anyMatch(each -> each.checkpointSender.isWritingFullCheckpoint())) {
         return false;

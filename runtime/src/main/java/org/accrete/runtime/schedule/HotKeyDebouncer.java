@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.schedule;
 
 import java.util.ArrayList;
 import java.util.HashMap;

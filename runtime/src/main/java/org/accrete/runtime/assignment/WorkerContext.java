@@ -1,4 +1,6 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.assignment;
+
+import org.accrete.runtime.memory.MemoryAdmission;
 
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;

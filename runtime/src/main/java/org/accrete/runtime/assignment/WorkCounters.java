@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.assignment;
 
 import java.util.Arrays;
 import java.util.List;
@@ -6,22 +6,22 @@ import org.accrete.core.plan.Hub;
 import org.accrete.runtime.progress.WaveReport;
 
 /** What one worker has done for one stage, over all epochs. */
-final class WorkCounters {
-  final long[] joinedByPipeline;
-  long merged;
-  long effort;
-  long busyNanos;
-  long bytesSent;
+public final class WorkCounters {
+  public final long[] joinedByPipeline;
+  public long merged;
+  public long effort;
+  public long busyNanos;
+  public long bytesSent;
 
-  WorkCounters(int pipelines) {
+  public WorkCounters(int pipelines) {
     joinedByPipeline = new long[pipelines];
   }
 
-  long work() {
+  public long work() {
     return Arrays.stream(joinedByPipeline).sum() + merged;
   }
 
-  WaveReport.NodeUsage usage(long pending, List<Hub> hubs) {
+  public WaveReport.NodeUsage usage(long pending, List<Hub> hubs) {
     return new WaveReport.NodeUsage(
         Arrays.stream(joinedByPipeline).boxed().toList(),
         merged,

@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.schedule;
 
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -8,7 +8,7 @@ import org.accrete.runtime.port.RuntimeLimits;
  * for the step in hand, so they take short ones. It also waits for the threads that carry and
  * commit it, so they leave the core to those for part of the time.
  */
-final class LongQueryThrottle {
+public final class LongQueryThrottle {
   private static final int FEW_MEMBERS = 8;
   private static final int STEP_DIVISOR = 16;
   private static final int MOST_REST_TO_WORK = 3;
@@ -24,28 +24,28 @@ final class LongQueryThrottle {
   private long restFromNanos;
   private long restForNanos;
 
-  LongQueryThrottle(RuntimeLimits limits) {
+  public LongQueryThrottle(RuntimeLimits limits) {
     stepRows = Math.ceilDiv(limits.stepRows(), STEP_DIVISOR);
   }
 
   /** Among many nodes a hop's time goes on the network, and resting would only waste the core. */
-  static boolean helps(ClusterOrders orders) {
+  public static boolean helps(ClusterOrders orders) {
     return orders.members().size() <= FEW_MEMBERS;
   }
 
-  int stepRows() {
+  public int stepRows() {
     return stepRows;
   }
 
   /** How much longer heavy stages must rest. */
-  long restNanos(long nowNanos) {
+  public long restNanos(long nowNanos) {
     return restForNanos == 0 ? 0 : Math.max(0, restForNanos - (nowNanos - restFromNanos));
   }
 
   /**
    * Heavy stages keep about the share that they would have if the light ones used all of theirs.
    */
-  void worked(long fromNanos, long toNanos, int lightStages, int heavyStages) {
+  public void worked(long fromNanos, long toNanos, int lightStages, int heavyStages) {
     workedNanos += toNanos - fromNanos;
     if (workedNanos >= SPELL_NANOS) {
       restFromNanos = toNanos;

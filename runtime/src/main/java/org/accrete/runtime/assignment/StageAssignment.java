@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.assignment;
 
 import java.util.Arrays;
 import java.util.HashMap;
@@ -24,11 +24,11 @@ import org.jspecify.annotations.Nullable;
 public final class StageAssignment {
   private static final int ELSEWHERE = -1;
 
-  final ClusterOrders orders;
-  final StageOrder order;
-  final FragmentedPlan fragmentedPlan;
-  final SymbolDictionary symbols;
-  final List<Inbox> inboxes;
+  public final ClusterOrders orders;
+  public final StageOrder order;
+  public final FragmentedPlan fragmentedPlan;
+  public final SymbolDictionary symbols;
+  public final List<Inbox> inboxes;
   private final int[] workerOf;
   private final int[] owners;
   private final boolean mayFire;
@@ -68,7 +68,7 @@ public final class StageAssignment {
    * back. A busy worker may see only that second assignment, and must not mix its own symbols with
    * those.
    */
-  boolean isContinuedBy(@Nullable StageAssignment next) {
+  public boolean isContinuedBy(@Nullable StageAssignment next) {
     return next != null && next.symbols == symbols;
   }
 
@@ -85,22 +85,22 @@ public final class StageAssignment {
     FrameCodec.deliver(frame, partition -> inboxes.get(workerOf[partition]), inboxes::get);
   }
 
-  List<Integer> partitionsOf(int worker) {
+  public List<Integer> partitionsOf(int worker) {
     return IntStream.range(0, workerOf.length).filter(p -> workerOf[p] == worker).boxed().toList();
   }
 
   /** Whether this epoch's rewind has been committed, and every partition has an owner in it. */
-  boolean mayFire() {
+  public boolean mayFire() {
     return mayFire;
   }
 
   /** Each partition's owner, by its place among the members. To be read only. */
-  int[] owners() {
+  public int[] owners() {
     return owners;
   }
 
   /** Where each member comes in the epoch's list. */
-  Map<NodeId, Integer> places() {
+  public Map<NodeId, Integer> places() {
     return places;
   }
 

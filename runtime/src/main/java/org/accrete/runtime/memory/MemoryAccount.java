@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.util.concurrent.atomic.AtomicLong;
@@ -6,15 +6,15 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.Pager;
 
 /** Counts the memory of one worker's share of one stage, towards the stage's quota. */
-final class MemoryAccount implements Memory {
+public final class MemoryAccount implements Memory {
   private final Memory memory;
   private final AtomicLong bytes = new AtomicLong();
 
-  MemoryAccount(Memory memory) {
+  public MemoryAccount(Memory memory) {
     this.memory = memory;
   }
 
-  long bytes() {
+  public long bytes() {
     return bytes.get();
   }
 

@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.schedule;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ import org.jspecify.annotations.Nullable;
  * facts. A firing takes about as many facts as make one step's work, so facts with many
  * consequences are fired a few at a time, in good order.
  */
-final class DeltaScheduler {
+public final class DeltaScheduler {
   private static final class SourceState {
     final int number;
     final List<PlanFragment> fragments;
@@ -81,7 +81,7 @@ final class DeltaScheduler {
   private @Nullable Firing firing;
   private long fired;
 
-  DeltaScheduler(
+  public DeltaScheduler(
       FragmentedPlan fragmentedPlan,
       List<Partition> partitions,
       Outbox outbox,
@@ -123,7 +123,7 @@ final class DeltaScheduler {
   }
 
   /** Facts that are pending, or half fired. */
-  long pending() {
+  public long pending() {
     long pending = firing == null ? 0 : 1;
     for (Partition partition : partitions) {
       pending += partition.pending();
@@ -135,14 +135,14 @@ final class DeltaScheduler {
   }
 
   /** Moves the horizon of the stores that have one. */
-  FrontierStats setHorizon(long horizon) {
+  public FrontierStats setHorizon(long horizon) {
     return windowedQueues.stream()
         .map(each -> each.setHorizon(horizon))
         .reduce(FrontierStats.NONE, FrontierStats::plus);
   }
 
   /** Facts fired in this epoch. */
-  long fired() {
+  public long fired() {
     return fired;
   }
 
@@ -150,7 +150,7 @@ final class DeltaScheduler {
    * Fires until the budget is spent, credit runs out or nothing is pending among the partitions
    * given; returns the work.
    */
-  int fireBest(int budgetRows, List<Partition> among) {
+  public int fireBest(int budgetRows, List<Partition> among) {
     int work = 0;
     while (work < budgetRows && outbox.hasCredit(0) && (firing != null || begin(among))) {
       int done = advance(budgetRows - work);

@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.recovery;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -7,7 +7,7 @@ import java.util.Deque;
  * How many facts one worker must fire to make up for each rewind of a stage. They are paid oldest
  * first, so a later epoch neither forgives an earlier fault nor is charged to it.
  */
-final class ReplayProgress {
+public final class ReplayProgress {
   /** It is paid once {@code paid} reaches {@code due}. */
   private record Replay(long afterEpoch, long due) {}
 
@@ -17,29 +17,29 @@ final class ReplayProgress {
   private long factsFired;
 
   /** The epochs since {@code afterEpoch} have made so many facts pending again. */
-  void rewound(long afterEpoch, long facts) {
+  public void rewound(long afterEpoch, long facts) {
     if (facts > 0) {
       replays.add(
           new Replay(afterEpoch, (replays.isEmpty() ? factsFired : replays.getLast().due) + facts));
     }
   }
 
-  void fired(long facts) {
+  public void fired(long facts) {
     factsFired += facts;
     replays.removeIf(replay -> replay.due <= factsFired);
   }
 
   /** The worker has nothing left to fire. */
-  void finish() {
+  public void finish() {
     replays.clear();
   }
 
-  boolean isReplaying() {
+  public boolean isReplaying() {
     return !replays.isEmpty();
   }
 
   /** Nothing is owed for this epoch, or for any before it. */
-  long redoneEpoch() {
+  public long redoneEpoch() {
     return replays.isEmpty() ? Long.MAX_VALUE : replays.getFirst().afterEpoch;
   }
 }

@@ -1,4 +1,7 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.spill;
+
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.WorkerContext;
 
 import java.util.Collection;
 import java.util.List;
@@ -8,10 +11,10 @@ import java.util.List;
  * out. If there is too little work to pay for the paging, it is done where the partition lies.
  */
 final class PartitionResidency implements AutoCloseable {
-  /** A disk reads a piece in order while it finds the scattered pages of this many rows. */
+  /** A disk reads a chunk in order while it finds the scattered pages of this many rows. */
   private static final int ROWS_PER_PIECE = 4;
 
-  /** Longer visits page less often, but fire more facts that another partition will better. */
+  /** Longer turns page less often, but fire more facts that another partition will better. */
   private static final int WORK_TO_PAGING_IN = 3;
 
   private enum Phase {
@@ -31,17 +34,17 @@ final class PartitionResidency implements AutoCloseable {
   private long sinceNanos;
   private long lengthNanos;
 
-  PartitionResidency(WorkerContext around, OwnedPartition owned, Collection<OwnedPartition> all) {
-    this.context = around;
+  PartitionResidency(WorkerContext context, OwnedPartition owned, Collection<OwnedPartition> all) {
+    this.context = context;
     this.owned = owned;
     others = all.stream().filter(each -> each != owned).toList();
     inPlace =
         !owned.awaitsSealing()
-            && owned.waiting(true) * (around.limits().checkpointChunkBytes() / ROWS_PER_PIECE)
+            && owned.waiting(true) * (context.limits().checkpointChunkBytes() / ROWS_PER_PIECE)
                 < owned.workingSet.bytes();
     phase = inPlace ? Phase.WORKING : Phase.CLEARING;
-    sinceNanos = around.scheduler().nanos();
-    lengthNanos = inPlace ? 0 : 2 * around.limits().generationNanos();
+    sinceNanos = context.scheduler().nanos();
+    lengthNanos = inPlace ? 0 : 2 * context.limits().generationNanos();
   }
 
   boolean needsRoom() {
@@ -57,7 +60,7 @@ final class PartitionResidency implements AutoCloseable {
   }
 
   /**
-   * Moves the visit on, and says whether that took a step's work. It never ends before the stores
+   * Moves the turn on, and says whether that took a step's work. It never ends before the stores
    * have what was waiting for them, which takes no credit, and never lasts long after.
    */
   boolean step() {

@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.memory;
 
 import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
@@ -13,7 +13,7 @@ import org.accrete.core.memory.Memory;
  * What one partition touches at random: the blocks of its stores, and the tables that it probes. It
  * moves them into memory and out again a step at a time.
  */
-final class WorkingSet implements Memory {
+public final class WorkingSet implements Memory {
   private static final long STEP_BYTES = 4 << 20;
 
   /** Systems read no further ahead than about this, however much they are asked to. */
@@ -27,16 +27,16 @@ final class WorkingSet implements Memory {
   private int tablesRead;
   private long position;
 
-  WorkingSet(Memory memory) {
+  public WorkingSet(Memory memory) {
     this.memory = memory;
   }
 
-  synchronized void probes(MemorySegment table) {
+  public synchronized void probes(MemorySegment table) {
     tables.add(table);
     bytes += table.byteSize();
   }
 
-  synchronized long bytes() {
+  public synchronized long bytes() {
     return bytes;
   }
 
@@ -57,7 +57,7 @@ final class WorkingSet implements Memory {
   }
 
   /** Starts over, since a block that was wanted in memory may have found no room there. */
-  synchronized void beginPagingIn(boolean withTables) {
+  public synchronized void beginPagingIn(boolean withTables) {
     outside.addAll(inside);
     inside.clear();
     tablesRead = withTables ? 0 : tables.size();
@@ -65,17 +65,17 @@ final class WorkingSet implements Memory {
   }
 
   /** Says whether there was anything left to move. */
-  synchronized boolean pageIn() {
+  public synchronized boolean pageIn() {
     return move(outside, inside, memory.pager()::pageIn) || readTables();
   }
 
   /** Says whether there was anything left to move. */
-  synchronized boolean pageOut() {
+  public synchronized boolean pageOut() {
     return move(inside, outside, memory.pager()::pageOut);
   }
 
   /** Has the system read what is on disk into its cache. */
-  synchronized void prefetch() {
+  public synchronized void prefetch() {
     inside.forEach(memory.pager()::prefetch);
     outside.forEach(memory.pager()::prefetch);
   }

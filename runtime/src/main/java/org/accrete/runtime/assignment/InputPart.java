@@ -1,4 +1,4 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.assignment;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
@@ -11,15 +11,15 @@ import org.accrete.core.table.Unread;
  * A part that a stage reads in place. If another program writes to the file, facts that follow from
  * the damage may already have spread, and no rewind can take them back: the stage has to fail.
  */
-final class InputPart {
-  final MemorySegment bytes;
+public final class InputPart {
+  public final MemorySegment bytes;
   private final PartStorage parts;
   private final Part part;
   private final Unread unread;
   private long revision;
 
   /** The message is for the analyst. */
-  static final class Overwritten extends RuntimeException {
+  public static final class Overwritten extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     Overwritten(Part part) {
@@ -39,19 +39,19 @@ final class InputPart {
     this.revision = revision;
   }
 
-  static Optional<InputPart> open(PartStorage parts, Part part, Unread unread) {
+  public static Optional<InputPart> open(PartStorage parts, Part part, Unread unread) {
     long revision = parts.revision(part);
     return parts
         .open(part, unread)
         .map(bytes -> new InputPart(parts, part, unread, bytes, revision));
   }
 
-  long table() {
+  public long table() {
     return part.table();
   }
 
   /** Cheap, unless the file has changed. */
-  void requireIntact() {
+  public void requireIntact() {
     long latest = parts.revision(part);
     if (latest != revision && Checksums.of(bytes, unread) != part.checksum()) {
       throw new Overwritten(part);

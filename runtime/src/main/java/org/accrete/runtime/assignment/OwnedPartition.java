@@ -1,4 +1,6 @@
-package org.accrete.runtime.worker;
+package org.accrete.runtime.assignment;
+
+import org.accrete.runtime.memory.WorkingSet;
 
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * A partition in a worker's care, from taking it over to giving it up: restoring it, streaming its
  * checkpoints, taking its snapshots and sealing it.
  */
-final class OwnedPartition implements AutoCloseable {
+public final class OwnedPartition implements AutoCloseable {
   /**
    * In generations. Saving the rows of one pass costs more than sending the lost ones again, so
    * only a pass that has gone on for this long is checkpointed.
@@ -38,12 +40,12 @@ final class OwnedPartition implements AutoCloseable {
 
   private static final int SEALING_GRACE = 20;
 
-  final Partition partition;
-  final CheckpointSender checkpointSender;
-  final WorkingSet workingSet;
+  public final Partition partition;
+  public final CheckpointSender checkpointSender;
+  public final WorkingSet workingSet;
 
   /** Whether it may have had a past elsewhere, which needs an epoch after the stage's first. */
-  final boolean takenOver;
+  public final boolean takenOver;
 
   private final WorkerContext context;
   private final List<InputPart> inputs;
@@ -62,35 +64,35 @@ final class OwnedPartition implements AutoCloseable {
   private volatile boolean closed;
 
   private OwnedPartition(
-      WorkerContext around,
+      WorkerContext context,
       StageAssignment assignment,
       Partition partition,
       List<InputPart> inputs,
       WorkingSet workingSet) {
     this.workingSet = workingSet;
     this.inputs = inputs;
-    this.context = around;
+    this.context = context;
     this.assignment = assignment;
     this.partition = partition;
     inputs.stream()
         .filter(input -> assignment.fragmentedPlan.probes(input.table()))
         .forEach(input -> workingSet.probes(input.bytes));
     long stage = assignment.order.id();
-    partBuilder = new PartBuilder(around.memory(), assignment.symbols);
+    partBuilder = new PartBuilder(context.memory(), assignment.symbols);
     publisher =
         new PartPublisher(
-            around.parts(), around.scheduler()::compute, around.limits().fewRows(), () -> !closed);
+            context.parts(), context.scheduler()::compute, context.limits().fewRows(), () -> !closed);
     checkpointSender =
         new CheckpointSender(
             stage,
             partition,
-            around.limits().checkpointChunkBytes(),
-            around.scheduler().nanos(),
+            context.limits().checkpointChunkBytes(),
+            context.scheduler().nanos(),
             this::post);
     takenOver = !assignment.mayFire();
 
     if (takenOver) {
-      restorer = new CheckpointRestorer(around.checkpoints(), stage, partition);
+      restorer = new CheckpointRestorer(context.checkpoints(), stage, partition);
     } else {
       originalBackups.addAll(placedBackups());
       postponeCheckpointsOfNewPass();
@@ -99,8 +101,8 @@ final class OwnedPartition implements AutoCloseable {
   }
 
   /** Takes a partition over, unless some of its input is not on this node yet. */
-  static Optional<OwnedPartition> open(
-      WorkerContext around,
+  public static Optional<OwnedPartition> open(
+      WorkerContext context,
       StageAssignment assignment,
       int number,
       ScratchBuffers shared,
@@ -108,16 +110,16 @@ final class OwnedPartition implements AutoCloseable {
     List<InputPart> inputs = new ArrayList<>();
     WorkingSet workingSet = new WorkingSet(memory);
     ScratchBuffers scratch = new ScratchBuffers(shared, workingSet);
-    return openAll(around, assignment, assignment.order.inputs(), number, inputs::add)
+    return openAll(context, assignment, assignment.order.inputs(), number, inputs::add)
         .map(files ->
             new Partition(
                 number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols))
-        .map(partition -> new OwnedPartition(around, assignment, partition, inputs, workingSet));
+        .map(partition -> new OwnedPartition(context, assignment, partition, inputs, workingSet));
   }
 
   /** Asks for every part, even after one is found missing, so that all are fetched at once. */
   private static <K> Optional<Map<K, List<TableFile>>> openAll(
-      WorkerContext around,
+      WorkerContext context,
       StageAssignment assignment,
       Map<K, List<Part>> tables,
       int number,
@@ -129,7 +131,7 @@ final class OwnedPartition implements AutoCloseable {
       for (Part part : table.getValue()) {
         if (part.partition() == number) {
           Unread unread = assignment.fragmentedPlan.unread(part.table());
-          Optional<InputPart> open = InputPart.open(around.parts(), part, unread);
+          Optional<InputPart> open = InputPart.open(context.parts(), part, unread);
           open.ifPresent(
               each.andThen(
                   file -> files.add(TableFile.open(file.bytes, unread, assignment.symbols))));
@@ -141,7 +143,7 @@ final class OwnedPartition implements AutoCloseable {
     return whole ? Optional.of(opened) : Optional.empty();
   }
 
-  void update(StageAssignment latest) {
+  public void update(StageAssignment latest) {
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
       if (sealJob != null) {
@@ -149,12 +151,12 @@ final class OwnedPartition implements AutoCloseable {
       }
     }
     assignment = latest;
-    List<NodeId> followers = placedBackups();
-    originalBackups.retainAll(followers);
+    List<NodeId> backups = placedBackups();
+    originalBackups.retainAll(backups);
     checkpointSender.setBackups(
         latest.epoch(),
-        followers.stream()
-            .filter(node -> node.equals(followers.getFirst()) || mayMoveTo(node))
+        backups.stream()
+            .filter(node -> node.equals(backups.getFirst()) || mayMoveTo(node))
             .toList(),
         latest.epoch() > latest.order.rewinds().getFirst().epoch());
   }
@@ -171,37 +173,37 @@ final class OwnedPartition implements AutoCloseable {
     return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
   }
 
-  void requireIntactInput() {
+  public void requireIntactInput() {
     inputs.forEach(InputPart::requireIntact);
   }
 
-  boolean isRestored() {
+  public boolean isRestored() {
     return restorer == null;
   }
 
-  /** Restores a piece, if any is left. */
-  void restore() {
+  /** Restores a chunk, if any is left. */
+  public void restore() {
     if (restorer != null && !restorer.step()) {
       restorer = null;
       postponeCheckpointsOfNewPass();
     }
   }
 
-  /** The rows that a visit could deal with. */
-  long waiting(boolean mayFire) {
+  /** The rows that a turn could deal with. */
+  public long waiting(boolean mayFire) {
     return partition.backlogRows() + (mayFire ? partition.pending() : 0);
   }
 
-  boolean pageIn() {
+  public boolean pageIn() {
     return !isBeingSealed() && workingSet.pageIn();
   }
 
-  boolean pageOut() {
+  public boolean pageOut() {
     return !isBeingSealed() && workingSet.pageOut();
   }
 
-  /** The stage has reached its fixpoint: starts sealing, at once or else in its next visit. */
-  Optional<SealJob> seal(boolean inTurn) {
+  /** The stage has reached its fixpoint: starts sealing, at once or else in its next turn. */
+  public Optional<SealJob> seal(boolean inTurn) {
     if (sealJob == null && !awaitsSealing) {
       partition.finish();
       postponeCheckpoints(SEALING_GRACE);
@@ -220,12 +222,12 @@ final class OwnedPartition implements AutoCloseable {
     return Optional.ofNullable(sealJob);
   }
 
-  boolean awaitsSealing() {
+  public boolean awaitsSealing() {
     return awaitsSealing;
   }
 
   /** Does nothing unless it {@link #awaitsSealing}. */
-  void beginSealing() {
+  public void beginSealing() {
     if (awaitsSealing) {
       requireIntactInput();
       StageOrder order = assignment.order;
@@ -237,12 +239,12 @@ final class OwnedPartition implements AutoCloseable {
   }
 
   /** Whether other threads may be reading the partition. */
-  boolean isBeingSealed() {
+  public boolean isBeingSealed() {
     return sealJob != null && !sealJob.finished().isDone();
   }
 
   /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
-  Optional<SealJob> snapshot(StageOrder.Snapshot request) {
+  public Optional<SealJob> snapshot(StageOrder.Snapshot request) {
     if (snapshot == null || snapshotTable != request.firstTable()) {
       requireIntactInput();
       snapshotTable = request.firstTable();
@@ -272,9 +274,9 @@ final class OwnedPartition implements AutoCloseable {
         context.scheduler().nanos(), generations * context.limits().generationNanos());
   }
 
-  private void post(NodeId follower, CheckpointMessage message) {
+  private void post(NodeId backup, CheckpointMessage message) {
     byte[] frame = Codec.encode(CheckpointMessage.class, message);
-    context.network().send(follower, Network.Traffic.CHECKPOINTS, frame);
+    context.network().send(backup, Network.Traffic.CHECKPOINTS, frame);
   }
 
   @Override

@@ -1,0 +1,2 @@
+/** Accounts for the memory of stages and partitions. */
+package org.accrete.runtime.memory;
