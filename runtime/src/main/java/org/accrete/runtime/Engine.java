@@ -16,7 +16,10 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.wire.Codec;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.FrameCodec;
+import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -27,10 +30,7 @@ import org.accrete.runtime.progress.WaveAgent;
 import org.accrete.runtime.progress.WaveMessage;
 import org.accrete.runtime.recovery.CheckpointMessage;
 import org.accrete.runtime.recovery.CheckpointReceiver;
-import org.accrete.runtime.memory.MemoryAdmission;
-import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.worker.Worker;
-import org.accrete.runtime.assignment.WorkerContext;
 
 /**
  * One node's engine: its {@link Worker}s, its place in the {@link WaveAgent}, and the {@link

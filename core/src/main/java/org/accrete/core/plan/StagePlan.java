@@ -18,6 +18,11 @@ public record StagePlan(
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
   }
 
+  /** Whether every schedule ends with the same rows in its stores. */
+  public boolean hasUniqueFixpoint() {
+    return stores.stream().noneMatch(store -> store.merge() == Store.Merge.LINK);
+  }
+
   /** How many keys its stores and exchanges treat as hubs. */
   public int hubs() {
     Stream<Route> exchanges =

@@ -1,7 +1,5 @@
 package org.accrete.runtime.assignment;
 
-import org.accrete.runtime.memory.WorkingSet;
-
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -15,10 +13,13 @@ import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.Unread;
 import org.accrete.core.wire.Codec;
+import org.accrete.runtime.memory.WorkingSet;
 import org.accrete.runtime.output.PartBuilder;
 import org.accrete.runtime.output.PartPublisher;
+import org.accrete.runtime.output.PartitionSealer;
 import org.accrete.runtime.output.SealJob;
 import org.accrete.runtime.partition.Partition;
+import org.accrete.runtime.partition.PartitionState;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.recovery.CheckpointMessage;
@@ -51,16 +52,17 @@ public final class OwnedPartition implements AutoCloseable {
   private final List<InputPart> inputs;
   private final PartBuilder partBuilder;
   private final PartPublisher publisher;
+  private final PartitionSealer sealer;
 
   /** The nodes that have followed it since the stage began. */
   private final List<NodeId> originalBackups = new ArrayList<>();
 
   private StageAssignment assignment;
   private @Nullable CheckpointRestorer restorer;
-  private @Nullable SealJob sealJob;
+
   private @Nullable SealJob snapshot;
   private long snapshotTable;
-  private boolean awaitsSealing;
+
   private volatile boolean closed;
 
   private OwnedPartition(
@@ -81,7 +83,17 @@ public final class OwnedPartition implements AutoCloseable {
     partBuilder = new PartBuilder(context.memory(), assignment.symbols);
     publisher =
         new PartPublisher(
-            context.parts(), context.scheduler()::compute, context.limits().fewRows(), () -> !closed);
+            context.parts(),
+            context.scheduler()::compute,
+            context.limits().fewRows(),
+            () -> !closed);
+    sealer =
+        new PartitionSealer(
+            partition,
+            assignment.order.plan().stores(),
+            assignment.order.firstTable(),
+            partBuilder,
+            publisher);
     checkpointSender =
         new CheckpointSender(
             stage,
@@ -94,6 +106,7 @@ public final class OwnedPartition implements AutoCloseable {
     if (takenOver) {
       restorer = new CheckpointRestorer(context.checkpoints(), stage, partition);
     } else {
+      partition.moveTo(PartitionState.RUNNING);
       originalBackups.addAll(placedBackups());
       postponeCheckpointsOfNewPass();
     }
@@ -146,9 +159,7 @@ public final class OwnedPartition implements AutoCloseable {
   public void update(StageAssignment latest) {
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
-      if (sealJob != null) {
-        sealJob.markUnconfirmed();
-      }
+      sealer.job().ifPresent(SealJob::markUnconfirmed);
     }
     assignment = latest;
     List<NodeId> backups = placedBackups();
@@ -178,13 +189,14 @@ public final class OwnedPartition implements AutoCloseable {
   }
 
   public boolean isRestored() {
-    return restorer == null;
+    return partition.state() != PartitionState.RESTORING;
   }
 
   /** Restores a chunk, if any is left. */
   public void restore() {
     if (restorer != null && !restorer.step()) {
       restorer = null;
+      partition.moveTo(PartitionState.RUNNING);
       postponeCheckpointsOfNewPass();
     }
   }
@@ -204,43 +216,41 @@ public final class OwnedPartition implements AutoCloseable {
 
   /** The stage has reached its fixpoint: starts sealing, at once or else in its next turn. */
   public Optional<SealJob> seal(boolean inTurn) {
-    if (sealJob == null && !awaitsSealing) {
-      partition.finish();
+    if (partition.state() == PartitionState.RUNNING) {
+      partition.moveTo(PartitionState.AT_FIXPOINT);
       postponeCheckpoints(SEALING_GRACE);
       if (assignment.fragmentedPlan.onlyMovesRows()) {
         // Sealing them is the quicker way to get the same rows onto a second disk.
         checkpointSender.skipFullCheckpoints();
       }
-      awaitsSealing = true;
     }
     if (!inTurn) {
       beginSealing();
     }
-    if (sealJob != null) {
-      sealJob.republish(context.scheduler().nanos());
-    }
-    return Optional.ofNullable(sealJob);
+    sealer.job().ifPresent(job -> job.republish(context.scheduler().nanos()));
+    return sealer.job();
   }
 
   public boolean awaitsSealing() {
-    return awaitsSealing;
+    return partition.state() == PartitionState.AT_FIXPOINT;
+  }
+
+  /** See {@link PartitionSealer#reopenForWaitingRows}. */
+  public boolean reopenForWaitingRows() {
+    return sealer.reopenForWaitingRows();
   }
 
   /** Does nothing unless it {@link #awaitsSealing}. */
   public void beginSealing() {
-    if (awaitsSealing) {
+    if (awaitsSealing()) {
       requireIntactInput();
-      StageOrder order = assignment.order;
-      awaitsSealing = false;
-      sealJob =
-          SealJob.ofFinal(
-              order.plan().stores(), partition, order.firstTable(), partBuilder, publisher);
+      sealer.begin();
     }
   }
 
   /** Whether other threads may be reading the partition. */
   public boolean isBeingSealed() {
-    return sealJob != null && !sealJob.finished().isDone();
+    return sealer.isReading();
   }
 
   /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
@@ -280,13 +290,8 @@ public final class OwnedPartition implements AutoCloseable {
   }
 
   @Override
-  @SuppressWarnings("FutureReturnValueIgnored")
   public void close() {
     closed = true;
-    if (sealJob == null) {
-      partition.close();
-    } else {
-      sealJob.finished().whenComplete((_, _) -> partition.close());
-    }
+    sealer.close();
   }
 }

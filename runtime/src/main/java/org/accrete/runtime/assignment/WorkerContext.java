@@ -1,13 +1,12 @@
 package org.accrete.runtime.assignment;
 
-import org.accrete.runtime.memory.MemoryAdmission;
-
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.runtime.memory.MemoryAdmission;
 import org.accrete.runtime.port.RuntimeLimits;
 
 /** Everything outside the engine that one node's workers use. */

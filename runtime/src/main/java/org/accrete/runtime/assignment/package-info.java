@@ -1,2 +1,4 @@
-/** What one worker is responsible for in one stage: its partitions, and what they need of the node. */
+/**
+ * What one worker is responsible for in one stage: its partitions, and what they need of the node.
+ */
 package org.accrete.runtime.assignment;

@@ -1,13 +1,12 @@
 package org.accrete.runtime.memory;
 
-
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.accrete.core.memory.Pager;
 
 /**
- * Decides which paged-in partitions a node's memory holds at once: those that asked first,
- * as far as they fit, and always one. Each worker asks once for each stage. Safe for any thread.
+ * Decides which paged-in partitions a node's memory holds at once: those that asked first, as far
+ * as they fit, and always one. Each worker asks once for each stage. Safe for any thread.
  */
 public final class MemoryAdmission {
   private final Pager pager;

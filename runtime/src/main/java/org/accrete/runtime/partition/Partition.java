@@ -33,7 +33,6 @@ import org.accrete.runtime.state.SequentialPending;
 import org.accrete.runtime.state.SpanningForestSource;
 import org.accrete.runtime.state.StoreIndex;
 import org.accrete.runtime.state.StoreState;
-import org.accrete.runtime.state.UnionFindStore;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,7 +59,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
   private final List<NativeArray> arrays = new ArrayList<>();
   private final Memory memory;
-  private boolean sealing;
+  private final boolean uniqueFixpoint;
+  private PartitionState state = PartitionState.RESTORING;
   private int attempt;
   private int covers = Rewind.NOTHING;
 
@@ -75,6 +75,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     this.number = number;
     this.inputs = inputs;
     memory = scratch.memory;
+    uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
       StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), scratch);
       sketches.add(
@@ -123,12 +124,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return stores;
   }
 
-  /** Merges rows into a store, unless it has them all already. */
+  /** Merges rows into a store. The partition must not be {@linkplain #isFrozen frozen}. */
   public void merge(int store, long[][] columns, int count) {
-    if (accepts(store)) {
-      sketches.get(store).ifPresent(watch -> watch.merging(columns, count));
-      stores.get(store).merge(columns, count);
-    }
+    sketches.get(store).ifPresent(sketch -> sketch.merging(columns, count));
+    stores.get(store).merge(columns, count);
   }
 
   @Override
@@ -144,7 +143,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   /** Merges about so many of the rows that wait for the stores, and says how many. */
   public int mergeBacklog(int budgetRows) {
     int rows = 0;
-    for (int number = 0; number < stores.size(); number++) {
+    for (int number = 0; number < stores.size() && !isFrozen(); number++) {
       int store = number;
       while (rows < budgetRows && backlogs.get(store).waiting() > 0) {
         rows += backlogs.get(store).take((columns, count) -> merge(store, columns, count));
@@ -226,29 +225,28 @@ public final class Partition implements PartitionContext, AutoCloseable {
     covers = Math.max(covers, generation);
   }
 
+  public PartitionState state() {
+    return state;
+  }
+
   /**
-   * The stage has reached a fixpoint, and the facts that will be sealed must change no more.
-   *
-   * <p>Normally there is only one fixpoint, so the partition covers everything. Where links meet
-   * there are many. A partition that is lost now may head for another, and needs this one to go on
-   * passing links along; so it goes on covering only what has drained.
+   * If the stage has only one fixpoint, a partition that has reached it covers everything.
+   * Otherwise a partition that is lost now may head for another fixpoint and send this one new
+   * rows, so this one goes on covering only what has drained.
    */
-  public void finish() {
-    sealing = true;
-    List<UnionFindStore> linking =
-        stores.stream()
-            .filter(UnionFindStore.class::isInstance)
-            .map(UnionFindStore.class::cast)
-            .toList();
-    linking.forEach(UnionFindStore::freeze);
-    if (linking.isEmpty()) {
+  public void moveTo(PartitionState next) {
+    if (!state.mayBecome(next)) {
+      throw new IllegalStateException("a partition cannot go from " + state + " to " + next);
+    }
+    state = next;
+    if (next == PartitionState.AT_FIXPOINT && uniqueFixpoint) {
       drained(Generation.EVERYTHING);
     }
   }
 
-  /** Whether rows for the store must be merged. If not, it has them all already. */
-  public boolean accepts(int store) {
-    return !(sealing || isFinished()) || stores.get(store) instanceof UnionFindStore;
+  /** Whether its stores must not change, so that new rows wait in its backlogs. */
+  public boolean isFrozen() {
+    return state == PartitionState.AT_FIXPOINT || state == PartitionState.SEALING;
   }
 
   /**
@@ -295,8 +293,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
   }
 
   /**
-   * All that a checkpoint saves, in order. Backlogs come first, since a row that leaves one unsaved must
-   * be saved by its store.
+   * All that a checkpoint saves, in order. Backlogs come first, since a row that leaves one unsaved
+   * must be saved by its store.
    */
   public List<Checkpointed> checkpointed() {
     return Stream.<Checkpointed>concat(backlogs.stream(), stores.stream()).toList();

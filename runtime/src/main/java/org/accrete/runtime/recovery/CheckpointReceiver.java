@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * The backup's end of checkpoint streams: puts chunks on disk, in order.
  *
  * <p>It takes chunks only from a partition's present owner, which fences an old one. It keeps the
- * previous stream until the next has closed a checkpoint, so starting afresh never leaves it with less.
+ * previous stream until the next has closed a checkpoint, so starting afresh never leaves it with
+ * less.
  */
 public final class CheckpointReceiver implements Agent {
   /** Owners repeat what is missing, so further chunks can be dropped. */

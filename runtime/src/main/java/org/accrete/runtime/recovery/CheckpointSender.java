@@ -20,12 +20,12 @@ import org.jspecify.annotations.Nullable;
  * Streams one partition's changes to its backups: a checkpoint whenever the partition covers more.
  *
  * <p>Nothing depends on this for safety. It bounds how much a crash makes the cluster do again, so
- * when it falls behind it asks for firing to pause; but when a backup refuses, work goes on
- * without it. A stream survives a change of epoch. It starts afresh, with the whole state, for a
- * new backup, or when replaying it would take much longer than reading the state once.
+ * when it falls behind it asks for firing to pause; but when a backup refuses, work goes on without
+ * it. A stream survives a change of epoch. It starts afresh, with the whole state, for a new
+ * backup, or when replaying it would take much longer than reading the state once.
  *
- * <p>A chunk is sent again only when its backup says that it is missing. Silence more often means
- * a slow link or disk, which more copies would choke.
+ * <p>A chunk is sent again only when its backup says that it is missing. Silence more often means a
+ * slow link or disk, which more copies would choke.
  */
 public final class CheckpointSender {
   private static final int WINDOW_PIECES = 4;
@@ -101,7 +101,10 @@ public final class CheckpointSender {
     }
   }
 
-  /** Begins no checkpoint for a while, since the stage may well be sealed before one would be of use. */
+  /**
+   * Begins no checkpoint for a while, since the stage may well be sealed before one would be of
+   * use.
+   */
   public void postpone(long nowNanos, long forNanos) {
     if (nowNanos + forNanos - retryNanos > 0) {
       retryNanos = nowNanos + forNanos;
@@ -117,8 +120,8 @@ public final class CheckpointSender {
   }
 
   /**
-   * Whether a checkpoint has been under way for so long that firing should wait for it. It does not wait
-   * for a lost backup to be replaced, or a crash would cost more the more there is to copy.
+   * Whether a checkpoint has been under way for so long that firing should wait for it. It does not
+   * wait for a lost backup to be replaced, or a crash would cost more the more there is to copy.
    */
   public boolean lags(long nowNanos) {
     return !replacesBackup
@@ -157,7 +160,10 @@ public final class CheckpointSender {
     return true;
   }
 
-  /** A stream's first checkpoint holds the whole state, which may be long out of date when it closes. */
+  /**
+   * A stream's first checkpoint holds the whole state, which may be long out of date when it
+   * closes.
+   */
   private Chunk.Effect completeCheckpoint(long nowNanos) {
     checkpoint = null;
     long allowedNanos = checkpointsCompleted++ == 0 ? QUICK_FIRST_CUT_NANOS : MAX_LAG_NANOS;
@@ -214,8 +220,7 @@ public final class CheckpointSender {
     int stored = storedByBackup.getOrDefault(backup, 0);
     if (chunk.number() >= stored) {
       post.accept(
-          backup,
-          new Chunk(chunk.stream(), chunk.number(), stored, chunk.effect(), chunk.bytes()));
+          backup, new Chunk(chunk.stream(), chunk.number(), stored, chunk.effect(), chunk.bytes()));
     }
   }
 

@@ -10,11 +10,12 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.state.Checkpointed;
 
 /**
- * A partition's changes since its last checkpoint, written a chunk at a time while the partition works on.
+ * A partition's changes since its last checkpoint, written a chunk at a time while the partition
+ * works on.
  *
- * <p>The metadata is taken when the checkpoint begins and written when it ends, after every change made up
- * to that beginning. So any prefix of a stream is a sound state that covers what its last metadata
- * says. A store's share of the checkpoint begins only when the backlogs' have ended.
+ * <p>The metadata is taken when the checkpoint begins and written when it ends, after every change
+ * made up to that beginning. So any prefix of a stream is a sound state that covers what its last
+ * metadata says. A store's share of the checkpoint begins only when the backlogs' have ended.
  */
 final class IncrementalCheckpoint {
   private static final int STANDING = -1;

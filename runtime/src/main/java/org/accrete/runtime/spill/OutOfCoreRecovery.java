@@ -1,11 +1,10 @@
 package org.accrete.runtime.spill;
 
-import org.accrete.runtime.assignment.OwnedPartition;
-
 import java.util.Collection;
 import java.util.List;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.memory.Pager;
+import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.port.Rewind;
 
 /**

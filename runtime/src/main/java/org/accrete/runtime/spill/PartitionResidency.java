@@ -1,10 +1,9 @@
 package org.accrete.runtime.spill;
 
-import org.accrete.runtime.assignment.OwnedPartition;
-import org.accrete.runtime.assignment.WorkerContext;
-
 import java.util.Collection;
 import java.util.List;
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.WorkerContext;
 
 /**
  * One partition's turn in a {@link SpillScheduler}: wait for room, page in, work or be sealed, page

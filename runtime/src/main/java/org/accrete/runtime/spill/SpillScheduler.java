@@ -1,15 +1,14 @@
 package org.accrete.runtime.spill;
 
-import org.accrete.runtime.assignment.OwnedPartition;
-import org.accrete.runtime.assignment.WorkCounters;
-import org.accrete.runtime.assignment.WorkerContext;
-
 import java.lang.System.Logger.Level;
 import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.Deque;
 import java.util.List;
 import org.accrete.core.plan.Store;
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.Channel;
 import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -23,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>What waits is in its partition's backlog, so generations drain and checkpoints follow as
  * quickly as ever. Batches for stores are left in transit only while the backlogs are full. That
- * cannot deadlock: each turn merges its backlog, which takes no credit, and no turn waits for
- * long.
+ * cannot deadlock: each turn merges its backlog, which takes no credit, and no turn waits for long.
  */
 public final class SpillScheduler implements AutoCloseable {
   private static final System.Logger LOG = System.getLogger(SpillScheduler.class.getName());

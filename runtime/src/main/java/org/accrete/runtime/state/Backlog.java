@@ -148,8 +148,8 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   }
 
   /**
-   * How many of the rows in the checkpoint have since been taken. They are its first, and a checkpoint
-   * that begins now will have them in their store.
+   * How many of the rows in the checkpoint have since been taken. They are its first, and a
+   * checkpoint that begins now will have them in their store.
    */
   public long savedAndTaken() {
     return savedAndTaken;

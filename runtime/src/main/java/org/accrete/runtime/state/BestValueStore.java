@@ -15,8 +15,8 @@ import org.accrete.core.table.KeyColumns;
 /**
  * One fact for each key, whose last column only improves.
  *
- * <p>A checkpoint is written while merging goes on, so it may show a fact as it was after the checkpoint began.
- * That is safe: the later value is as sound, and it comes with its own stamp.
+ * <p>A checkpoint is written while merging goes on, so it may show a fact as it was after the
+ * checkpoint began. That is safe: the later value is as sound, and it comes with its own stamp.
  */
 final class BestValueStore implements StoreState {
   private final List<Type> types;

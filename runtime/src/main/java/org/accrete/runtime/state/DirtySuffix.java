@@ -42,7 +42,9 @@ final class DirtySuffix {
     start = 0;
   }
 
-  /** The rows in this range have changed places, so a checkpoint that wanted any must now take all. */
+  /**
+   * The rows in this range have changed places, so a checkpoint that wanted any must now take all.
+   */
   void reordered(int from, int to) {
     start = Math.min(start, from);
     if (cutEnd > from) {

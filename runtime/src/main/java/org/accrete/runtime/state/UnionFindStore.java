@@ -1,7 +1,6 @@
 package org.accrete.runtime.state;
 
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Hashing;
@@ -17,10 +16,10 @@ import org.accrete.core.table.KeyColumns;
  * shallow whatever the ids, because vertices are ordered by a hash.
  *
  * <p>Invariant: the pairs connect all the parents that one vertex was ever offered. So any of those
- * will do, and a checkpoint holds each vertex only once, however often its parent changes. A checkpoint
- * ends with the pairs made up to the moment when its last vertex was written.
+ * will do, and a checkpoint holds each vertex only once, however often its parent changes. A
+ * checkpoint ends with the pairs made up to the moment when its last vertex was written.
  */
-public final class UnionFindStore implements StoreState {
+final class UnionFindStore implements StoreState {
   private static final long SALT = 0x13198A2E03707344L;
   private static final int PARENTS = 0;
   private static final int PAIRS = 1;
@@ -32,7 +31,6 @@ public final class UnionFindStore implements StoreState {
   private final RowStore pairs;
   private final RowHashIndex index;
   private boolean savingPairs;
-  private boolean frozen;
 
   UnionFindStore(List<Type> types, ScratchBuffers scratch) {
     this.types = types;
@@ -43,30 +41,14 @@ public final class UnionFindStore implements StoreState {
     index = new RowHashIndex(parents.facts(), KeyColumns.leading(types, 1), scratch);
   }
 
-  /**
-   * From now on the parents stay as they are, and offers only make pairs. The store must have been
-   * at a fixpoint: then it has each vertex that any schedule could give a parent, since those are
-   * all but the first of each component.
-   */
-  public void freeze() {
-    frozen = true;
-  }
-
   @Override
   public void merge(long[][] columns, int count) {
     Rows rows = parents.facts();
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
     long[] offers = columns[1];
-    if (frozen) {
-      index.find(columns, count, found);
-      if (Arrays.stream(found, 0, count).anyMatch(row -> row == RowHashIndex.ABSENT)) {
-        throw new IllegalStateException("a vertex had no parent when its links were sealed");
-      }
-    } else {
-      int added = index.findOrAdd(columns, count, found);
-      rows.write(1, rows.size() - added, offers, chosen, added);
-    }
+    int added = index.findOrAdd(columns, count, found);
+    rows.write(1, rows.size() - added, offers, chosen, added);
     long[] differences = scratch.values;
     rows.gather(1, found, count, differences);
     for (int i = 0; i < count; i++) {
@@ -79,9 +61,7 @@ public final class UnionFindStore implements StoreState {
       long held = rows.get(found[chosen[i]], 1);
       if (offered != held) {
         long earlier = precedes(offered, held) ? offered : held;
-        if (!frozen) {
-          rows.set(found[chosen[i]], 1, earlier);
-        }
+        rows.set(found[chosen[i]], 1, earlier);
         columns[0][made] = offered ^ held ^ earlier;
         columns[1][made++] = earlier;
       }

@@ -1,13 +1,5 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.assignment.OwnedPartition;
-import org.accrete.runtime.assignment.StageAssignment;
-import org.accrete.runtime.assignment.WorkCounters;
-import org.accrete.runtime.assignment.WorkerContext;
-import org.accrete.runtime.recovery.ReplayProgress;
-import org.accrete.runtime.schedule.DeltaScheduler;
-import org.accrete.runtime.spill.SpillScheduler;
-
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -17,6 +9,10 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.routing.RoutingPolicy;
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.Batch;
 import org.accrete.runtime.exchange.Channel;
 import org.accrete.runtime.exchange.FrameCodec;
@@ -32,6 +28,9 @@ import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
+import org.accrete.runtime.recovery.ReplayProgress;
+import org.accrete.runtime.schedule.DeltaScheduler;
+import org.accrete.runtime.spill.SpillScheduler;
 import org.accrete.runtime.state.FrontierStats;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
@@ -161,7 +160,8 @@ final class EpochEvaluation implements AutoCloseable {
     return STEPS_PER_FLUSH * (manyLinks ? members / 2 : 1);
   }
 
-  private static RoutingTable routes(WorkerContext context, StageAssignment assignment, int worker) {
+  private static RoutingTable routes(
+      WorkerContext context, StageAssignment assignment, int worker) {
     ClusterOrders orders = assignment.orders;
     int self = orders.members().indexOf(context.self());
     return new RoutingTable(
@@ -209,10 +209,11 @@ final class EpochEvaluation implements AutoCloseable {
     boolean full = spillScheduler.isFull();
     for (Batch batch; work < budgetRows && !full && (batch = inbox.poll(Inbox.STORES)) != null; ) {
       Partition partition = destination(batch);
-      if (spillScheduler.isPagedOut(partition)) {
+      if (!partition.isFinished()
+          && (partition.isFrozen() || spillScheduler.isPagedOut(partition))) {
         work += appendToBacklog(batch);
       } else {
-        if (partition.accepts(batch.channel())) {
+        if (!partition.isFinished()) {
           partition.merge(batch.channel(), unpack(batch), batch.rows());
         }
         outbox.consumed(batch);

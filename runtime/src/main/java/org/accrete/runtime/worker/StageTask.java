@@ -1,13 +1,5 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.assignment.OwnedPartition;
-import org.accrete.runtime.assignment.StageAssignment;
-import org.accrete.runtime.assignment.WorkCounters;
-import org.accrete.runtime.assignment.WorkerContext;
-import org.accrete.runtime.memory.MemoryAccount;
-import org.accrete.runtime.recovery.ReplayProgress;
-import org.accrete.runtime.spill.OutOfCoreRecovery;
-
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -16,10 +8,17 @@ import java.util.function.Supplier;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CheckpointMessage;
+import org.accrete.runtime.recovery.ReplayProgress;
+import org.accrete.runtime.spill.OutOfCoreRecovery;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
 
@@ -161,6 +160,8 @@ final class StageTask implements AutoCloseable {
     for (OwnedPartition owned : partitions.values()) {
       work += recovery.checkpoint(owned, buffer, nowNanos) ? context.limits().stepRows() : 0;
       lagging |= owned.checkpointSender.lags(nowNanos);
+      // Waiting for a seal to end must not look like a lost message.
+      counters.effort += owned.reopenForWaitingRows() ? 1 : 0;
     }
     work += current.step(budgetRows, !lagging);
     if (work > 0 && assignment.symbols.heapBytes() > context.limits().symbolBytes()) {

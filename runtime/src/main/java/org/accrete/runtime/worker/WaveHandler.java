@@ -1,12 +1,5 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.assignment.InputPart;
-import org.accrete.runtime.assignment.OwnedPartition;
-import org.accrete.runtime.assignment.StageAssignment;
-import org.accrete.runtime.assignment.WorkCounters;
-import org.accrete.runtime.assignment.WorkerContext;
-import org.accrete.runtime.memory.MemoryAccount;
-
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.util.Collection;
@@ -18,6 +11,12 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.plan.Hub;
+import org.accrete.runtime.assignment.InputPart;
+import org.accrete.runtime.assignment.OwnedPartition;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkCounters;
+import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.output.SealJob;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.output.StageOutput;

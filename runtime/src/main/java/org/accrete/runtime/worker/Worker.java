@@ -1,9 +1,5 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.assignment.StageAssignment;
-import org.accrete.runtime.assignment.WorkerContext;
-import org.accrete.runtime.schedule.LongQueryThrottle;
-
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -15,10 +11,13 @@ import java.util.function.Consumer;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
+import org.accrete.runtime.assignment.StageAssignment;
+import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.progress.WaveMessage.Echo;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CheckpointMessage;
+import org.accrete.runtime.schedule.LongQueryThrottle;
 
 /**
  * One thread's worth of evaluation. It alone touches its partitions, so nothing in them is locked.

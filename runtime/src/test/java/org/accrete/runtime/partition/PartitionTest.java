@@ -2,6 +2,7 @@ package org.accrete.runtime.partition;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
@@ -23,28 +24,36 @@ class PartitionTest {
   @Test
   void aPartitionThatSealsTheOnlyFixpointNeedsNothingMore() {
     try (Partition partition = partition(Merge.MIN)) {
-      assertTrue(partition.accepts(0));
-      partition.finish();
-      assertFalse(partition.accepts(0));
+      partition.moveTo(PartitionState.AT_FIXPOINT);
       assertEquals(Generation.EVERYTHING, partition.covers());
     }
   }
 
   @Test
-  void aPartitionThatSealsLinksStillPassesThemOnAndClaimsNoMoreThanHasDrained() {
+  void aPartitionAtOneOfSeveralFixpointsClaimsOnlyWhatHasDrainedAndKeepsNewRowsForLater() {
     try (Partition partition = partition(Merge.LINK, Merge.SET)) {
       partition.merge(0, new long[][] {{9}, {1}}, 1);
       partition.drained(5);
-      partition.finish();
+      partition.moveTo(PartitionState.AT_FIXPOINT);
+      partition.moveTo(PartitionState.SEALING);
       assertEquals(5, partition.covers());
-      assertTrue(partition.accepts(0));
-      assertFalse(partition.accepts(1));
+      assertTrue(partition.isFrozen());
 
-      partition.merge(0, new long[][] {{9, 9, 9, 9}, {2, 3, 4, 5}}, 4);
-      long[] parent = new long[1];
-      partition.stores().getFirst().facts().read(1, 0, 1, parent);
-      assertEquals(1, parent[0]);
+      partition.appendToBacklog(0, new long[][] {{9, 9, 9, 9}, {2, 3, 4, 5}}, 4);
+      assertEquals(0, partition.mergeBacklog(100));
+      assertEquals(0, partition.stores().getFirst().pending().count());
+
+      partition.moveTo(PartitionState.RUNNING);
+      assertFalse(partition.isFrozen());
+      assertEquals(4, partition.mergeBacklog(100));
       assertEquals(4, partition.stores().getFirst().pending().count());
+    }
+  }
+
+  @Test
+  void aPartitionCannotBeSealedBeforeItsFixpoint() {
+    try (Partition partition = partition(Merge.MIN)) {
+      assertThrows(IllegalStateException.class, () -> partition.moveTo(PartitionState.SEALING));
     }
   }
 
@@ -58,12 +67,15 @@ class PartitionTest {
     FragmentedPlan fragmentedPlan =
         new FragmentedPlan(new StagePlan("stage", List.of(), stores, List.of()));
     SymbolDictionary symbols = new SymbolDictionary();
-    return new Partition(
-        0,
-        fragmentedPlan,
-        Map.of(),
-        new ScratchBuffers(new NativeMemory(), symbols, 8),
-        new NativeMemory(),
-        symbols);
+    Partition partition =
+        new Partition(
+            0,
+            fragmentedPlan,
+            Map.of(),
+            new ScratchBuffers(new NativeMemory(), symbols, 8),
+            new NativeMemory(),
+            symbols);
+    partition.moveTo(PartitionState.RUNNING);
+    return partition;
   }
 }

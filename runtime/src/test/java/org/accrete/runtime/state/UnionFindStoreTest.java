@@ -103,7 +103,7 @@ class UnionFindStoreTest {
   }
 
   @Test
-  void aStoreThatIsLostWhileTheOthersSealGetsAllItsVerticesBack() {
+  void aStoreThatIsLostAtTheFixpointGetsAllItsVerticesBack() {
     for (int trial = 0; trial < 20; trial++) {
       UnionFindStore teller = new UnionFindStore(TYPES, scratch);
       links(2 * VERTICES).forEach(link -> merge(teller, link));
@@ -112,12 +112,10 @@ class UnionFindStoreTest {
       UnionFindStore lost = new UnionFindStore(TYPES, scratch);
       hook(pairs, List.of(kept, lost));
 
-      kept.freeze();
-      List<Link> sealed = facts(kept);
       kept.pending().rewind(0, 0);
       UnionFindStore successor = new UnionFindStore(TYPES, scratch);
       hook(pairs.reversed(), List.of(kept, successor));
-      assertEquals(sealed, facts(kept));
+      List<Link> sealed = facts(kept);
       assertEquals(lost.facts().size(), successor.facts().size());
       sealed.addAll(facts(successor));
       assertArrayEquals(leastLinked(pairs), leastLinked(sealed));
