@@ -7,13 +7,13 @@ import java.util.stream.Collectors;
 import org.accrete.benchmarks.TimedRun.Phase;
 
 /**
- * Accrete's runs of one sort, boiled down.
+ * Accrete's runs of one phase, summarised.
  *
  * @param medians by workload
  * @param geometricMean of the medians
  */
 record RunSummary(Phase phase, Map<String, Double> medians, double worst, double geometricMean) {
-  /** There must be at least one run of the sort. */
+  /** There must be at least one run of the phase. */
   static RunSummary of(Phase phase, List<TimedRun> all) {
     List<TimedRun> runs =
         all.stream()

@@ -62,7 +62,7 @@ final class ClusteredLinks {
         count,
         (statement, rows) -> {
           long first = statement * 100 / percent / size * size;
-          // Of two rolls the lower: some variables are mentioned far more often than others.
+          // Of two draws the lower: some variables are mentioned far more often than others.
           long right =
               Math.min(choices.below(3 * statement, size), choices.below(3 * statement + 1, size));
           long left = choices.below(3 * statement + 2, size);

@@ -1,4 +1,4 @@
 package org.accrete.workloads;
 
-/** A setting of a generator, with the value that it has unless a recipe gives another. */
+/** A setting of a generator, with the value that it has unless a spec gives another. */
 public record GeneratorOption(String name, String fallback, String description) {}

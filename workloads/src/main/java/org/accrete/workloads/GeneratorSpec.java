@@ -56,7 +56,7 @@ public record GeneratorSpec(String kind, long seed, long rows, Map<String, Strin
     return text;
   }
 
-  /** Each purpose has dice of its own, so that no two decisions are correlated. */
+  /** Each purpose has random numbers of its own, so that no two decisions are correlated. */
   StatelessRandom random(String purpose) {
     return StatelessRandom.of(seed, purpose);
   }

@@ -41,7 +41,7 @@ final class MergerHistory {
   private final StatelessRandom losses;
   private final StatelessRandom ids;
 
-  /** A history large enough for the recipe, if a cell makes so many rows in each snapshot. */
+  /** A history large enough for the spec, if a cell makes so many rows in each snapshot. */
   MergerHistory(GeneratorSpec spec, double rowsPerCell) {
     snapshots = (int) spec.number(SNAPSHOTS, Math.max(2, spec.rows() / 100_000_000), 100_000);
     galaxyPercent = spec.number(GALAXIES, 1, 100);
@@ -131,9 +131,9 @@ final class MergerHistory {
   private void assemble(int first, int end, double time) {
     while (end - first > 1) {
       int size = end - first;
-      long roll = (long) first * cells + end;
-      int piece = (int) StrictMath.pow((size + 1) / 2.0, sizes.fraction(roll));
-      time *= StrictMath.pow(times.fraction(roll), (double) piece / size);
+      long draw = (long) first * cells + end;
+      int piece = (int) StrictMath.pow((size + 1) / 2.0, sizes.fraction(draw));
+      time *= StrictMath.pow(times.fraction(draw), (double) piece / size);
       int boundary = end - piece;
       mergesAt[boundary] = (int) Math.ceil(time);
       assemble(boundary, end, time);

@@ -53,11 +53,11 @@ final class ParticleMembership {
   /** The particle's own cell, or one up to 256 away, near ones more often. */
   private int cellOf(long particle, int home, int snapshot) {
     long spell = (snapshot + particle % SNAPSHOTS_PER_VISIT) / SNAPSHOTS_PER_VISIT;
-    long roll = visits.bits(particle * history.snapshots + spell);
-    if ((roll >>> Integer.SIZE) % VISITORS_ONE_IN != 0) {
+    long draw = visits.bits(particle * history.snapshots + spell);
+    if ((draw >>> Integer.SIZE) % VISITORS_ONE_IN != 0) {
       return home;
     }
-    int distance = 1 + ((int) (roll & 0xFF) >> (int) (roll >> 8 & 7));
-    return Math.floorMod((roll >> 11 & 1) == 0 ? home + distance : home - distance, history.cells);
+    int distance = 1 + ((int) (draw & 0xFF) >> (int) (draw >> 8 & 7));
+    return Math.floorMod((draw >> 11 & 1) == 0 ? home + distance : home - distance, history.cells);
   }
 }

@@ -56,8 +56,8 @@ final class PowerLawGraph {
   private void edge(long edge, GeneratedRelation.RowAppender rows) {
     long tail = 0;
     long head = 0;
-    for (int roll = 0; roll < 2; roll++) {
-      long bits = places.bits(2 * edge + roll);
+    for (int draw = 0; draw < 2; draw++) {
+      long bits = places.bits(2 * edge + draw);
       for (int shift = 0; shift < Long.SIZE; shift += 16) {
         int levels = FOUR_LEVELS[(int) (bits >>> shift) & 0xFFFF];
         tail = tail << 4 | (levels >> 4 & 15);

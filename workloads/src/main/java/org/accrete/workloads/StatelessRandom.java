@@ -4,13 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import org.accrete.core.columns.Hashing;
 
-/** Random numbers with no state: the same position always rolls the same. */
+/** Random numbers with no state: the same position always gives the same. */
 record StatelessRandom(long key) {
   static StatelessRandom of(long seed, String purpose) {
     return new StatelessRandom(mix(mix(seed) + Hashing.bytes(purpose.getBytes(UTF_8))));
   }
 
-  /** 64 random bits. No two positions roll the same, so this also turns indexes into sparse ids. */
+  /** 64 random bits. No two positions give the same, so this also turns indexes into sparse ids. */
   long bits(long position) {
     return mix(key + position * 0x9E3779B97F4A7C15L);
   }

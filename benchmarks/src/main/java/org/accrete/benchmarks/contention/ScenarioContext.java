@@ -46,7 +46,7 @@ public record ScenarioContext(BenchmarkCluster testbed, long rows, int repeats, 
         .connect(token, Client.DEFAULT_TIMEOUT);
   }
 
-  /** Runs the errands in turn, once to build their indexes and then as often as was asked. */
+  /** Runs the queries in turn, once to build their indexes and then as often as was asked. */
   void compare(Map<String, CheckedQuery> checkedQueries) {
     for (int round = 0; round <= repeats; round++) {
       String sort = round == 0 ? ", first" : ", kept";

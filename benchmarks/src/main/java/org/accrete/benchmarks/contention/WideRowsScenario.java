@@ -34,23 +34,23 @@ record WideRowsScenario(ScenarioContext context) {
   }
 
   /** The two take turns to go first. Returns the logarithm of wide over narrow. */
-  private double race(String sort, List<CheckedQuery> checkedQueries, int round)
+  private double race(String phase, List<CheckedQuery> checkedQueries, int round)
       throws InterruptedException {
     double[] seconds = new double[2];
     for (int which : List.of(round % 2, 1 - round % 2)) {
       context.testbed().awaitHealth();
       seconds[which] = checkedQueries.get(which).run(context.client()).seconds();
     }
-    context.note(sort, "narrow %.2f s, wide %.2f s", seconds[0], seconds[1]);
+    context.note(phase, "narrow %.2f s, wide %.2f s", seconds[0], seconds[1]);
     return Math.log(seconds[1] / seconds[0]);
   }
 
-  private void summarise(String sort, List<Double> logarithms) {
+  private void summarise(String phase, List<Double> logarithms) {
     int count = logarithms.size();
     double mean = logarithms.stream().mapToDouble(each -> each / count).sum();
     double squares = logarithms.stream().mapToDouble(each -> Math.pow(each - mean, 2)).sum();
     context.note(
-        "wide over narrow, " + sort,
+        "wide over narrow, " + phase,
         "%.3f, standard error %.3f",
         Math.exp(mean),
         Math.sqrt(squares / Math.max(1, count - 1) / count));

@@ -1,6 +1,6 @@
 package org.accrete.formats.text;
 
-/** A fault in the record being read, whose line number is not yet known. */
+/** An error in the record being read, whose line number is not yet known. */
 final class BadFieldException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -11,7 +11,7 @@ import org.accrete.formats.common.FileDirective;
  * Which field of a file's rows holds each column of a relation.
  *
  * @param width how many fields a row has at least
- * @param exact whether more fields than that are a fault
+ * @param exact whether more fields than that are an error
  */
 record FieldMapping(Heading heading, List<Integer> fieldOf, int width, boolean exact) {
   private static final List<List<String>> CONSISTENT_TREES_NAMES =

@@ -10,7 +10,7 @@ import org.accrete.formats.common.FileErrors;
 
 /**
  * Turns lines into rows. A line of nothing but plain numbers is read in one pass; any other is cut
- * into fields first, which is also where every fault is found and explained.
+ * into fields first, which is also where every error is found and explained.
  */
 final class RowParser {
   private final FieldMapping mapping;

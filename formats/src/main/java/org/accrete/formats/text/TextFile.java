@@ -28,7 +28,7 @@ record TextFile(Path path, long size, boolean gzipped) {
     }
   }
 
-  /** Reads from an offset on, and gives any fault its place in the file. */
+  /** Reads from an offset on, and gives any error its place in the file. */
   <T> T read(long offset, Reading<T> reading) {
     try (LineBuffer lines = new LineBuffer(open(offset), offset)) {
       try {
