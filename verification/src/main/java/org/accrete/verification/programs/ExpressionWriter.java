@@ -78,7 +78,7 @@ final class ExpressionWriter {
     if (type == Type.SYMBOL || random.chance(0.3)) {
       return random.chance(0.7) || portable() ? value : extreme(value, leaf(type));
     }
-    if (random.chance(0.6) && (!domain.wild() || reckless())) {
+    if (random.chance(0.6) && (!domain.wild() || mayFail())) {
       return "%s %s %s".formatted(value, mark == Mark.MIN ? "+" : "-", nonNegative(type));
     }
     String moved =
@@ -87,7 +87,7 @@ final class ExpressionWriter {
         mark == Mark.MIN
             ? "max(%s, %s)".formatted(moved, small(type, 0, 3))
             : "min(%s, %s)".formatted(moved, small(type, 5, 30));
-    return domain.wild() && !reckless() ? value : capped;
+    return domain.wild() && !mayFail() ? value : capped;
   }
 
   String small(Type type, int least, int most) {
@@ -101,7 +101,7 @@ final class ExpressionWriter {
   }
 
   private String preserving(String value, Type type) {
-    if (type == Type.SYMBOL || random.chance(0.5) || (domain.wild() && !reckless())) {
+    if (type == Type.SYMBOL || random.chance(0.5) || (domain.wild() && !mayFail())) {
       return value;
     }
     return switch (random.below(4)) {
@@ -165,12 +165,12 @@ final class ExpressionWriter {
       }
       case 2 -> "(%s %s)".formatted(random.oneOf("bnot", "lnot"), left);
       case 3 -> {
-        String distance = reckless() ? leaf(type) : small(type, 0, 4);
+        String distance = mayFail() ? leaf(type) : small(type, 0, 4);
         String operator = random.oneOf("bshl", "bshr", "bshru");
         yield "(%s %s %s)".formatted(tame(type, depth), operator, distance);
       }
       default -> {
-        String exponent = reckless() ? leaf(type) : small(type, 0, 3);
+        String exponent = mayFail() ? leaf(type) : small(type, 0, 3);
         yield "(%s ^ %s)".formatted(tame(type, depth), exponent);
       }
     };
@@ -178,7 +178,7 @@ final class ExpressionWriter {
 
   private String arithmetic(Type type, int depth) {
     String left = tame(type, depth);
-    boolean signed = type != Type.UNSIGNED || reckless();
+    boolean signed = type != Type.UNSIGNED || mayFail();
     return switch (random.below(8)) {
       case 0 -> extreme(expression(type, depth), expression(type, depth));
       case 1 -> "(%s / %s)".formatted(left, divisor(type));
@@ -197,7 +197,7 @@ final class ExpressionWriter {
       case 0 -> "cat(%s, %s)".formatted(symbol, leaf(Type.SYMBOL));
       case 1 -> extreme(symbol, leaf(Type.SYMBOL));
       default -> {
-        String from = reckless() ? leaf(Type.NUMBER) : "0";
+        String from = mayFail() ? leaf(Type.NUMBER) : "0";
         yield "substr(%s, %s, %d)".formatted(symbol, from, random.between(0, 3));
       }
     };
@@ -211,12 +211,12 @@ final class ExpressionWriter {
             case 1 -> "to_number(%s)".formatted(tame(Type.FLOAT, depth));
             case 2 -> "to_number(%s)".formatted(tame(Type.UNSIGNED, depth));
             default ->
-                reckless()
+                mayFail()
                     ? "to_number(%s)".formatted(leaf(Type.SYMBOL))
                     : "to_number(to_string(%s))".formatted(leaf(type));
           };
       case UNSIGNED ->
-          (reckless() ? "to_unsigned(%s)" : "to_unsigned(%s band 15)").formatted(leaf(Type.NUMBER));
+          (mayFail() ? "to_unsigned(%s)" : "to_unsigned(%s band 15)").formatted(leaf(Type.NUMBER));
       case FLOAT -> "to_float(%s)".formatted(leaf(random.oneOf(Type.NUMBER, Type.UNSIGNED)));
       case SYMBOL -> "to_string(%s)".formatted(leaf(random.oneOf(Type.NUMBER, Type.UNSIGNED)));
     };
@@ -225,7 +225,7 @@ final class ExpressionWriter {
   /** An operand that is small enough for arithmetic. */
   private String tame(Type type, int depth) {
     String operand = expression(type, depth);
-    if ((!domain.wild() && depth == 0) || reckless()) {
+    if ((!domain.wild() && depth == 0) || mayFail()) {
       return operand;
     }
     return type == Type.FLOAT
@@ -234,7 +234,7 @@ final class ExpressionWriter {
   }
 
   private String divisor(Type type) {
-    return reckless() ? leaf(type) : small(type, 1, 5);
+    return mayFail() ? leaf(type) : small(type, 1, 5);
   }
 
   private String extreme(String left, String right) {
@@ -246,7 +246,7 @@ final class ExpressionWriter {
     return constant.startsWith("-") ? "(" + constant + ")" : constant;
   }
 
-  private boolean reckless() {
+  private boolean mayFail() {
     return random.chance(recklessness);
   }
 

@@ -13,7 +13,7 @@ public final class SeededRandom {
     random = new SplittableRandom(seed);
   }
 
-  /** Independent dice, so that more throws in one place do not change those in another. */
+  /** An independent generator, so that more draws in one place do not change those in another. */
   public SeededRandom fork() {
     return new SeededRandom(random.nextLong());
   }

@@ -17,9 +17,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Finds the bindings that satisfy a body, by backtracking.
  *
- * <p>A literal that faults is set aside as if it held, and so is any that needed its result. If the
- * binding then gets past everything else, the fault counts. The order of the literals thus cannot
- * change what is derived or whether there is a fault.
+ * <p>A literal that fails is set aside as if it held, and so is any that needed its result. If the
+ * binding then gets past everything else, the error counts. The order of the literals thus cannot
+ * change what is derived or whether there is an error.
  */
 final class BodySolver {
   private final Function<String, DerivedRows> relations;
@@ -36,15 +36,15 @@ final class BodySolver {
   }
 
   private boolean search(
-      List<Literal> open, Bindings bindings, boolean faulted, Consumer<Bindings> found) {
+      List<Literal> open, Bindings bindings, boolean failed, Consumer<Bindings> found) {
     budget.spend(1);
     Optional<Literal> next =
         open.stream().max(Comparator.comparingLong(it -> urgency(it, bindings)));
     if (next.isEmpty() || urgency(next.get(), bindings) < 0) {
-      if (!faulted && next.isPresent()) {
+      if (!failed && next.isPresent()) {
         throw new IllegalArgumentException("nothing binds the variables of " + next.get());
       }
-      return !faulted && completes(() -> found.accept(bindings));
+      return !failed && completes(() -> found.accept(bindings));
     }
     List<Literal> rest = new ArrayList<>(open);
     rest.remove(next.get());
@@ -54,7 +54,7 @@ final class BodySolver {
     }
     boolean sound = true;
     for (Bindings each : extended) {
-      sound &= each == null || search(rest, each, faulted, found);
+      sound &= each == null || search(rest, each, failed, found);
     }
     return sound;
   }

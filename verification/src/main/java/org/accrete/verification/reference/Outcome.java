@@ -10,9 +10,9 @@ public sealed interface Outcome {
   record Fixpoint(Map<String, Set<List<Value>>> relations) implements Outcome {}
 
   /**
-   * A rule met a fault on final values.
+   * A rule met an evaluation error on final values.
    *
-   * @param lines where the rules begin that may be blamed: those of the strata that faulted
+   * @param lines where the rules begin that may be blamed: those of the strata that failed
    */
   record EvaluationFails(Set<Integer> lines) implements Outcome {}
 

@@ -19,7 +19,7 @@ import org.accrete.compiler.program.Stratum;
 /**
  * Evaluates a program stratum by stratum, applying every rule to everything until nothing changes.
  *
- * <p>The last round of a stratum reads only final values, so exactly its faults count. Strata on
+ * <p>The last round of a stratum reads only final values, so exactly its errors count. Strata on
  * which no output depends are not evaluated, and so cannot fail a query.
  */
 public final class ReferenceEvaluator {

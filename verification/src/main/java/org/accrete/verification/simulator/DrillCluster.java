@@ -58,15 +58,15 @@ public final class DrillCluster {
   /** Forms the cluster, and plays the script on it. */
   public static ScenarioResult play(
       Scenario scenario, DrillSettings settings, Consumer<DrillCluster> script) {
-    DrillCluster rig = new DrillCluster(scenario.seed(), settings);
+    DrillCluster drill = new DrillCluster(scenario.seed(), settings);
     return ScenarioResult.of(
         scenario,
-        rig.cluster,
-        rig.monitor,
+        drill.cluster,
+        drill.monitor,
         () -> {
-          rig.cluster.machines.forEach(SimulatedMachine::start);
-          rig.settle();
-          script.accept(rig);
+          drill.cluster.machines.forEach(SimulatedMachine::start);
+          drill.settle();
+          script.accept(drill);
         });
   }
 
@@ -110,7 +110,7 @@ public final class DrillCluster {
     return catalogue;
   }
 
-  /** Waits until everything has two copies, and every node its share. */
+  /** Waits until everything has two copies, and every node its partitions. */
   public void settle() {
     await(new SimulatedOperator(cluster, client, monitor).settle(PATIENCE / 2));
   }
@@ -165,7 +165,7 @@ public final class DrillCluster {
             client, ask(service -> service.snapshot(snapshot.query(), snapshot.sequence()))));
   }
 
-  /** The mishap begins now, and ends by itself. */
+  /** The fault begins now, and ends by itself. */
   public void inject(FaultType faultType, NodeId victim, long nanos) {
     timeline.log("%s at %s for %.2f s".formatted(faultType, victim, nanos / 1e9));
     monitor.count("faults: " + faultType, 1);
@@ -189,7 +189,7 @@ public final class DrillCluster {
     return work.resultNow();
   }
 
-  /** Fails the drill if the figure is too high. The story has it in any case. */
+  /** Fails the drill if the figure is too high. The trace has it in any case. */
   public void assertAtMost(String what, Number figure, double most) {
     String line =
         String.format(Locale.ROOT, "%s: %.1f, of at most %.1f", what, figure.doubleValue(), most);

@@ -10,7 +10,7 @@ import org.accrete.verification.simulator.world.LatencyModel;
  */
 public record DrillSettings(
     int nodes, LatencyModel latencies, long generationNanos, long budgetBytes) {
-  /** Brisk nodes with memory to spare. */
+  /** Fast nodes with memory to spare. */
   public static DrillSettings of(int nodes) {
     return new DrillSettings(
         nodes, LatencyModel.FAST, RuntimeLimits.standard().generationNanos(), Long.MAX_VALUE);

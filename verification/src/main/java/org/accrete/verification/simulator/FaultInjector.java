@@ -45,7 +45,7 @@ final class FaultInjector {
     cluster.machines.forEach(machine -> backupsOf(machine).add(machine.disk.image()));
   }
 
-  /** Returns what ends the mishap. */
+  /** Returns what ends the fault. */
   Runnable inject(FaultType faultType, SimulatedMachine victim) {
     List<SimulatedMachine> host = cluster.onHost(victim.host);
     return switch (faultType) {
@@ -178,9 +178,9 @@ final class FaultInjector {
                 : CompletableFuture.failedFuture(failure));
   }
 
-  private Set<NodeId> someOf(List<SimulatedMachine> machines, double share) {
+  private Set<NodeId> someOf(List<SimulatedMachine> machines, double fraction) {
     Set<NodeId> some = new HashSet<>();
-    machines.stream().filter(_ -> random.chance(share)).forEach(machine -> some.add(machine.id));
+    machines.stream().filter(_ -> random.chance(fraction)).forEach(machine -> some.add(machine.id));
     return some;
   }
 

@@ -12,8 +12,8 @@ import java.util.Optional;
  *
  * @param failure the promise that was broken, or what a node threw
  * @param fingerprint of every frame and its time
- * @param story the cluster, the programs, and what happened when
- * @param tally how often things happened
+ * @param trace the cluster, the programs, and what happened when
+ * @param counters how often things happened
  */
 public record ScenarioResult(
     Scenario scenario,

@@ -15,7 +15,7 @@ import picocli.CommandLine.Option;
     name = "simulate",
     mixinStandardHelpOptions = true,
     description =
-        "Runs simulated clusters, and checks every promise. One seed also tells its story.",
+        "Runs simulated clusters, and checks every promise. One seed also prints its trace.",
     footer = {"", "  bin/simulate --seeds 2000", "  bin/simulate --seed 17"})
 public final class SimulateCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "The first seed. Default: ${DEFAULT-VALUE}.")
@@ -52,7 +52,7 @@ public final class SimulateCommand implements Callable<Integer> {
 
   @Override
   public Integer call() {
-    return (seeds == 1 ? tellStory() : runMany()) ? 0 : 1;
+    return (seeds == 1 ? printTrace() : runMany()) ? 0 : 1;
   }
 
   private Scenario scenario(long number) {
@@ -61,7 +61,7 @@ public final class SimulateCommand implements Callable<Integer> {
         : new RandomScenario(number, calm ? Mode.CALM : ambush ? Mode.AMBUSH : Mode.FAULTS, nodes);
   }
 
-  private boolean tellStory() {
+  private boolean printTrace() {
     ScenarioResult result = scenario(seed).run();
     result.trace().forEach(System.out::println);
     result.failure().ifPresent(failure -> failure.printStackTrace(System.out));

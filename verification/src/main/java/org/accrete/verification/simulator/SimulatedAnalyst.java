@@ -39,7 +39,7 @@ final class SimulatedAnalyst {
   private final Example example;
   private final DatasetLoader loader;
   private final Map<String, List<byte[]>> supplied = new TreeMap<>();
-  private final List<QuerySession> inquiries = new ArrayList<>();
+  private final List<QuerySession> sessions = new ArrayList<>();
 
   SimulatedAnalyst(
       String name,
@@ -83,7 +83,7 @@ final class SimulatedAnalyst {
   CompletableFuture<Void> audit() {
     CompletableFuture<Void> audit =
         loader.acknowledged().isEmpty() ? completedFuture(null) : readBack();
-    for (QuerySession session : inquiries) {
+    for (QuerySession session : sessions) {
       audit = CompletableFuture.allOf(audit, session.fetchResult());
     }
     return monitor.follow(caller.analyst() + "'s audit", audit);
@@ -142,8 +142,8 @@ final class SimulatedAnalyst {
                   + status.id()
                   + (asked.equals(example) ? "" : ":\n" + asked.text()));
           monitor.observe(new Observation.Submitted(status.id(), asked));
-          inquiries.add(new QuerySession(timeline, client, monitor, random, status));
-          return inquiries.getLast().runWithSnapshots(caller);
+          sessions.add(new QuerySession(timeline, client, monitor, random, status));
+          return sessions.getLast().runWithSnapshots(caller);
         });
   }
 

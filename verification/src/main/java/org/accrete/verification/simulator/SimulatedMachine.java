@@ -17,9 +17,9 @@ import org.accrete.verification.simulator.world.SimulatedProcess;
 import org.accrete.verification.simulator.world.Timeline;
 import org.jspecify.annotations.Nullable;
 
-/** One address and one disk, and the production {@link Node} that runs there, life after life. */
+/** One address and one disk, and the production {@link Node} that runs there. */
 final class SimulatedMachine implements SimulatedNetwork.Endpoint {
-  /** One life. */
+  /** One process, from its start until it dies. */
   record Incarnation(long pid, SimulatedProcess process, SimulatedMemory memory, Node node) {}
 
   /** The folder of the files that are never synced. */

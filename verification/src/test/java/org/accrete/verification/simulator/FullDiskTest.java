@@ -18,7 +18,7 @@ import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.RepetitionInfo;
 
 /**
- * One disk fills and stays full. The witness is told of no fault, so it excuses no failed query and
+ * One disk fills and stays full. The monitor is told of no fault, so it excuses no failed query and
  * no refused load.
  */
 final class FullDiskTest {
@@ -26,7 +26,7 @@ final class FullDiskTest {
   private final PromiseMonitor monitor = new PromiseMonitor(timeline);
 
   @RepeatedTest(60)
-  void itCostsOnlyTimeAndTheNodeGetsItsShareBack(RepetitionInfo repetition) {
+  void itCostsOnlyTimeAndTheNodeGetsItsPartitionsBack(RepetitionInfo repetition) {
     int seed = repetition.getCurrentRepetition();
     SeededRandom random = new SeededRandom(seed).fork();
     ClusterShape shape = new ClusterShape(random.between(3, 5), 1, 3, random.between(1, 2), 12);
@@ -72,7 +72,7 @@ final class FullDiskTest {
   private static CompletableFuture<Integer> holdings(
       SimulatedClient client, SimulatedMachine machine, IntPredicate wanted) {
     return client
-        .poll("a share", ClusterService::cluster, status -> wanted.test(heldBy(machine, status)))
+        .poll("partitions to move", ClusterService::cluster, status -> wanted.test(heldBy(machine, status)))
         .thenApply(status -> heldBy(machine, status));
   }
 

@@ -101,7 +101,7 @@ class MembershipTest {
   @Test
   void halfOfTheHostsAreEvictedInAFewEpochs() {
     List<SimulatedMachine> victims = cluster.machines.subList(NODES / 2, NODES);
-    long struck = timeline.now();
+    long injectedAt = timeline.now();
     victims.forEach(SimulatedMachine::losePower);
     ClusterReport after =
         large.until(status ->
@@ -110,7 +110,7 @@ class MembershipTest {
     long epochs = after.epoch() - formed.epoch();
     System.out.printf(
         "%d nodes, half lost: evicted after %d ms, in %d epochs%n",
-        NODES, (timeline.now() - struck) / MILLISECOND, epochs);
+        NODES, (timeline.now() - injectedAt) / MILLISECOND, epochs);
     assertTrue(epochs <= NODES / 20);
     large.until(status -> up(status).size() == NODES / 2);
   }
@@ -149,7 +149,7 @@ class MembershipTest {
   }
 
   private void assertEvicted(String fault, List<SimulatedMachine> victims, long withinNanos) {
-    long struck = timeline.now();
+    long injectedAt = timeline.now();
     long[] leaderBytes = {0};
     cluster.network.watch(frame ->
         leaderBytes[0] +=
@@ -157,7 +157,7 @@ class MembershipTest {
                 ? frame.bytes().length
                 : 0);
     large.until(status -> status.epoch() > formed.epoch());
-    long took = timeline.now() - struck;
+    long took = timeline.now() - injectedAt;
     large.until(status -> status.underReplicated() == 0);
     System.out.printf(
         "%d nodes, %s: evicted after %d ms; the leader sent %d KB%n",

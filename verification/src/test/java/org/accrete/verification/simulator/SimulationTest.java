@@ -18,33 +18,33 @@ import org.junit.jupiter.api.Test;
 final class SimulationTest {
   @Test
   void thousandsOfRandomProgramsGiveTheReferenceAnswer() {
-    Map<String, Long> tally = run(1_000, RandomScenario::calm);
-    assertAtLeast(2_500, tally, "queries complete");
-    assertAtLeast(100, tally, "queries failed");
+    Map<String, Long> counters = run(1_000, RandomScenario::calm);
+    assertAtLeast(2_500, counters, "queries complete");
+    assertAtLeast(100, counters, "queries failed");
   }
 
   @Test
   void everyPromiseHoldsUnderFaults() {
-    Map<String, Long> tally = run(2_000, RandomScenario::withFaults);
-    assertAtLeast(2_000, tally, "queries complete");
-    assertAtLeast(1_000, tally, "recoveries");
-    assertAtLeast(500, tally, "partial snapshots with rows");
-    assertAtLeast(200, tally, "recoveries in stages planned with hubs");
-    assertAtLeast(15, tally, "recoveries in stages planned again for a hub");
-    assertAtLeast(10_000, tally, "blocks paged in");
-    assertAtLeast(10_000, tally, "blocks paged out");
-    assertAtLeast(500, tally, "queries submitted beside another");
+    Map<String, Long> counters = run(2_000, RandomScenario::withFaults);
+    assertAtLeast(2_000, counters, "queries complete");
+    assertAtLeast(1_000, counters, "recoveries");
+    assertAtLeast(500, counters, "partial snapshots with rows");
+    assertAtLeast(200, counters, "recoveries in stages planned with hubs");
+    assertAtLeast(15, counters, "recoveries in stages planned again for a hub");
+    assertAtLeast(10_000, counters, "blocks paged in");
+    assertAtLeast(10_000, counters, "blocks paged out");
+    assertAtLeast(500, counters, "queries submitted beside another");
     for (FaultType faultType : FaultType.values()) {
-      assertAtLeast(20, tally, "faults: " + faultType);
+      assertAtLeast(20, counters, "faults: " + faultType);
     }
   }
 
   @Test
   void everyPromiseHoldsWhenFaultsFallOnSeals() {
-    Map<String, Long> tally = run(200, RandomScenario::ambush);
-    assertAtLeast(400, tally, "queries complete");
-    assertAtLeast(500, tally, "ambushes");
-    assertAtLeast(200, tally, "recoveries in stages that unite links");
+    Map<String, Long> counters = run(200, RandomScenario::ambush);
+    assertAtLeast(400, counters, "queries complete");
+    assertAtLeast(500, counters, "ambushes");
+    assertAtLeast(200, counters, "recoveries in stages that unite links");
   }
 
   @Test
@@ -58,11 +58,11 @@ final class SimulationTest {
     LongStream.rangeClosed(1, 40)
         .parallel()
         .mapToObj(RandomScenario::withFaults)
-        .forEach(setup -> {
-          ScenarioResult first = Simulation.run(setup);
-          ScenarioResult second = Simulation.run(setup);
-          assertEquals(first.trace(), second.trace(), setup::replayCommand);
-          assertEquals(first.fingerprint(), second.fingerprint(), setup::replayCommand);
+        .forEach(scenario -> {
+          ScenarioResult first = Simulation.run(scenario);
+          ScenarioResult second = Simulation.run(scenario);
+          assertEquals(first.trace(), second.trace(), scenario::replayCommand);
+          assertEquals(first.fingerprint(), second.fingerprint(), scenario::replayCommand);
           assertNotEquals(0, first.fingerprint());
         });
   }
@@ -96,7 +96,7 @@ final class SimulationTest {
     return batch.counters();
   }
 
-  private static void assertAtLeast(long least, Map<String, Long> tally, String what) {
-    assertTrue(tally.getOrDefault(what, 0L) >= least, () -> "too few " + what + " in " + tally);
+  private static void assertAtLeast(long least, Map<String, Long> counters, String what) {
+    assertTrue(counters.getOrDefault(what, 0L) >= least, () -> "too few " + what + " in " + counters);
   }
 }

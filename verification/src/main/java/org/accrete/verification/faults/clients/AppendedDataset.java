@@ -22,7 +22,7 @@ final class AppendedDataset {
 
   AppendedDataset(AnalystSession session) {
     this.session = session;
-    this.dataset = session.name("ledger");
+    this.dataset = session.name("appended");
   }
 
   void append() {

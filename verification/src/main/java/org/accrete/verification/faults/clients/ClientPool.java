@@ -15,10 +15,10 @@ import org.accrete.verification.faults.history.Event.Finished;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
-/** Several analysts and two specialists at once, and an onlooker who asks how things stand. */
+/** Several analysts with mixed work, two with heavy work, and a thread that polls the status. */
 public final class ClientPool {
-  private static final Duration BETWEEN_GLANCES = Duration.ofMillis(400);
-  private static final List<String> SIGHTS = List.of("cluster", "datasets", "cluster", "queries");
+  private static final Duration BETWEEN_POLLS = Duration.ofMillis(400);
+  private static final List<String> POLLED = List.of("cluster", "datasets", "cluster", "queries");
 
   private final TargetCluster target;
   private final Recorder recorder;
@@ -60,7 +60,7 @@ public final class ClientPool {
         && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP);
   }
 
-  /** Whether, besides, every node has its share. */
+  /** Whether, besides, every node owns partitions. */
   public static boolean isWhole(ClusterStatus status) {
     return isSafe(status) && status.nodes().stream().allMatch(node -> node.partitions() > 0);
   }
@@ -94,7 +94,7 @@ public final class ClientPool {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException | ClusterError _) {
-      // Dismissed, and on record as unfinished.
+      // Interrupted, and on record as unfinished.
     }
   }
 
@@ -102,11 +102,11 @@ public final class ClientPool {
     try {
       for (int turn = 0; ; turn++) {
         transport.requestOnce(
-            random.pick(target.addresses()), "GET", SIGHTS.get(turn % SIGHTS.size()));
-        Thread.sleep(BETWEEN_GLANCES);
+            random.pick(target.addresses()), "GET", POLLED.get(turn % POLLED.size()));
+        Thread.sleep(BETWEEN_POLLS);
       }
     } catch (InterruptedException _) {
-      // Dismissed.
+      // The run is over.
     }
   }
 
@@ -114,7 +114,7 @@ public final class ClientPool {
     try {
       operator.datasets();
       while (!isWhole(operator.cluster())) {
-        Thread.sleep(BETWEEN_GLANCES);
+        Thread.sleep(BETWEEN_POLLS);
       }
     } catch (InterruptedException | ClusterError _) {
       // The last status on record shows what is missing.

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * running.
  */
 final class HeavyAnalyst {
-  /** With 20 million rows, a marathon joins about ten billion. */
+  /** With 20 million rows, a long query joins about ten billion. */
   private static final int ROWS_PER_TRY = 20_000;
 
   private final AnalystSession session;
@@ -36,7 +36,7 @@ final class HeavyAnalyst {
       if (paths.isEmpty()) {
         paths = new GeneratedJob(spec, DirectSolver.SHORTEST_PATHS).load(session);
       } else {
-        ask(marathon(paths.get()));
+        ask(withRepeatedWork(paths.get()));
       }
     }
     Optional.ofNullable(first).ifPresent(SubmittedQuery::awaitAndFetch);
@@ -50,7 +50,7 @@ final class HeavyAnalyst {
   }
 
   /** The same shortest paths, with each edge tried many times at ever greater lengths. */
-  private CheckedQuery marathon(CheckedQuery paths) {
+  private CheckedQuery withRepeatedWork(CheckedQuery paths) {
     String text =
         """
         .decl edge(from: number, to: number, weight: number)
@@ -62,7 +62,7 @@ final class HeavyAnalyst {
         distance(y, d + w + k) :- distance(x, d), edge(x, y, w), k = range(0, %d).
         """
             .formatted(Math.ceilDiv(mostRows, ROWS_PER_TRY));
-    return new CheckedQuery("marathon", text, paths.dataset(), paths.expected());
+    return new CheckedQuery("long-paths", text, paths.dataset(), paths.expected());
   }
 
   /** Half go unwatched, since snapshots force checkpoints and would hide a want of them. */

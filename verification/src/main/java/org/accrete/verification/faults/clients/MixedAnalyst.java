@@ -11,7 +11,7 @@ import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.workloads.direct.OutputDigest;
 
-/** Does one errand after another, and in the end reads back all that it was told is safe. */
+/** Does one task after another, and in the end reads back all that it was told is safe. */
 final class MixedAnalyst {
   private static final int RESULTS_KEPT = 4;
 
@@ -20,7 +20,7 @@ final class MixedAnalyst {
   private final AppendedDataset appended;
 
   /** The first is kept for the whole run, so that it lives through every fault. */
-  private final List<CheckedQuery> studies = new ArrayList<>();
+  private final List<CheckedQuery> jobs = new ArrayList<>();
 
   private final List<SubmittedQuery> results = new ArrayList<>();
 
@@ -46,26 +46,26 @@ final class MixedAnalyst {
     }
     results.forEach(SubmittedQuery::awaitAndFetch);
     for (CheckedQuery checked :
-        Stream.concat(appended.audit().stream(), studies.stream().limit(1)).toList()) {
+        Stream.concat(appended.audit().stream(), jobs.stream().limit(1)).toList()) {
       SubmittedQuery.submit(session, checked, null).ifPresent(SubmittedQuery::awaitAndFetch);
     }
   }
 
   private void runGeneratedJob() throws IOException, InterruptedException {
-    if (studies.size() == 2 && session.random.chance(0.4)) {
-      askAndDrop(studies.removeLast());
+    if (jobs.size() == 2 && session.random.chance(0.4)) {
+      askAndDrop(jobs.removeLast());
       return;
     }
-    if (studies.size() < 2) {
-      GeneratedJob.draw(session.random, mostRows).load(session).ifPresent(studies::add);
+    if (jobs.size() < 2) {
+      GeneratedJob.draw(session.random, mostRows).load(session).ifPresent(jobs::add);
     }
-    if (studies.isEmpty()) {
+    if (jobs.isEmpty()) {
       return;
     }
     if (session.random.chance(0.2)) {
-      saveAndReadBack(session.random.pick(studies));
+      saveAndReadBack(session.random.pick(jobs));
     } else {
-      ask(session.random.pick(studies));
+      ask(session.random.pick(jobs));
     }
   }
 

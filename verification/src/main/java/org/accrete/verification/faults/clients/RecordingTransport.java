@@ -15,14 +15,14 @@ import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Recorder;
 
 /**
- * Records every request with its reply. It also mislays some replies to requests that change
+ * Records every request with its reply. It also drops some replies to requests that change
  * something, so that the client repeats them at another node, as it would after a crash.
  */
 record RecordingTransport(String analyst, ClientTransport transport, Recorder recorder)
     implements ClientTransport {
   private static final String ROOT = "/api/v1/";
-  private static final double CHANCE_TO_MISLAY = 0.05;
-  private static final Duration LONGEST_GLANCE = Duration.ofSeconds(2);
+  private static final double CHANCE_TO_DROP = 0.05;
+  private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
 
   @Override
   public HttpReply exchange(String node, ApiRequest request, RequestAttempt attempt)
@@ -37,8 +37,8 @@ record RecordingTransport(String analyst, ClientTransport transport, Recorder re
     }
     record(sent, node, request, reply.status(), text(reply.contentType(), reply.body()));
     if (!request.method().equals("GET")
-        && ThreadLocalRandom.current().nextDouble() < CHANCE_TO_MISLAY) {
-      throw new IOException("the reply was mislaid on purpose");
+        && ThreadLocalRandom.current().nextDouble() < CHANCE_TO_DROP) {
+      throw new IOException("the reply was dropped on purpose");
     }
     return reply;
   }
@@ -57,7 +57,7 @@ record RecordingTransport(String analyst, ClientTransport transport, Recorder re
       done.countDown();
     });
     // A paused node's late answer is the most likely to be stale, so the attempt is left running.
-    boolean _ = done.await(LONGEST_GLANCE.toMillis(), TimeUnit.MILLISECONDS);
+    boolean _ = done.await(LONGEST_WAIT.toMillis(), TimeUnit.MILLISECONDS);
   }
 
   private void record(long sent, String node, ApiRequest request, int status, String reply) {

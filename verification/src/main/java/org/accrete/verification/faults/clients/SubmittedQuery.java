@@ -60,7 +60,7 @@ record SubmittedQuery(AnalystSession session, CheckedQuery checked, String name,
     for (Optional<Read> read = snapshot(); read.isPresent(); read = snapshot()) {
       taken.add(read.get());
       Thread.sleep(session.random.logUniform(1000, 20_000));
-      glanceAt(session.random.pick(taken));
+      readFirstRow(session.random.pick(taken));
     }
   }
 
@@ -90,12 +90,12 @@ record SubmittedQuery(AnalystSession session, CheckedQuery checked, String name,
             .attempt(Event.Action.SNAPSHOT, name, this::takeSnapshot)
             .filter(taken -> !taken.complete());
     if (read.isPresent()) {
-      glanceAt(read.get());
+      readFirstRow(read.get());
     }
     return read;
   }
 
-  private void glanceAt(Read snapshot) throws InterruptedException {
+  private void readFirstRow(Read snapshot) throws InterruptedException {
     for (String relation : snapshot.outputs().keySet().stream().limit(1).toList()) {
       session.requestOnce(firstRow(relation) + "&snapshot=" + snapshot.snapshot());
     }

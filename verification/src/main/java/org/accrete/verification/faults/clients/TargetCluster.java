@@ -21,7 +21,7 @@ public record TargetCluster(
   /** Clients outwait every fault, so the outcome of each request is known. */
   private static final Duration PATIENCE = Duration.ofHours(1);
 
-  /** A recorded client that turns first to a node of the dice's choosing. */
+  /** A recorded client that turns first to a random node. */
   Client connect(RecordingTransport transport, SeededRandom random) {
     Client client = new Client(transport, random.shuffled(addresses), PATIENCE);
     while (true) {

@@ -53,7 +53,7 @@ public final class History {
     return queries;
   }
 
-  public Optional<QueryHistory> life(String name) {
+  public Optional<QueryHistory> query(String name) {
     return queries.stream().filter(query -> query.name().equals(name)).findFirst();
   }
 

@@ -23,11 +23,11 @@ import org.accrete.verification.programs.SeededRandom;
  * Does one fault after another to a local cluster, and undoes each.
  *
  * <p>It never destroys more than can be survived: it strikes only when the cluster itself says that
- * everything has its copies, and harms the disks of one host at a time. Every other blow also waits
- * until all nodes have their shares back, and the rest fall while some may not.
+ * everything has its copies, and harms the disks of one host at a time. Every other fault also waits
+ * until all nodes have their partitions back, and the rest fall while some may not.
  */
 public final class LocalFaultInjector {
-  private static final Duration TIME_TO_MEND = Duration.ofMinutes(3);
+  private static final Duration TIME_TO_REPAIR = Duration.ofMinutes(3);
 
   private enum LocalFault {
     KILL,
@@ -53,13 +53,13 @@ public final class LocalFaultInjector {
       LocalCluster cluster, Path scratch, SeededRandom random, Terminal terminal)
       throws IOException {
     this.cluster = cluster;
-    this.client = cluster.folder().connect(TIME_TO_MEND);
+    this.client = cluster.folder().connect(TIME_TO_REPAIR);
     this.backup = scratch.resolve("backup");
     this.random = random;
     this.terminal = terminal;
   }
 
-  /** Every kind of blow comes once before any comes again. */
+  /** Every kind of fault comes once before any comes again. */
   public Fault injectNext() throws IOException, InterruptedException {
     if (planned.isEmpty()) {
       planned.addAll(random.shuffled(List.of(LocalFault.values())));
@@ -85,7 +85,7 @@ public final class LocalFaultInjector {
         localFault.name().toLowerCase(Locale.ROOT).replace('_', ' '));
   }
 
-  /** Waits, under the same load, until the last blow's victims too have their shares back. */
+  /** Waits, under the same load, until the last fault's victims too have their partitions back. */
   public void awaitRepair() throws InterruptedException {
     await(ClientPool::isWhole);
   }
@@ -157,16 +157,16 @@ public final class LocalFaultInjector {
     Thread.sleep(random.between(2000, 5000));
   }
 
-  private List<ClusterStatus.Member> await(Predicate<ClusterStatus> mended)
+  private List<ClusterStatus.Member> await(Predicate<ClusterStatus> repaired)
       throws InterruptedException {
-    long deadline = Recorder.now() + TIME_TO_MEND.toMillis();
+    long deadline = Recorder.now() + TIME_TO_REPAIR.toMillis();
     while (true) {
       ClusterStatus status = client.cluster();
-      if (mended.test(status)) {
+      if (repaired.test(status)) {
         return status.nodes();
       }
       if (Recorder.now() > deadline) {
-        throw new IllegalStateException("the cluster did not mend: " + Json.text(status));
+        throw new IllegalStateException("the cluster did not repair itself: " + Json.text(status));
       }
       Thread.sleep(100);
     }

@@ -11,11 +11,11 @@ import org.accrete.verification.faults.history.Recorder;
 
 /** Watches the nodes' processes, and records each new high of their anonymous memory. */
 public final class MemoryMonitor implements AutoCloseable {
-  private static final Duration BETWEEN_WEIGHINGS = Duration.ofMillis(200);
+  private static final Duration BETWEEN_MEASUREMENTS = Duration.ofMillis(200);
 
   private final Recorder recorder;
   private final long allowed;
-  private final Map<Long, Long> heaviest = new HashMap<>();
+  private final Map<Long, Long> peaks = new HashMap<>();
   private final Thread watcher;
 
   /** The nodes are this process's children, and each is allowed so many bytes. */
@@ -33,18 +33,18 @@ public final class MemoryMonitor implements AutoCloseable {
   private void watch() {
     try {
       while (true) {
-        ProcessHandle.current().children().forEach(node -> weigh(node.pid()));
-        Thread.sleep(BETWEEN_WEIGHINGS);
+        ProcessHandle.current().children().forEach(node -> measure(node.pid()));
+        Thread.sleep(BETWEEN_MEASUREMENTS);
       }
     } catch (InterruptedException _) {
       // Closed.
     }
   }
 
-  private void weigh(long pid) {
+  private void measure(long pid) {
     long bytes = anonymousBytes(pid);
-    if (bytes > heaviest.getOrDefault(pid, 0L)) {
-      heaviest.put(pid, bytes);
+    if (bytes > peaks.getOrDefault(pid, 0L)) {
+      peaks.put(pid, bytes);
       recorder.write(new MemoryMeasured(Recorder.now(), "process " + pid, bytes, allowed));
     }
   }

@@ -31,7 +31,7 @@ final class RefusesOnlyWithCause implements Promise {
       case SNAPSHOT ->
           excused
               || history
-                  .life(refused.subject())
+                  .query(refused.subject())
                   .filter(query -> hadComeToNothing(query, refused.ended()))
                   .isPresent();
       case FOLLOW, CANCEL, FETCH, DROP -> false;

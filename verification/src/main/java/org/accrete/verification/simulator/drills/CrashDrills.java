@@ -18,16 +18,16 @@ final class CrashDrills {
   private CrashDrills() {}
 
   static void lateInALongStage(DrillCluster cluster) {
-    strikeLate(cluster, () -> cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT));
+    injectLate(cluster, () -> cluster.random().oneOf(FaultType.KILL, FaultType.POWER_CUT));
   }
 
   /** Only what was synced is left of the checkpoints. */
   static void ofEveryMachine(DrillCluster cluster) {
-    strikeLate(cluster, () -> FaultType.BLACKOUT);
+    injectLate(cluster, () -> FaultType.BLACKOUT);
   }
 
   /** The cost is not taken from the cluster's word, but from the same query without the crash. */
-  private static void strikeLate(DrillCluster cluster, Supplier<FaultType> faultType) {
+  private static void injectLate(DrillCluster cluster, Supplier<FaultType> faultType) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 120);
     double undisturbed = cluster.finish(cluster.submit(job)).seconds();
     cluster.assertAtMost(
@@ -56,7 +56,7 @@ final class CrashDrills {
       cluster.advance(SECOND / 10);
     }
     cluster.assertAtMost(
-        "nodes that did not get their share back",
+        "nodes that did not get their partitions back",
         RejoinDrills.ownsAnything(cluster, victim) ? 0 : 1,
         0);
     cluster.advance(SECOND / 5);

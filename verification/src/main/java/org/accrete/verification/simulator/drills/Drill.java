@@ -25,7 +25,7 @@ public enum Drill {
   PARTITIONS_RETURN(DrillSettings.of(8), RejoinDrills::besideASlowNode),
 
   RISING_COUNT(DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
-  SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowFollower),
+  SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),
   MANY_LINKS(
       DrillSettings.of(24).at(LatencyModel.SLOW_WAVES), EfficiencyDrills::packetsAmongManyNodes),
 
@@ -44,7 +44,7 @@ public enum Drill {
       RaceDrills::whileAWaveIsOut),
   LINKS_SEAL(DrillSettings.of(5), RaceDrills::asLinksSeal),
   RUNS_MERGE(
-      DrillSettings.slow(4).withGenerationsOf(10 * MILLISECOND), RaceDrills::afterAPileHasSettled);
+      DrillSettings.slow(4).withGenerationsOf(10 * MILLISECOND), RaceDrills::afterRunsAreMerged);
 
   private record SeededDrill(Drill drill, long seed) implements Scenario {
     @Override

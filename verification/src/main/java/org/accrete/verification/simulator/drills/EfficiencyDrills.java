@@ -33,15 +33,15 @@ final class EfficiencyDrills {
     cluster.assertAtMost("tuples joined for each edge", (double) joined / edges.size(), 3);
   }
 
-  /** A piece takes seconds to reach one follower, so its owners hear nothing for long. */
-  static void checkpointsForASlowFollower(DrillCluster cluster) {
+  /** A chunk takes seconds to reach one backup, so its owners hear nothing for long. */
+  static void checkpointsForASlowBackup(DrillCluster cluster) {
     Bottleneck slow =
         new Bottleneck(cluster.timeline(), cluster.workers().getFirst(), Traffic.CHECKPOINTS, 100);
     cluster.network().delay(slow::delay);
     long query =
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 1_000, 1_000), 20));
     int recoveries = cluster.finish(query).recoveries().size();
-    cluster.assertAtMost("bytes that wait for the follower", slow.mostQueuedBytes(), 8_000);
+    cluster.assertAtMost("bytes that wait for the backup", slow.mostQueuedBytes(), 8_000);
     cluster.assertAtMost("recoveries with no fault", recoveries, 0);
   }
 

@@ -63,7 +63,7 @@ final class RaceDrills {
             });
     for (int query = 0; query < QUERIES; query++) {
       SealDetector sealDetector = new SealDetector();
-      strikeAfter(
+      killAfter(
           cluster,
           frame -> sealDetector.announcesNewSeal(frame) && unitesLinks(cluster),
           2 * MILLISECOND,
@@ -75,18 +75,18 @@ final class RaceDrills {
   }
 
   /** Rows that a checkpoint already holds have changed places with rows that it does not. */
-  static void afterAPileHasSettled(DrillCluster cluster) {
+  static void afterRunsAreMerged(DrillCluster cluster) {
     long transit = 800 * MILLISECOND;
     cluster.network().delay(frame -> frame.traffic() == Traffic.CHECKPOINTS ? transit : 0);
     long query =
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 8_000, 8_000), 1));
     cluster.advance(cluster.random().logUniform(SECOND, 3 * SECOND));
-    strikeAfter(cluster, RaceDrills::closesACut, transit * 3 / 2, Frame::from);
+    killAfter(cluster, RaceDrills::completesACheckpoint, transit * 3 / 2, Frame::from);
     cluster.finish(query);
   }
 
   /** Kills one node, shortly after the next frame of some kind is sent. */
-  private static void strikeAfter(
+  private static void killAfter(
       DrillCluster cluster, Predicate<Frame> awaited, long nanos, Function<Frame, NodeId> victim) {
     cluster
         .network()
@@ -100,7 +100,7 @@ final class RaceDrills {
         });
   }
 
-  private static boolean closesACut(Frame frame) {
+  private static boolean completesACheckpoint(Frame frame) {
     return CheckpointFrames.in(frame)
         .filter(chunk -> chunk.effect() != CheckpointMessage.Chunk.Effect.NONE)
         .isPresent();

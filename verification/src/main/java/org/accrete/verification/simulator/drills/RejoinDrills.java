@@ -16,7 +16,7 @@ import org.accrete.verification.simulator.world.Bottleneck;
 final class RejoinDrills {
   private RejoinDrills() {}
 
-  /** Its peers' connections to its last life must not trouble a later query. */
+  /** Its peers' connections to its last process must not trouble a later query. */
   static void afterAPowerCut(DrillCluster cluster) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 200, 50), 1);
     cluster.finish(cluster.submit(job));
@@ -47,7 +47,7 @@ final class RejoinDrills {
     cluster.finish(query);
   }
 
-  /** Its share must not wait for another's, which is never copied, nor for the faults to end. */
+  /** Its partitions must not wait for another's, which are never copied, nor for the faults to end. */
   static void besideASlowNode(DrillCluster cluster) {
     cluster.finish(
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1)));

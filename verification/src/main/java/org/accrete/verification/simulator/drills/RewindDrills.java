@@ -40,7 +40,7 @@ final class RewindDrills {
     cluster.advance(SECOND);
     cluster.inject(FaultType.ELECTION, victim, 0);
     double reported = cluster.finish(query).recoveries().getFirst().lostSeconds();
-    cluster.assertAtMost("share of the loss that is not reported", 1 - reported / undone, 0.3);
+    cluster.assertAtMost("fraction of the loss that is not reported", 1 - reported / undone, 0.3);
   }
 
   /** Facts that fire again only for the restored partitions join some that are new to all. */
@@ -64,7 +64,7 @@ final class RewindDrills {
     cluster.finish(query);
   }
 
-  /** For this long, the pieces that the node sends never arrive. */
+  /** For this long, the checkpoint chunks that the node sends never arrive. */
   private static void loseCheckpointsOf(DrillCluster cluster, NodeId node, long nanos) {
     long until = cluster.timeline().now() + nanos;
     cluster

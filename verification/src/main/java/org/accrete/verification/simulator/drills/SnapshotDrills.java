@@ -66,7 +66,7 @@ final class SnapshotDrills {
     cluster.read(handed);
   }
 
-  /** Every machine's wall clock is up to an hour out, and differently in each life. */
+  /** Every machine's wall clock is up to an hour out, and differently after each restart. */
   static void keptByLeadersWithWrongClocks(DrillCluster cluster) {
     long query = longQuery(cluster);
     QueryResult handed = cluster.ask(service -> service.snapshot(query));

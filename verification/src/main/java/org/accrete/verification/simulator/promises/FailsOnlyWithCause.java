@@ -9,7 +9,7 @@ import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 
 /**
- * A survivable fault costs time and nothing else. A request fails only if a rule faults on final
+ * A survivable fault costs time and nothing else. A request fails only if a rule has an evaluation error on final
  * values, it never ends, a client cancelled it, it met a full disk or memory, or too much was
  * destroyed.
  */
@@ -38,7 +38,7 @@ final class FailsOnlyWithCause extends QueryPromise {
     return switch (status.state()) {
       case FAILED ->
           isExcused(status.reason())
-              || blamesFaultyRule(status)
+              || blamesFailingRule(status)
               || (exampleOf(status.id()).expected() instanceof Outcome.Endless
                   && status.reason().contains("time limit"));
       case CANCELLED -> cancelled.contains(status.id());
@@ -47,7 +47,7 @@ final class FailsOnlyWithCause extends QueryPromise {
     };
   }
 
-  private boolean blamesFaultyRule(QueryReport status) {
+  private boolean blamesFailingRule(QueryReport status) {
     return exampleOf(status.id()).expected() instanceof Outcome.EvaluationFails(Set<Integer> lines)
         && lines.stream()
             .anyMatch(line -> status.reason().contains(Example.FILE + ":" + line + ":"));

@@ -137,10 +137,10 @@ public final class SimulatedDisk implements Disk {
 
   /** Flips a bit in some of the files, and cuts others short. */
   public void corrupt(SeededRandom random) {
-    double share = random.oneOf(0.1, 0.5, 1.0);
+    double fraction = random.oneOf(0.1, 0.5, 1.0);
     NavigableMap<String, byte[]> image = image();
     image.replaceAll((_, bytes) -> {
-      if (bytes.length == 0 || !random.chance(share)) {
+      if (bytes.length == 0 || !random.chance(fraction)) {
         return bytes;
       }
       byte[] damaged = bytes.clone();

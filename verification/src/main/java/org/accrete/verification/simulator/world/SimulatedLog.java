@@ -47,7 +47,7 @@ public final class SimulatedLog {
     timeline.after(0, this::tick);
   }
 
-  /** The part of one life of a coordinator. */
+  /** The part of one incarnation of a coordinator. */
   public LogReplica join(NodeId node, SimulatedProcess process) {
     replicas.removeIf(replica -> replica.node().equals(node));
     replicas.add(new LogReplica(this, node, process));

@@ -20,7 +20,7 @@ import org.accrete.verification.programs.SeededRandom;
 
 /**
  * Carries every frame with a delay of its own, so frames overtake each other freely. A frame
- * reaches whichever process has the address when it arrives, even a later life of the node, unless
+ * reaches whichever process has the address when it arrives, even a later incarnation of the node, unless
  * it is sent on one of the {@link Connections} that a power cut left behind.
  */
 public final class SimulatedNetwork {
@@ -104,9 +104,9 @@ public final class SimulatedNetwork {
     }
   }
 
-  /** Loses this share of the bulk frames, each with a link that breaks and is mended at once. */
-  public void setLoss(double share) {
-    loss = share;
+  /** Loses this fraction of the bulk frames, each with a link that breaks and is mended at once. */
+  public void setLoss(double fraction) {
+    loss = fraction;
   }
 
   /** Whether each can hear the other. */

@@ -7,7 +7,7 @@ import org.accrete.core.env.Scheduler;
 import org.accrete.verification.programs.SeededRandom;
 
 /**
- * One life of a node. Its agents' steps and its tasks are events at random times, so a seed picks
+ * One incarnation of a node. Its agents' steps and its tasks are events at random times, so a seed picks
  * their interleaving. Nothing of it runs while it is paused, or ever again once it is killed.
  */
 public final class SimulatedProcess implements Scheduler {

@@ -49,7 +49,7 @@ public final class Timeline {
     return true;
   }
 
-  /** Adds a line to the story, which is shown if the simulation fails. */
+  /** Adds a line to the trace, which is shown if the simulation fails. */
   public void log(String happening) {
     trace.add(String.format(Locale.ROOT, "%9.4f  %s", (double) now / SECOND, happening));
   }

@@ -46,7 +46,7 @@ class CheckersTest {
       8000 GET cluster {cluster pid=8 copies=0 state=up}
       8600 GET cluster {cluster pid=8 partitions=0 held=0 state=up}
       8800 GET cluster {cluster pid=8 copies=0 state=up}
-      Weighed {'at':8900,'node':'b:1','bytes':512,'allowed':512}
+      MemoryMeasured {'at':8900,'node':'b:1','bytes':512,'allowed':512}
       Finished {'at':9000,'unfinished':[]}
       """;
 

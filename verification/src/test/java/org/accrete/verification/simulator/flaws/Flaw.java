@@ -8,174 +8,157 @@ import org.accrete.verification.simulator.drills.Drill;
 /** Mistakes that are easy to make, as edits to the production sources. */
 enum Flaw {
   IDLE_CHECK_WITHOUT_COUNTS(
-      engine(
-          "wave/Conductor",
+      edit("StageCoordinator",
           "termination.observe(report.activity().idle(), report.activity().all())",
           "termination.observe(report.activity().idle(),"
-              + " org.accrete.engine.termination.Tally.ZERO)")),
+              + " org.accrete.runtime.progress.termination.BatchCounts.ZERO)")),
 
   ONE_WAVE_TO_TERMINATE(
-      engine(
-          "wave/Conductor",
+      edit("StageCoordinator",
           "termination.observe(report.activity().idle(), report.activity().all())",
           "report.activity().idle() && report.activity().all().balanced()")),
 
   SURVIVORS_DO_NOT_FIRE_AGAIN(
-      engine(
-          "partition/Partition",
-          "missedPoint(rewinds); int earlier",
-          "restored ? missedPoint(rewinds) : Generation.EVERYTHING; restored = false; int earlier"),
-      engine(
-          "partition/Partition",
-          "public void restore(Standing standing) {",
-          "boolean restored; public void restore(Standing standing) { restored = true;")),
+      edit("Partition",
+          "earliestMissedRewind(rewinds); int earlier",
+          "restored ? earliestMissedRewind(rewinds) : Generation.EVERYTHING; restored = false; int earlier"),
+      edit("Partition",
+          "public void restore(CheckpointMetadata metadata) {",
+          "boolean restored; public void restore(CheckpointMetadata metadata) { restored = true;")),
 
-  SENT_CACHE_OUTLIVES_ITS_EPOCH(
-      engine(
-          "exchange/Sender",
+  COMBINER_OUTLIVES_ITS_EPOCH(
+      edit("ChannelSender",
           "private int generation;",
           "private int generation; static final java.util.Map<Memory, java.util.Map<Integer,"
-              + " SentCache>> KEPT = java.util.Collections.synchronizedMap(new"
+              + " SenderCombiner>> KEPT = java.util.Collections.synchronizedMap(new"
               + " java.util.WeakHashMap<>());"),
-      engine(
-          "exchange/Sender",
-          "new SentCache(channel, shipper.symbols, sizing, memory)",
+      edit("ChannelSender",
+          "new SenderCombiner(channel, frameWriter.symbols, limits, memory)",
           "KEPT.computeIfAbsent(memory, _ -> new java.util.HashMap<>()).computeIfAbsent(number, _"
-              + " -> new SentCache(channel, shipper.symbols, sizing, new"
-              + " org.accrete.base.memory.NativeMemory()))"),
-      engine("exchange/Sender", "cache.close();", "")),
+              + " -> new SenderCombiner(channel, frameWriter.symbols, limits, new"
+              + " org.accrete.core.memory.NativeMemory()))"),
+      edit("ChannelSender", "cache.close();", "")),
 
   COVERS_BEFORE_DRAINING(
-      engine(
-          "worker/Reporter",
+      edit("WaveHandler",
           "partition.drained(wave.drained())",
           "partition.drained(wave.generation() - 1)")),
 
   DRAINS_WHILE_A_SENDER_BUFFERS(
-      engine("exchange/Outbox", "flush(); return ledger;", "return ledger;"),
-      engine(
-          "worker/Evaluation",
-          "new Activity(pending() == 0,",
-          "new Activity(pending() == 0 && budgetSinceFlush == 0,")),
+      edit("Outbox", "flush(); return batchCounter;", "return batchCounter;"),
+      edit("EpochEvaluation",
+          "new WorkerActivity(pending() == 0,",
+          "new WorkerActivity(pending() == 0 && budgetSinceFlush == 0,")),
 
   /** Harmless alone, since the engine drains one generation at a time; so that goes too. */
   EARLIER_GENERATIONS_NOT_COUNTED(
-      engine("wave/Generations", "!draining && nowNanos", "nowNanos"),
-      engine(
-          "termination/Ledger",
+      edit("GenerationClock", "!draining && nowNanos", "nowNanos"),
+      edit("BatchCounter",
           "void add(int generation) {",
           "final java.util.Map<Integer, Long> each = new java.util.HashMap<>(); void add(int"
               + " generation) { each.merge(generation, 1L, Long::sum);"),
-      engine(
-          "termination/Ledger",
+      edit("BatchCounter",
           "newest >= generation ? total - ofNewest : total",
           "each.getOrDefault(generation - 1, 0L)")),
 
-  ONE_WAVE_TO_DRAIN(engine("wave/Generations", "older.observe(true, tally)", "tally.balanced()")),
+  ONE_WAVE_TO_DRAIN(edit("GenerationClock", "older.observe(true, counts)", "counts.balanced()")),
 
   OLD_EPOCHS_MESSAGES_COUNTED(
-      engine(
-          "Engine",
+      edit("Engine",
           "deliver(header.stage(), header.epoch(),",
           "deliver(header.stage(), Math.max(epoch, header.epoch()),")),
 
-  PENDING_AGAIN_NOT_CHECKPOINTED(engine("store/Stamps", "unsaved.mark(fact);", "")),
+  PENDING_AGAIN_NOT_CHECKPOINTED(edit("FiringQueue", "dirty.mark(fact);", "")),
 
   MISSED_REWINDS_FORGOTTEN(
-      engine("partition/Partition", "Math.min(covers, missedPoint(rewinds))", "covers"),
-      engine(
-          "partition/Partition",
-          "missedPoint(rewinds); int earlier",
+      edit("Partition", "Math.min(covers, earliestMissedRewind(rewinds))", "covers"),
+      edit("Partition",
+          "earliestMissedRewind(rewinds); int earlier",
           "rewinds.getLast().point(); covers = Math.min(covers, point); int earlier")),
 
   NARROWED_ROWS_REMEMBERED_AS_SENT(
-      engine("exchange/Outbox", "cause >= generation && !narrowed", "cause >= generation")),
+      edit("Outbox", "cause >= generation && !narrowed", "cause >= generation")),
 
   /** After a rewind all cover the same, although some have yet to be sent what they lost. */
   BEHIND_ONLY_WHILE_COVERING_LESS(
-      engine(
-          "port/Rewind",
+      edit("Rewind",
           "List.copyOf(everRestored)",
           "everRestored.stream().filter(each -> covers.get(each) < leastOfOthers).toList()")),
-  ROWS_PAST_A_SIDING_ARE_DROPPED(
-      engine("pipeline/Chain", "depth = parkBefore - 1; park();", "depth = parkBefore - 1;")),
+  MATERIALIZED_ROWS_ARE_DROPPED(
+      edit("OperatorChain", "depth = materializeBefore - 1; materialize();", "depth = materializeBefore - 1;")),
 
-  BACKLOGS_ARE_NOT_CHECKPOINTED(engine("store/Backlog", "cutEnd = size;", "")),
+  BACKLOGS_ARE_NOT_CHECKPOINTED(edit("Backlog", "cutEnd = size;", "")),
 
   A_WORKER_WITH_A_BACKLOG_IS_IDLE(
-      engine(
-          "worker/Evaluation",
-          "new Activity(pending() == 0,",
-          "new Activity(agenda.pending() == 0,")),
+      edit("EpochEvaluation",
+          "new WorkerActivity(pending() == 0,",
+          "new WorkerActivity(deltaScheduler.pending() == 0,")),
 
   /** This one was made: it takes the fixpoint that links have reached to be the only one. */
   LINKS_STOP_AT_THE_SEAL(
-      engine("partition/Partition", "if (linking.isEmpty()) {", "if (true) {"),
-      engine("partition/Partition", "|| stores.get(store) instanceof LinkStore;", ";")),
+      edit("Partition", "if (linking.isEmpty()) {", "if (true) {"),
+      edit("Partition", "|| stores.get(store) instanceof UnionFindStore;", ";")),
 
-  PARTS_ARE_NOT_SYNCED(edit("storage", "files/PartFiles", "disk.sync(name(part));", "")),
+  PARTS_ARE_NOT_SYNCED(edit("PartFiles", "disk.sync(name(part));", "")),
 
   SNAPSHOT_IGNORES_ITS_PREDECESSOR(
-      engine(
-          "sealing/Sealer",
+      edit("PartBuilder",
           "for (TableFile file : previous)",
           "for (TableFile file : List.<TableFile>of())")),
 
   COUNTED_RELATION_LISTED_AS_AN_OUTPUT(
-      control("query/Statuses", "detailed || isOutput(submission, output.relation())", "true")),
+      edit("StatusReporter", "detailed || isOutput(submission, output.relation())", "true")),
 
   SNAPSHOT_GOES_WITH_ITS_HOLDERS(
-      control(
-          "query/Losses",
-          "state.all(Shown.class).forEach(shown -> shown.tables().values().forEach(lost::remove));",
+      edit("LostTableHandler",
+          "state.all(PublishedSnapshot.class).forEach(published -> published.tables().values().forEach(lost::remove));",
           "")),
 
-  PILE_FORGETS_THAT_ROWS_MOVED(engine("store/UnsavedSuffix", "start = Math.min(start, from);", "")),
+  MOVED_ROWS_ARE_NOT_CHECKPOINTED(edit("DirtySuffix", "start = Math.min(start, from);", "")),
 
-  CUT_ENDS_AMONG_MOVED_ROWS(engine("store/UnsavedSuffix", "cutEnd = to;", "")),
+  CHECKPOINT_ENDS_AMONG_MOVED_ROWS(edit("DirtySuffix", "cutEnd = to;", "")),
 
   NOTHING_IS_CHECKPOINTED(
-      engine("checkpoint/Streamer", "return partition.covers() > saved &&", "return false &&")),
+      edit("CheckpointSender", "return partition.covers() > saved &&", "return false &&")),
 
-  NOTHING_IS_WRITTEN_BACK(edit("storage", "StorageAgent", "writeback.advance();", "")),
+  NOTHING_IS_WRITTEN_BACK(edit("StorageAgent", "backgroundSync.advance();", "")),
 
-  LONG_FIRINGS_ARE_NOT_PARKED(engine("worker/Agenda", "isOverdue(current)", "false")),
+  LONG_FIRINGS_ARE_NOT_MATERIALIZED(edit("DeltaScheduler", "isOverdue(current)", "false")),
 
   TESTED_COUNT_JOINS_AT_EVERY_RISE(
-      edit("language", "planner/stage/Splitting", "split(testOnce(clause))", "split(clause)")),
+      edit("BinaryJoinSplitter", "split(testOnce(clause))", "split(clause)")),
 
   STAGE_GIVEN_UP_IS_NOT_REPORTED(
-      control("query/Losses", "run.givenUp = run.givenUp.or(() -> Optional.of(givenUp));", "")),
+      edit("LostTableHandler", "run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandonedStage));", "")),
 
-  A_NEW_EPOCH_FORGIVES_ARREARS(
-      engine("worker/Arrears", "if (facts > 0) {", "settle(); if (facts > 0) {")),
+  A_NEW_EPOCH_FORGETS_THE_REPLAY(
+      edit("ReplayProgress", "if (facts > 0) {", "finish(); if (facts > 0) {")),
 
-  A_WORKER_OVERLOOKS_AN_EVICTION(engine("worker/Assignment", "&& next.symbols == symbols", "")),
+  A_WORKER_OVERLOOKS_AN_EVICTION(edit("StageAssignment", "&& next.symbols == symbols", "")),
 
-  NOBODY_HANGS_UP(control("Dispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
+  NOBODY_HANGS_UP(edit("StateDispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
 
-  PIECES_ARE_REPEATED_BLINDLY(
-      engine(
-          "checkpoint/Streamer",
-          "remind(unconfirmed.getLast().stream(), nowNanos);",
-          "storedByFollower.keySet().forEach(to -> unconfirmed.forEach(each -> send(to, each)));")),
+  CHUNKS_ARE_REPEATED_BLINDLY(
+      edit("CheckpointSender",
+          "requestStatus(unconfirmed.getLast().stream(), nowNanos);",
+          "storedByBackup.keySet().forEach(to -> unconfirmed.forEach(each -> send(to, each)));")),
 
-  EACH_REPEAT_TAKES_A_SNAPSHOT(control("query/Snapshots", "shown.sequence() > served", "false")),
+  EACH_REPEAT_TAKES_A_SNAPSHOT(edit("SnapshotManager", "published.sequence() > served", "false")),
 
   OLD_OWNER_IS_BACKUP_AT_ONCE(
-      control("membership/Seating", "towards(aim, now.get(aim.partition()))", "aim")),
+      edit("Rebalancer", "towards(aim, now.get(aim.partition()))", "aim")),
 
-  HANDOVERS_WAIT_FOR_EACH_OTHER(control("membership/Seating", "handOver(ready);", "")),
+  HANDOVERS_WAIT_FOR_EACH_OTHER(edit("Rebalancer", "handOver(ready);", "")),
 
-  WALL_CLOCK_EXPIRES_SNAPSHOTS(control("query/Snapshots", "journal.guessedMillis()", "0")),
+  WALL_CLOCK_EXPIRES_SNAPSHOTS(edit("SnapshotManager", "workingState.guessedMillis()", "0")),
 
   NOTHING_NEW_PUSHES_SNAPSHOTS_OUT(
-      control("query/Snapshots", "different.size() > MOST_SHOWN", "newer >= MOST_SHOWN")),
+      edit("SnapshotManager", "different.size() > MOST_SHOWN", "newer >= MOST_SHOWN")),
 
   UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN(
-      control("leader/OpenRequests", "snapshots.putLast(ticket, reply);", "")),
+      edit("PendingRequests", "snapshots.putLast(key, reply);", "")),
 
-  FLUSHES_AS_IF_NODES_WERE_FEW(engine("worker/Evaluation", "manyLinks ? members / 2 : 1", "1"));
+  FLUSHES_AS_IF_NODES_WERE_FEW(edit("EpochEvaluation", "manyLinks ? members / 2 : 1", "1"));
 
   // The lists are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
@@ -196,17 +179,17 @@ enum Flaw {
           RandomScenario.withFaults(28 * n + 24);
       case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Drill.RACING_WAVES.seeded(n);
       case LINKS_STOP_AT_THE_SEAL -> Drill.LINKS_SEAL.seeded(n);
-      case PILE_FORGETS_THAT_ROWS_MOVED, CUT_ENDS_AMONG_MOVED_ROWS -> Drill.RUNS_MERGE.seeded(n);
+      case MOVED_ROWS_ARE_NOT_CHECKPOINTED, CHECKPOINT_ENDS_AMONG_MOVED_ROWS -> Drill.RUNS_MERGE.seeded(n);
       case NOTHING_IS_CHECKPOINTED -> Drill.ONE_CRASH.seeded(n);
-      case LONG_FIRINGS_ARE_NOT_PARKED, ROWS_PAST_A_SIDING_ARE_DROPPED ->
+      case LONG_FIRINGS_ARE_NOT_MATERIALIZED, MATERIALIZED_ROWS_ARE_DROPPED ->
           Drill.LONG_FIRING.seeded(n);
       case NOTHING_IS_WRITTEN_BACK -> Drill.BLACKOUT.seeded(n);
       case TESTED_COUNT_JOINS_AT_EVERY_RISE -> Drill.RISING_COUNT.seeded(n);
       case STAGE_GIVEN_UP_IS_NOT_REPORTED -> Drill.STAGE_GIVEN_UP.seeded(n);
-      case A_NEW_EPOCH_FORGIVES_ARREARS -> Drill.EPOCH_WHILE_REDOING.seeded(n);
+      case A_NEW_EPOCH_FORGETS_THE_REPLAY -> Drill.EPOCH_WHILE_REDOING.seeded(n);
       case A_WORKER_OVERLOOKS_AN_EVICTION -> Drill.BRIEF_EVICTION.seeded(n);
       case NOBODY_HANGS_UP -> Drill.POWER_RETURNS.seeded(n);
-      case PIECES_ARE_REPEATED_BLINDLY -> Drill.SLOW_BACKUP.seeded(n);
+      case CHUNKS_ARE_REPEATED_BLINDLY -> Drill.SLOW_BACKUP.seeded(n);
       case EACH_REPEAT_TAKES_A_SNAPSHOT -> Drill.SNAPSHOT_ASKED_AT_ONCE.seeded(n);
       case OLD_OWNER_IS_BACKUP_AT_ONCE -> Drill.CRASH_AFTER_HANDOVER.seeded(n);
       case HANDOVERS_WAIT_FOR_EACH_OTHER -> Drill.PARTITIONS_RETURN.seeded(n);
@@ -222,16 +205,7 @@ enum Flaw {
     return edits;
   }
 
-  private static SourceEdit engine(String type, String sound, String flawed) {
-    return edit("engine", type, sound, flawed);
-  }
-
-  private static SourceEdit control(String type, String sound, String flawed) {
-    return edit("control", type, sound, flawed);
-  }
-
-  private static SourceEdit edit(String module, String type, String sound, String flawed) {
-    String file = "%1$s/src/main/java/org/accrete/%1$s/%2$s.java".formatted(module, type);
-    return new SourceEdit(file, sound, flawed);
+  private static SourceEdit edit(String type, String sound, String flawed) {
+    return new SourceEdit(type, sound, flawed);
   }
 }

@@ -20,22 +20,20 @@ import org.accrete.verification.simulator.SimulateCommand;
 
 /** A second copy of the whole system, compiled with a flaw and loaded beside the sound one. */
 final class FlawedBuild implements AutoCloseable {
-  private static final Path ROOT = Path.of("..");
-
   private final URLClassLoader loader;
 
   FlawedBuild(Flaw flaw, Path scratch) throws IOException {
     String classPath = System.getProperty("java.class.path");
-    Map<String, String> sources = new LinkedHashMap<>();
+    Map<Path, String> sources = new LinkedHashMap<>();
     for (SourceEdit edit : flaw.edits()) {
       String source =
-          sources.getOrDefault(edit.file(), Files.readString(ROOT.resolve(edit.file())));
+          sources.getOrDefault(edit.file(), Files.readString(edit.file()));
       sources.put(edit.file(), edit.applyTo(source));
     }
     List<String> arguments =
         new ArrayList<>(List.of("-proc:none", "-cp", classPath, "-d", scratch.toString()));
-    for (Map.Entry<String, String> source : sources.entrySet()) {
-      Path copy = scratch.resolve(Path.of(source.getKey()).getFileName());
+    for (Map.Entry<Path, String> source : sources.entrySet()) {
+      Path copy = scratch.resolve(source.getKey().getFileName());
       arguments.add(Files.writeString(copy, source.getValue()).toString());
     }
     ByteArrayOutputStream errors = new ByteArrayOutputStream();

@@ -3,16 +3,36 @@ package org.accrete.verification.simulator.flaws;
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.regex.Matcher;
+import java.util.stream.Stream;
 import java.util.regex.Pattern;
 
 /**
- * Replaces one piece of code, however it is laid out.
+ * Replaces some code, however it is laid out.
  *
- * @param file from the root of the repository
+ * @param type the simple name of a class of the product, wherever it lives
  */
-record SourceEdit(String file, String sound, String flawed) {
+record SourceEdit(String type, String sound, String flawed) {
+  private static final List<String> SIMULATED_MODULES =
+      List.of("core", "compiler", "runtime", "storage", "control");
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
+
+  /** The class's source file. */
+  Path file() throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (String module : SIMULATED_MODULES) {
+      try (Stream<Path> files = Files.walk(Path.of("..", module, "src", "main", "java"))) {
+        files.filter(file -> file.endsWith(type + ".java")).forEach(found::add);
+      }
+    }
+    assertEquals(1, found.size(), () -> "one class should be called " + type + ": " + found);
+    return found.getFirst();
+  }
 
   String applyTo(String source) {
     Pattern code =
@@ -25,7 +45,7 @@ record SourceEdit(String file, String sound, String flawed) {
     assertEquals(
         1,
         code.matcher(source).results().count(),
-        () -> file + " should hold `" + sound + "` once; bring the flaw up to date with the code");
+        () -> type + " should hold `" + sound + "` once; bring the flaw up to date with the code");
     return code.matcher(source).replaceFirst(Matcher.quoteReplacement(flawed));
   }
 }

@@ -21,7 +21,7 @@ import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 import org.junit.jupiter.api.Test;
 
-/** Every checker can fail: each accepts a story up to its doctored last line. */
+/** Every checker can fail: each accepts a history up to its doctored last line. */
 final class PromisesTest {
   private static final Observation SUBMITTED =
       new Observation.Submitted(
@@ -98,10 +98,10 @@ final class PromisesTest {
         new Observation.Emptied(8, List.of()));
   }
 
-  private static void breaksAtTheEnd(Promise promise, Observation... story) {
+  private static void breaksAtTheEnd(Promise promise, Observation... history) {
     promise.check(SUBMITTED);
-    Arrays.stream(story, 0, story.length - 1).forEach(promise::check);
-    assertThrows(Promise.Broken.class, () -> promise.check(story[story.length - 1]));
+    Arrays.stream(history, 0, history.length - 1).forEach(promise::check);
+    assertThrows(Promise.Broken.class, () -> promise.check(history[history.length - 1]));
   }
 
   /** Vertex i has the i-th distance. */
