@@ -15,13 +15,13 @@ import org.accrete.verification.simulator.world.SimulatedNetwork.Frame;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Decides when faults strike, and whom. A clock would mostly hit an idle cluster, so this
- * counts frames instead: facts mean a stratum, parts a load, a sealing or a fetch. Some faults
- * follow another closely, to fall into its recovery. In an ambush, most wait for a wave that says
- * that a stage is sealing, since some partitions have then stopped for good and others have not.
+ * Decides when faults strike, and whom. A clock would mostly hit an idle cluster, so this counts
+ * frames instead: facts mean a stratum, parts a load, a sealing or a fetch. Some faults follow
+ * another closely, to fall into its recovery. In an ambush, most wait for a wave that says that a
+ * stage is sealing, since some partitions have then stopped for good and others have not.
  *
- * <p>In most seeds it destroys no host's data until the cluster has said that it is over
- * the last such loss. The promises then hold in full.
+ * <p>In most seeds it destroys no host's data until the cluster has said that it is over the last
+ * such loss. The promises then hold in full.
  */
 final class FaultScheduler {
   private final SimulatedCluster cluster;
@@ -193,7 +193,9 @@ final class FaultScheduler {
                 .thenRun(() -> awaitingRepair = false));
   }
 
-  /** Whether the status shows no lack of copies, and knows that the host's earlier processes ended. */
+  /**
+   * Whether the status shows no lack of copies, and knows that the host's earlier processes ended.
+   */
   private static boolean isOver(List<SimulatedMachine> host, ClusterReport status) {
     return status.underReplicated() == 0
         && host.stream()

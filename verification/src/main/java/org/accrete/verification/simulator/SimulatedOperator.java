@@ -13,7 +13,9 @@ import org.accrete.verification.simulator.promises.Observation;
 
 /** Looks after the cluster between the analysts' spells of work, and knows what is really alive. */
 record SimulatedOperator(SimulatedCluster cluster, SimulatedClient client, PromiseMonitor monitor) {
-  /** Waits until every node is known for what it is and owns partitions, or until the time is up. */
+  /**
+   * Waits until every node is known for what it is and owns partitions, or until the time is up.
+   */
   CompletableFuture<Void> settle(long nanos) {
     long deadline = cluster.timeline.now() + nanos;
     Predicate<ClusterReport> settled =

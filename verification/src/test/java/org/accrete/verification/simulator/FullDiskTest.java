@@ -72,7 +72,10 @@ final class FullDiskTest {
   private static CompletableFuture<Integer> holdings(
       SimulatedClient client, SimulatedMachine machine, IntPredicate wanted) {
     return client
-        .poll("partitions to move", ClusterService::cluster, status -> wanted.test(heldBy(machine, status)))
+        .poll(
+            "partitions to move",
+            ClusterService::cluster,
+            status -> wanted.test(heldBy(machine, status)))
         .thenApply(status -> heldBy(machine, status));
   }
 

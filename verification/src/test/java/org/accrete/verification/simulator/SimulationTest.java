@@ -97,6 +97,7 @@ final class SimulationTest {
   }
 
   private static void assertAtLeast(long least, Map<String, Long> counters, String what) {
-    assertTrue(counters.getOrDefault(what, 0L) >= least, () -> "too few " + what + " in " + counters);
+    assertTrue(
+        counters.getOrDefault(what, 0L) >= least, () -> "too few " + what + " in " + counters);
   }
 }

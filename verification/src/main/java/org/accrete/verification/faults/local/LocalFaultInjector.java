@@ -23,8 +23,8 @@ import org.accrete.verification.programs.SeededRandom;
  * Does one fault after another to a local cluster, and undoes each.
  *
  * <p>It never destroys more than can be survived: it strikes only when the cluster itself says that
- * everything has its copies, and harms the disks of one host at a time. Every other fault also waits
- * until all nodes have their partitions back, and the rest fall while some may not.
+ * everything has its copies, and harms the disks of one host at a time. Every other fault also
+ * waits until all nodes have their partitions back, and the rest fall while some may not.
  */
 public final class LocalFaultInjector {
   private static final Duration TIME_TO_REPAIR = Duration.ofMinutes(3);

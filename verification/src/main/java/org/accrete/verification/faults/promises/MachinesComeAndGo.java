@@ -7,7 +7,9 @@ import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.TimedReply;
 
-/** While queries run, a node that is added gets partitions, and one that is drained keeps nothing. */
+/**
+ * While queries run, a node that is added gets partitions, and one that is drained keeps nothing.
+ */
 final class MachinesComeAndGo implements Promise {
   @Override
   public Stream<String> breaches(History history) {

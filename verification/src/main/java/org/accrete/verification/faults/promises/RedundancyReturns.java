@@ -7,7 +7,9 @@ import org.accrete.verification.faults.clients.ClientPool;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.TimedReply;
 
-/** In the end every node has come back and been given partitions, and every lost copy is made again. */
+/**
+ * In the end every node has come back and been given partitions, and every lost copy is made again.
+ */
 final class RedundancyReturns implements Promise {
   @Override
   public Stream<String> breaches(History history) {

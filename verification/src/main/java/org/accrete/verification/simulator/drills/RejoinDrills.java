@@ -47,7 +47,9 @@ final class RejoinDrills {
     cluster.finish(query);
   }
 
-  /** Its partitions must not wait for another's, which are never copied, nor for the faults to end. */
+  /**
+   * Its partitions must not wait for another's, which are never copied, nor for the faults to end.
+   */
   static void besideASlowNode(DrillCluster cluster) {
     cluster.finish(
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1)));

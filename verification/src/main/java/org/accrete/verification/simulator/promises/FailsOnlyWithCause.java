@@ -9,9 +9,9 @@ import org.accrete.verification.reference.Outcome;
 import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 
 /**
- * A survivable fault costs time and nothing else. A request fails only if a rule has an evaluation error on final
- * values, it never ends, a client cancelled it, it met a full disk or memory, or too much was
- * destroyed.
+ * A survivable fault costs time and nothing else. A request fails only if a rule has an evaluation
+ * error on final values, it never ends, a client cancelled it, it met a full disk or memory, or too
+ * much was destroyed.
  */
 final class FailsOnlyWithCause extends QueryPromise {
   private static final Pattern SHORTAGE = Pattern.compile("No space left|simulated memory is full");

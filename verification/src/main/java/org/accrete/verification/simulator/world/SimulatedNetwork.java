@@ -20,8 +20,8 @@ import org.accrete.verification.programs.SeededRandom;
 
 /**
  * Carries every frame with a delay of its own, so frames overtake each other freely. A frame
- * reaches whichever process has the address when it arrives, even a later incarnation of the node, unless
- * it is sent on one of the {@link Connections} that a power cut left behind.
+ * reaches whichever process has the address when it arrives, even a later incarnation of the node,
+ * unless it is sent on one of the {@link Connections} that a power cut left behind.
  */
 public final class SimulatedNetwork {
   /** What listens at an address. */

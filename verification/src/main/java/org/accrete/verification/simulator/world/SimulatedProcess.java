@@ -7,8 +7,8 @@ import org.accrete.core.env.Scheduler;
 import org.accrete.verification.programs.SeededRandom;
 
 /**
- * One incarnation of a node. Its agents' steps and its tasks are events at random times, so a seed picks
- * their interleaving. Nothing of it runs while it is paused, or ever again once it is killed.
+ * One incarnation of a node. Its agents' steps and its tasks are events at random times, so a seed
+ * picks their interleaving. Nothing of it runs while it is paused, or ever again once it is killed.
  */
 public final class SimulatedProcess implements Scheduler {
   private final Timeline timeline;

@@ -8,63 +8,75 @@ import org.accrete.verification.simulator.drills.Drill;
 /** Mistakes that are easy to make, as edits to the production sources. */
 enum Flaw {
   IDLE_CHECK_WITHOUT_COUNTS(
-      edit("StageCoordinator",
+      edit(
+          "StageCoordinator",
           "termination.observe(report.activity().idle(), report.activity().all())",
           "termination.observe(report.activity().idle(),"
               + " org.accrete.runtime.progress.termination.BatchCounts.ZERO)")),
 
   ONE_WAVE_TO_TERMINATE(
-      edit("StageCoordinator",
+      edit(
+          "StageCoordinator",
           "termination.observe(report.activity().idle(), report.activity().all())",
           "report.activity().idle() && report.activity().all().balanced()")),
 
   SURVIVORS_DO_NOT_FIRE_AGAIN(
-      edit("Partition",
+      edit(
+          "Partition",
           "earliestMissedRewind(rewinds); int earlier",
-          "restored ? earliestMissedRewind(rewinds) : Generation.EVERYTHING; restored = false; int earlier"),
-      edit("Partition",
+          "restored ? earliestMissedRewind(rewinds) : Generation.EVERYTHING; restored = false; int"
+              + " earlier"),
+      edit(
+          "Partition",
           "public void restore(CheckpointMetadata metadata) {",
           "boolean restored; public void restore(CheckpointMetadata metadata) { restored = true;")),
 
   COMBINER_OUTLIVES_ITS_EPOCH(
-      edit("ChannelSender",
+      edit(
+          "ChannelSender",
           "private int generation;",
           "private int generation; static final java.util.Map<Memory, java.util.Map<Integer,"
               + " SenderCombiner>> KEPT = java.util.Collections.synchronizedMap(new"
               + " java.util.WeakHashMap<>());"),
-      edit("ChannelSender",
+      edit(
+          "ChannelSender",
           "new SenderCombiner(channel, frameWriter.symbols, limits, memory)",
           "KEPT.computeIfAbsent(memory, _ -> new java.util.HashMap<>()).computeIfAbsent(number, _"
               + " -> new SenderCombiner(channel, frameWriter.symbols, limits, new"
               + " org.accrete.core.memory.NativeMemory()))"),
-      edit("ChannelSender", "cache.close();", "")),
+      edit("ChannelSender", "combiner.close();", "")),
 
   COVERS_BEFORE_DRAINING(
-      edit("WaveHandler",
+      edit(
+          "WaveHandler",
           "partition.drained(wave.drained())",
           "partition.drained(wave.generation() - 1)")),
 
   DRAINS_WHILE_A_SENDER_BUFFERS(
       edit("Outbox", "flush(); return batchCounter;", "return batchCounter;"),
-      edit("EpochEvaluation",
+      edit(
+          "EpochEvaluation",
           "new WorkerActivity(pending() == 0,",
           "new WorkerActivity(pending() == 0 && budgetSinceFlush == 0,")),
 
   /** Harmless alone, since the engine drains one generation at a time; so that goes too. */
   EARLIER_GENERATIONS_NOT_COUNTED(
       edit("GenerationClock", "!draining && nowNanos", "nowNanos"),
-      edit("BatchCounter",
+      edit(
+          "BatchCounter",
           "void add(int generation) {",
           "final java.util.Map<Integer, Long> each = new java.util.HashMap<>(); void add(int"
               + " generation) { each.merge(generation, 1L, Long::sum);"),
-      edit("BatchCounter",
+      edit(
+          "BatchCounter",
           "newest >= generation ? total - ofNewest : total",
           "each.getOrDefault(generation - 1, 0L)")),
 
   ONE_WAVE_TO_DRAIN(edit("GenerationClock", "older.observe(true, counts)", "counts.balanced()")),
 
   OLD_EPOCHS_MESSAGES_COUNTED(
-      edit("Engine",
+      edit(
+          "Engine",
           "deliver(header.stage(), header.epoch(),",
           "deliver(header.stage(), Math.max(epoch, header.epoch()),")),
 
@@ -72,25 +84,31 @@ enum Flaw {
 
   MISSED_REWINDS_FORGOTTEN(
       edit("Partition", "Math.min(covers, earliestMissedRewind(rewinds))", "covers"),
-      edit("Partition",
+      edit(
+          "Partition",
           "earliestMissedRewind(rewinds); int earlier",
           "rewinds.getLast().point(); covers = Math.min(covers, point); int earlier")),
 
   NARROWED_ROWS_REMEMBERED_AS_SENT(
-      edit("Outbox", "cause >= generation && !narrowed", "cause >= generation")),
+      edit("Outbox", "cause >= generation && !restricted", "cause >= generation")),
 
   /** After a rewind all cover the same, although some have yet to be sent what they lost. */
   BEHIND_ONLY_WHILE_COVERING_LESS(
-      edit("Rewind",
+      edit(
+          "Rewind",
           "List.copyOf(everRestored)",
           "everRestored.stream().filter(each -> covers.get(each) < leastOfOthers).toList()")),
   MATERIALIZED_ROWS_ARE_DROPPED(
-      edit("OperatorChain", "depth = materializeBefore - 1; materialize();", "depth = materializeBefore - 1;")),
+      edit(
+          "OperatorChain",
+          "depth = materializeBefore - 1; materialize();",
+          "depth = materializeBefore - 1;")),
 
   BACKLOGS_ARE_NOT_CHECKPOINTED(edit("Backlog", "cutEnd = size;", "")),
 
   A_WORKER_WITH_A_BACKLOG_IS_IDLE(
-      edit("EpochEvaluation",
+      edit(
+          "EpochEvaluation",
           "new WorkerActivity(pending() == 0,",
           "new WorkerActivity(deltaScheduler.pending() == 0,")),
 
@@ -102,7 +120,8 @@ enum Flaw {
   PARTS_ARE_NOT_SYNCED(edit("PartFiles", "disk.sync(name(part));", "")),
 
   SNAPSHOT_IGNORES_ITS_PREDECESSOR(
-      edit("PartBuilder",
+      edit(
+          "PartBuilder",
           "for (TableFile file : previous)",
           "for (TableFile file : List.<TableFile>of())")),
 
@@ -110,8 +129,10 @@ enum Flaw {
       edit("StatusReporter", "detailed || isOutput(submission, output.relation())", "true")),
 
   SNAPSHOT_GOES_WITH_ITS_HOLDERS(
-      edit("LostTableHandler",
-          "state.all(PublishedSnapshot.class).forEach(published -> published.tables().values().forEach(lost::remove));",
+      edit(
+          "LostTableHandler",
+          "state.all(PublishedSnapshot.class).forEach(published ->"
+              + " published.tables().values().forEach(lost::remove));",
           "")),
 
   MOVED_ROWS_ARE_NOT_CHECKPOINTED(edit("DirtySuffix", "start = Math.min(start, from);", "")),
@@ -129,7 +150,10 @@ enum Flaw {
       edit("BinaryJoinSplitter", "split(testOnce(clause))", "split(clause)")),
 
   STAGE_GIVEN_UP_IS_NOT_REPORTED(
-      edit("LostTableHandler", "run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandonedStage));", "")),
+      edit(
+          "LostTableHandler",
+          "run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandonedStage));",
+          "")),
 
   A_NEW_EPOCH_FORGETS_THE_REPLAY(
       edit("ReplayProgress", "if (facts > 0) {", "finish(); if (facts > 0) {")),
@@ -139,14 +163,14 @@ enum Flaw {
   NOBODY_HANGS_UP(edit("StateDispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
 
   CHUNKS_ARE_REPEATED_BLINDLY(
-      edit("CheckpointSender",
+      edit(
+          "CheckpointSender",
           "requestStatus(unconfirmed.getLast().stream(), nowNanos);",
           "storedByBackup.keySet().forEach(to -> unconfirmed.forEach(each -> send(to, each)));")),
 
   EACH_REPEAT_TAKES_A_SNAPSHOT(edit("SnapshotManager", "published.sequence() > served", "false")),
 
-  OLD_OWNER_IS_BACKUP_AT_ONCE(
-      edit("Rebalancer", "towards(aim, now.get(aim.partition()))", "aim")),
+  OLD_OWNER_IS_BACKUP_AT_ONCE(edit("Rebalancer", "towards(aim, now.get(aim.partition()))", "aim")),
 
   HANDOVERS_WAIT_FOR_EACH_OTHER(edit("Rebalancer", "handOver(ready);", "")),
 
@@ -155,8 +179,7 @@ enum Flaw {
   NOTHING_NEW_PUSHES_SNAPSHOTS_OUT(
       edit("SnapshotManager", "different.size() > MOST_SHOWN", "newer >= MOST_SHOWN")),
 
-  UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN(
-      edit("PendingRequests", "snapshots.putLast(key, reply);", "")),
+  UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN(edit("PendingRequests", "snapshots.putLast(key, reply);", "")),
 
   FLUSHES_AS_IF_NODES_WERE_FEW(edit("EpochEvaluation", "manyLinks ? members / 2 : 1", "1"));
 
@@ -179,7 +202,8 @@ enum Flaw {
           RandomScenario.withFaults(28 * n + 24);
       case ONE_WAVE_TO_TERMINATE, ONE_WAVE_TO_DRAIN -> Drill.RACING_WAVES.seeded(n);
       case LINKS_STOP_AT_THE_SEAL -> Drill.LINKS_SEAL.seeded(n);
-      case MOVED_ROWS_ARE_NOT_CHECKPOINTED, CHECKPOINT_ENDS_AMONG_MOVED_ROWS -> Drill.RUNS_MERGE.seeded(n);
+      case MOVED_ROWS_ARE_NOT_CHECKPOINTED, CHECKPOINT_ENDS_AMONG_MOVED_ROWS ->
+          Drill.RUNS_MERGE.seeded(n);
       case NOTHING_IS_CHECKPOINTED -> Drill.ONE_CRASH.seeded(n);
       case LONG_FIRINGS_ARE_NOT_MATERIALIZED, MATERIALIZED_ROWS_ARE_DROPPED ->
           Drill.LONG_FIRING.seeded(n);

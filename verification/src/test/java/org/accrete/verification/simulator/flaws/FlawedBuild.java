@@ -26,8 +26,7 @@ final class FlawedBuild implements AutoCloseable {
     String classPath = System.getProperty("java.class.path");
     Map<Path, String> sources = new LinkedHashMap<>();
     for (SourceEdit edit : flaw.edits()) {
-      String source =
-          sources.getOrDefault(edit.file(), Files.readString(edit.file()));
+      String source = sources.getOrDefault(edit.file(), Files.readString(edit.file()));
       sources.put(edit.file(), edit.applyTo(source));
     }
     List<String> arguments =
