@@ -146,7 +146,7 @@ final class ExpressionWriter {
     return switch (random.below(4)) {
       case 0 -> "%s(%s, %s)".formatted(random.oneOf("atan2", "hypot"), operand, tame(type, 0));
       case 1 ->
-          (reckless() ? "%s(%s)" : "%s(1 / (2 + hypot(%s, 0)))")
+          (mayFail() ? "%s(%s)" : "%s(1 / (2 + hypot(%s, 0)))")
               .formatted(random.oneOf("sqrt", "log", "log2", "log10", "asin", "acos"), operand);
       case 2 -> "%s(%s)".formatted(random.oneOf("floor", "ceil", "round", "cbrt"), operand);
       default -> "%s(%s)".formatted(random.oneOf("exp", "tan", "sinh", "cosh"), operand);
