@@ -7,7 +7,8 @@ import org.accrete.verification.programs.SeededRandom;
  *
  * @param partitions 0 to let the cluster choose
  */
-record ClusterShape(int nodes, int nodesPerHost, int coordinators, int workers, int partitions) {
+public record ClusterShape(
+    int nodes, int nodesPerHost, int coordinators, int workers, int partitions) {
   private static final int LARGE = 32;
 
   static ClusterShape draw(SeededRandom random, RandomScenario scenario) {

@@ -2,11 +2,14 @@ package org.accrete.verification.simulator;
 
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
@@ -37,19 +40,22 @@ public final class DrillCluster {
   private static final long PATIENCE = 600 * SECOND;
 
   private final Timeline timeline = new Timeline();
-  private final PromiseMonitor monitor = new PromiseMonitor(timeline);
+  private final PromiseMonitor monitor;
   private final SeededRandom random;
   private final SimulatedCluster cluster;
   private final SimulatedClient client;
   private final FaultInjector injector;
+  private final Map<Long, Submission> submissions = new HashMap<>();
   private int requests;
+
+  private record Submission(Example example, Optional<String> dataset) {}
 
   private DrillCluster(long seed, DrillSettings settings) {
     random = new SeededRandom(seed).fork();
-    ClusterShape shape = new ClusterShape(settings.nodes(), 1, 3, 1, 2 * settings.nodes());
+    monitor = new PromiseMonitor(timeline, example -> faultFreeNanos(settings, example));
     cluster =
         new SimulatedCluster(
-            timeline, shape, settings.latencies(), ScaledTunings.of(settings), random.fork());
+            timeline, settings.shape(), settings.latencies(), settings.tuning(), random.fork());
     cluster.budgetBytes = settings.budgetBytes();
     client = new SimulatedClient(cluster, random.fork());
     injector = new FaultInjector(cluster, client, monitor, random.fork());
@@ -68,6 +74,18 @@ public final class DrillCluster {
           drill.settle();
           script.accept(drill);
         });
+  }
+
+  /** How long a client waits for the query on a fresh cluster that suffers no fault. */
+  static long faultFreeNanos(DrillSettings settings, Example example) {
+    DrillCluster twin = new DrillCluster(0, settings);
+    try (SimulatedCluster cluster = twin.cluster) {
+      cluster.machines.forEach(SimulatedMachine::start);
+      twin.settle();
+      long query = twin.submit(example);
+      long submittedAt = twin.timeline.now();
+      return twin.awaitEnd(query) - submittedAt;
+    }
   }
 
   public SeededRandom random() {
@@ -119,21 +137,52 @@ public final class DrillCluster {
   public long submit(Example example) {
     String name = "drill" + ++requests;
     Map<Relation, List<List<Value>>> input = new LinkedHashMap<>();
-    example.program().inputs().forEach(each -> input.put(each, example.inputs().get(each.name())));
+    example
+        .program()
+        .inputs()
+        .forEach(each -> input.put(each, example.inputs().getOrDefault(each.name(), List.of())));
     Optional<String> dataset = Optional.of(name).filter(_ -> !input.isEmpty());
     DatasetLoader loader =
         new DatasetLoader(client, random, Caller.OPERATOR, name, cluster.shape::partitions);
     dataset.ifPresent(_ -> await(loader.load(input)));
+    return submit(name, new Submission(example, dataset));
+  }
+
+  /** Submits the same program over the same data set. */
+  public long submitAgain(long query) {
+    return submit("drill" + ++requests, Objects.requireNonNull(submissions.get(query)));
+  }
+
+  private long submit(String requestId, Submission submission) {
+    Example example = submission.example();
     QueryRequest request =
         new QueryRequest(
-            name, Example.FILE, example.text(), dataset, Map.of(), Optional.empty(), 0, 0);
+            requestId,
+            Example.FILE,
+            example.text(),
+            submission.dataset(),
+            Map.of(),
+            Optional.empty(),
+            0,
+            0);
     long query = ask(service -> service.submit(Caller.OPERATOR, request)).id();
     monitor.observe(new Observation.Submitted(query, example));
+    submissions.put(query, submission);
     return query;
   }
 
   public QueryReport status(long query) {
     return ask(service -> service.status(query));
+  }
+
+  /** Waits for the query to end, and says when its client heard that it had. */
+  public long awaitEnd(long query) {
+    await(
+        client.poll(
+            "the end of query " + query,
+            service -> service.await(query, Duration.ofSeconds(1)),
+            status -> status.state().ended()));
+    return timeline.now();
   }
 
   /** Waits for the query to end, and has its answer checked. */
@@ -169,7 +218,7 @@ public final class DrillCluster {
   public void inject(FaultType faultType, NodeId victim, long nanos) {
     timeline.log("%s at %s for %.2f s".formatted(faultType, victim, nanos / 1e9));
     monitor.count("faults: " + faultType, 1);
-    monitor.observe(new Observation.FaultInjected(faultType.severity));
+    monitor.observe(new Observation.FaultInjected(faultType.severity, nanos));
     timeline.after(nanos, injector.inject(faultType, cluster.machine(victim)));
   }
 

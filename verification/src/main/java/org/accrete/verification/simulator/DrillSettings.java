@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator;
 
+import org.accrete.control.port.Tuning;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.verification.simulator.world.LatencyModel;
 
@@ -9,11 +10,14 @@ import org.accrete.verification.simulator.world.LatencyModel;
  * @param budgetBytes what a node may hold before its memory is short
  */
 public record DrillSettings(
-    int nodes, LatencyModel latencies, long generationNanos, long budgetBytes) {
+    ClusterShape shape, LatencyModel latencies, Tuning tuning, long budgetBytes) {
   /** Fast nodes with memory to spare. */
   public static DrillSettings of(int nodes) {
     return new DrillSettings(
-        nodes, LatencyModel.FAST, RuntimeLimits.standard().generationNanos(), Long.MAX_VALUE);
+        new ClusterShape(nodes, 1, 3, 1, 2 * nodes),
+        LatencyModel.FAST,
+        ScaledTunings.forDrills(RuntimeLimits.standard().generationNanos()),
+        Long.MAX_VALUE);
   }
 
   /** Nodes that handle 500 rows a second, and whose waves are slow enough to simulate minutes. */
@@ -22,14 +26,14 @@ public record DrillSettings(
   }
 
   public DrillSettings at(LatencyModel other) {
-    return new DrillSettings(nodes, other, generationNanos, budgetBytes);
+    return new DrillSettings(shape, other, tuning, budgetBytes);
   }
 
   public DrillSettings withGenerationsOf(long nanos) {
-    return new DrillSettings(nodes, latencies, nanos, budgetBytes);
+    return new DrillSettings(shape, latencies, ScaledTunings.forDrills(nanos), budgetBytes);
   }
 
   public DrillSettings shortOfMemory() {
-    return new DrillSettings(nodes, latencies, generationNanos, 1);
+    return new DrillSettings(shape, latencies, tuning, 1);
   }
 }

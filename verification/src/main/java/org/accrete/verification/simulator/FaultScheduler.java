@@ -150,7 +150,8 @@ final class FaultScheduler {
             .formatted(faultType, victim, lasts / 1e9, excessive ? ", too much" : ""));
     monitor.count("faults: " + faultType, 1);
     monitor.observe(
-        new Observation.FaultInjected(excessive ? FaultSeverity.DISASTER : faultType.severity));
+        new Observation.FaultInjected(
+            excessive ? FaultSeverity.DISASTER : faultType.severity, lasts));
     cluster.timeline.after(lasts, injector.inject(faultType, victim));
     quietFrom = Math.max(quietFrom, cluster.timeline.now() + lasts + SECOND);
     hostDestroyed |= faultType == FaultType.DESTRUCTION;

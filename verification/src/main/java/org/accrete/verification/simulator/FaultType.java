@@ -13,14 +13,14 @@ public enum FaultType {
   /** A host goes silent, and loses what it had not synced. */
   POWER_CUT(10, FaultSeverity.CRASH),
   /** A process dies, and some checkpoints everywhere turn out to have lost their ends. */
-  KILL_WITH_STALE_CHECKPOINTS(4, FaultSeverity.DISTURBANCE),
+  KILL_WITH_STALE_CHECKPOINTS(4, FaultSeverity.OUTAGE),
   EMPTY_DISK(6, FaultSeverity.CRASH),
   OLD_DISK(6, FaultSeverity.CRASH),
   CORRUPT_DISK(4, FaultSeverity.CRASH),
   /** A host goes silent for good. */
   DESTRUCTION(5, FaultSeverity.CRASH),
   /** Every host loses power at once. */
-  BLACKOUT(4, FaultSeverity.DISTURBANCE),
+  BLACKOUT(4, FaultSeverity.OUTAGE),
   PAUSE(6, FaultSeverity.DISTURBANCE),
   PARTITION(5, FaultSeverity.DISTURBANCE),
   ONE_WAY_PARTITION(4, FaultSeverity.DISTURBANCE),

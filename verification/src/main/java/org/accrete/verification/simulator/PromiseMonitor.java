@@ -5,7 +5,9 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.function.ToLongFunction;
 import org.accrete.control.api.Refusal;
+import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.promises.Observation;
 import org.accrete.verification.simulator.promises.Promise;
 import org.accrete.verification.simulator.world.Timeline;
@@ -13,12 +15,14 @@ import org.accrete.verification.simulator.world.Timeline;
 /** Shows observations to the promises, and counts them, to tell whether seeds do anything. */
 final class PromiseMonitor {
   private final Timeline timeline;
-  private final List<Promise> promises = Promise.all();
+  private final List<Promise> promises;
   private final Map<String, Long> counters = new TreeMap<>();
   private int openQueries;
 
-  PromiseMonitor(Timeline timeline) {
+  /** {@code faultFreeNanos} runs a query without faults. It is asked only about slow queries. */
+  PromiseMonitor(Timeline timeline, ToLongFunction<Example> faultFreeNanos) {
     this.timeline = timeline;
+    promises = Promise.all(timeline::now, faultFreeNanos);
   }
 
   /** A broken promise stops the timeline at its next event, so that no future can swallow it. */
@@ -55,6 +59,11 @@ final class PromiseMonitor {
 
   void count(String what, long amount) {
     counters.merge(what, amount, Long::sum);
+  }
+
+  /** What would have broken a promise, had some fault not explained it. */
+  List<String> excuses() {
+    return promises.stream().flatMap(promise -> promise.excuses().stream()).toList();
   }
 
   Map<String, Long> counters() {

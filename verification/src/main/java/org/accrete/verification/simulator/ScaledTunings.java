@@ -13,7 +13,7 @@ final class ScaledTunings {
   private ScaledTunings() {}
 
   /** For a drill. No step has more rows than a {@link LatencyModel} charges time for. */
-  static Tuning of(DrillSettings settings) {
+  static Tuning forDrills(long generationNanos) {
     RuntimeLimits usual = RuntimeLimits.standard();
     return new Tuning(
         Timings.DEFAULT,
@@ -27,15 +27,7 @@ final class ScaledTunings {
         Chunking.DEFAULT,
         RoutingPolicy.DEFAULT,
         new RuntimeLimits(
-            4,
-            32,
-            256 << 10,
-            8,
-            1 << 20,
-            256,
-            settings.generationNanos(),
-            usual.firingNanos(),
-            1 << 30));
+            4, 32, 256 << 10, 8, 1 << 20, 256, generationNanos, usual.firingNanos(), 1 << 30));
   }
 
   static Tuning draw(SeededRandom random, ClusterShape shape, RandomScenario scenario) {

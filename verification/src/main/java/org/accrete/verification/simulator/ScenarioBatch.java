@@ -18,6 +18,7 @@ public final class ScenarioBatch {
   private final List<ScenarioResult> failures = new ArrayList<>();
   private final Map<String, Long> counters = new TreeMap<>();
   private int finished;
+  private int excuses;
 
   private ScenarioBatch() {}
 
@@ -58,6 +59,11 @@ public final class ScenarioBatch {
         .toList();
   }
 
+  /** How many delays and failures were put down to a fault that explains them. */
+  public synchronized int excuses() {
+    return excuses;
+  }
+
   /** How often things happened, in all of them together. */
   public synchronized Map<String, Long> counters() {
     return new TreeMap<>(counters);
@@ -65,6 +71,7 @@ public final class ScenarioBatch {
 
   private synchronized void add(ScenarioResult result, Consumer<ScenarioResult> onFailure) {
     finished++;
+    excuses += result.excuses().size();
     result.counters().forEach((what, count) -> counters.merge(what, count, Long::sum));
     if (result.failure().isPresent()) {
       failures.add(result);

@@ -11,6 +11,7 @@ import java.util.Optional;
  * How one simulation went.
  *
  * @param failure the promise that was broken, or what a node threw
+ * @param excuses what would have broken a promise, had some fault not explained it
  * @param fingerprint of every frame and its time
  * @param trace the cluster, the programs, and what happened when
  * @param counters how often things happened
@@ -18,6 +19,7 @@ import java.util.Optional;
 public record ScenarioResult(
     Scenario scenario,
     Optional<Throwable> failure,
+    List<String> excuses,
     long fingerprint,
     List<String> trace,
     Map<String, Long> counters) {
@@ -37,6 +39,7 @@ public record ScenarioResult(
     return new ScenarioResult(
         scenario,
         failure,
+        monitor.excuses(),
         cluster.network.fingerprint(),
         cluster.timeline.trace(),
         monitor.counters());
@@ -46,7 +49,9 @@ public record ScenarioResult(
   public String verdict() {
     return scenario.replayCommand()
         + "  # "
-        + failure.map(ScenarioResult::describe).orElse("passed");
+        + failure
+            .map(ScenarioResult::describe)
+            .orElse("passed, with " + excuses.size() + " excuses");
   }
 
   private static String describe(Throwable failure) {

@@ -66,6 +66,7 @@ public final class SimulateCommand implements Callable<Integer> {
     result.trace().forEach(System.out::println);
     result.failure().ifPresent(failure -> failure.printStackTrace(System.out));
     System.out.println(result.counters());
+    result.excuses().forEach(excuse -> System.out.println("excused: " + excuse));
     System.out.println(result.verdict());
     return result.failure().isEmpty();
   }
@@ -76,7 +77,9 @@ public final class SimulateCommand implements Callable<Integer> {
     ScenarioBatch batch =
         ScenarioBatch.run(scenarios, threads, result -> System.out.println(result.verdict()));
     batch.counters().forEach((what, count) -> System.out.printf("%,15d  %s%n", count, what));
-    System.out.printf("%,d of %,d seeds failed%n", batch.failures().size(), seeds);
+    System.out.printf(
+        "%,d of %,d seeds failed, with %,d excuses%n",
+        batch.failures().size(), seeds, batch.excuses());
     return batch.failures().isEmpty();
   }
 }

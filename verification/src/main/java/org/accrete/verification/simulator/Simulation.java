@@ -20,20 +20,12 @@ import org.accrete.verification.simulator.world.Timeline;
  * more disk, and must still have everything that it acknowledged.
  */
 final class Simulation {
-  /** How long anything may take once the last fault is over. */
-  private static final long DEADLINE = 180 * SECOND;
-
-  /**
-   * Some seeds' workers handle a thousand rows a second, for ever. The time that rows take them
-   * beyond what they would take brisk workers does not count against the deadline, up to this much.
-   */
-  private static final long MOST_TOIL = 100 * DEADLINE;
 
   /** A little less, so that the operator can say what is wrong. */
-  private static final long OPERATORS_PATIENCE = DEADLINE - 10 * SECOND;
+  private static final long OPERATORS_PATIENCE = Scenario.DEADLINE - 10 * SECOND;
 
   private final Timeline timeline = new Timeline();
-  private final PromiseMonitor monitor = new PromiseMonitor(timeline);
+  private final PromiseMonitor monitor;
   private final RandomScenario scenario;
   private final SeededRandom random;
   private final SimulatedCluster cluster;
@@ -51,6 +43,8 @@ final class Simulation {
         new SimulatedCluster(
             timeline, shape, latencies, ScaledTunings.draw(random, shape, scenario), random.fork());
     cluster.budgetBytes = scenario.budgetBytes();
+    DrillSettings twin = new DrillSettings(shape, latencies, cluster.tuning, cluster.budgetBytes);
+    monitor = new PromiseMonitor(timeline, example -> DrillCluster.faultFreeNanos(twin, example));
     client = new SimulatedClient(cluster, random.fork());
     operator = new SimulatedOperator(cluster, client, monitor);
 
@@ -125,14 +119,11 @@ final class Simulation {
 
   private void await(CompletableFuture<?> work) {
     long began = timeline.now();
-    long toilBefore = timeline.toil();
+
     BooleanSupplier done = monitor.follow("a request", work)::isDone;
     while (!timeline.runUntil(done, SECOND)) {
-      if (timeline.now() < faults.quietFrom()) {
-        toilBefore = timeline.toil();
-      }
-      long toil = Math.min(MOST_TOIL, timeline.toil() - toilBefore);
-      if (timeline.now() > Math.max(began, faults.quietFrom()) + DEADLINE + toil) {
+
+      if (timeline.now() > Math.max(began, faults.quietFrom()) + Scenario.DEADLINE) {
         monitor.observe(new Observation.Overdue(client.waiting()));
         break;
       }

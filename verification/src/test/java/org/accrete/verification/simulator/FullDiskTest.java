@@ -23,7 +23,7 @@ import org.junit.jupiter.api.RepetitionInfo;
  */
 final class FullDiskTest {
   private final Timeline timeline = new Timeline();
-  private final PromiseMonitor monitor = new PromiseMonitor(timeline);
+  private final PromiseMonitor monitor = new PromiseMonitor(timeline, _ -> 0);
 
   @RepeatedTest(60)
   void itCostsOnlyTimeAndTheNodeGetsItsPartitionsBack(RepetitionInfo repetition) {

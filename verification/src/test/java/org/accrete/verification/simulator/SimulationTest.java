@@ -11,7 +11,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongFunction;
 import java.util.stream.LongStream;
-import org.accrete.verification.simulator.drills.Drill;
 import org.junit.jupiter.api.Test;
 
 /** The production code keeps every promise. The counts guard against seeds that do nothing. */
@@ -45,12 +44,6 @@ final class SimulationTest {
     assertAtLeast(400, counters, "queries complete");
     assertAtLeast(500, counters, "ambushes");
     assertAtLeast(200, counters, "recoveries in stages that unite links");
-  }
-
-  @Test
-  void everyDrillPasses() {
-    Drill[] drills = Drill.values();
-    run(4 * drills.length, n -> drills[(int) n % drills.length].seeded(n));
   }
 
   @Test

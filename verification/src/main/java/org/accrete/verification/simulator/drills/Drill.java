@@ -17,6 +17,8 @@ public enum Drill {
   CRASH_AFTER_HANDOVER(DrillSettings.slow(5), CrashDrills::justAfterAHandover),
   INSTANT_RESTART(DrillSettings.slow(5), CrashDrills::overBeforeTheEviction),
   RUN_OF_CRASHES(DrillSettings.slow(5), CrashDrills::throughoutAQuery),
+  RUN_OF_CRASHES_SHORT_OF_MEMORY(
+      DrillSettings.slow(5).shortOfMemory(), CrashDrills::throughoutAQuery),
   LONG_FIRING(DrillSettings.slow(5), CrashDrills::throughoutALongFiring),
   STAGE_GIVEN_UP(DrillSettings.slow(6), CrashDrills::ofBothHolders),
 
@@ -38,6 +40,11 @@ public enum Drill {
   SECOND_CRASH(DrillSettings.slow(6), RewindDrills::interruptedByASecondCrash),
   EPOCH_WHILE_REDOING(DrillSettings.slow(5), RewindDrills::interruptedByAnElection),
   NARROWED_JOIN(DrillSettings.slow(5), RewindDrills::pastFactsThatHaveYetToFire),
+
+  ROUNDS_WITH_A_HUB(RecordedFailures.SLOW_WORKERS, RecordedFailures::roundsWithAHub),
+  AGGREGATES_IN_ROUNDS(RecordedFailures.SLOW_STAGES, RecordedFailures::aggregatesInRounds),
+  EMPTY_RANGE_BESIDE_A_JOIN(
+      RecordedFailures.SLOW_EXCHANGES, RecordedFailures::emptyRangeBesideAJoin),
 
   RACING_WAVES(
       DrillSettings.of(5).at(LatencyModel.INSTANT).withGenerationsOf(MILLISECOND),

@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator.promises;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -13,15 +14,24 @@ import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
  */
 final class FinishesOnceFaultsStop implements Promise {
   private final Map<Long, QueryReport> latest = new TreeMap<>();
+  private final List<String> excuses = new ArrayList<>();
   private boolean excused;
 
   @Override
+  public List<String> excuses() {
+    return excuses;
+  }
+
+  @Override
   public void check(Observation observation) {
-    excused |= observation.equals(new Observation.FaultInjected(FaultSeverity.DISASTER));
+    excused |=
+        observation instanceof Observation.FaultInjected fault
+            && fault.severity() == FaultSeverity.DISASTER;
     if (observation instanceof Observation.Reported(QueryReport status)) {
       latest.put(status.id(), status);
     } else if (observation instanceof Observation.Overdue(List<String> waiting)) {
       require(excused, () -> "still waiting for " + waiting);
+      excuses.add("after a disaster, clients still wait for " + waiting);
       for (QueryReport status : latest.values()) {
         require(
             status.state().ended() || status.state() == QueryState.STALLED,

@@ -49,8 +49,8 @@ public sealed interface Observation {
   record ReadBack(Map<String, Set<List<Value>>> acknowledged, Map<String, Set<List<Value>>> found)
       implements Observation {}
 
-  /** A fault was injected. */
-  record FaultInjected(FaultSeverity severity) implements Observation {}
+  /** A fault was injected, and will be undone after {@code nanos}. */
+  record FaultInjected(FaultSeverity severity, long nanos) implements Observation {}
 
   /** The list of all queries, after every client has finished. */
   record Listed(List<QueryReport> queries) implements Observation {}
@@ -72,11 +72,16 @@ public sealed interface Observation {
   enum FaultSeverity {
     /** One host stopped: it excuses a little time. */
     CRASH,
+    /** Several hosts stopped, or checkpoints were lost, so work may have to start again. */
+    OUTAGE,
     /** Anything else that excuses only time. */
     DISTURBANCE,
     /** A disk or memory was full, which may fail the operation that met it. */
     SHORTAGE,
-    /** More was destroyed than can be survived, which excuses anything but a wrong answer. */
+    /**
+     * More was destroyed than can be survived, which excuses any delay, and a failure that says
+     * why.
+     */
     DISASTER
   }
 }

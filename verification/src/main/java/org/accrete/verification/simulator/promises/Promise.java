@@ -1,20 +1,30 @@
 package org.accrete.verification.simulator.promises;
 
+import java.util.Collection;
 import java.util.List;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
+import java.util.function.ToLongFunction;
+import org.accrete.verification.programs.Example;
 
 /** Something that must hold in every simulation. */
 public interface Promise {
   /** Is shown everything that clients see, in order. */
   void check(Observation observation);
 
+  /** What would have broken this promise so far, had some fault not explained it. */
+  default Collection<String> excuses() {
+    return List.of();
+  }
+
   /** Fresh checkers for one simulation. */
-  static List<Promise> all() {
+  static List<Promise> all(LongSupplier clock, ToLongFunction<Example> faultFreeNanos) {
     return List.of(
         new MatchesFixpoint(),
         new FailsOnlyWithCause(),
         new AcknowledgedLoadsSurvive(),
-        new CrashesCostUnderAMinute(),
+        new CrashesCostUnderAMinute(clock, faultFreeNanos),
+        new QueriesNeverRestart(),
         new SnapshotsNeverRegress(),
         new SnapshotsStayReadable(),
         new EndingsAreFinal(),

@@ -96,16 +96,7 @@ public record LatencyModel(
 
   /** From a step that did this much work until the agent's next. */
   long step(int work, SeededRandom random) {
-    return around(usualStep(work), random);
-  }
-
-  /** How much of a step that took this long is owed to agents that are slower than brisk ones. */
-  long slowness(int work, long nanos) {
-    return (long) (nanos * Math.max(0, 1 - (double) FAST.usualStep(work) / usualStep(work)));
-  }
-
-  private long usualStep(int work) {
-    return wake + row * Math.min(work, MOST_ROWS_CHARGED);
+    return around(wake + row * Math.min(work, MOST_ROWS_CHARGED), random);
   }
 
   long frame(Traffic traffic, SeededRandom random) {

@@ -28,7 +28,7 @@ public final class SimulatedProcess implements Scheduler {
 
   @Override
   public Runnable start(String name, Agent agent) {
-    Runner runner = new Runner(agent, name.startsWith("worker"));
+    Runner runner = new Runner(agent);
     runner.wake();
     return runner::wake;
   }
@@ -89,15 +89,14 @@ public final class SimulatedProcess implements Scheduler {
   /** Plays the thread of one agent. */
   private final class Runner {
     private final Agent agent;
-    private final boolean worker;
+
     private boolean due;
     private boolean stepping;
     private boolean wokenMeanwhile;
     private long naps;
 
-    Runner(Agent agent, boolean worker) {
+    Runner(Agent agent) {
       this.agent = agent;
-      this.worker = worker;
     }
 
     void wake() {
@@ -111,10 +110,7 @@ public final class SimulatedProcess implements Scheduler {
     private void stepAfter(int work) {
       due = true;
       naps++;
-      long nanos = latencies.step(work, random);
-      // One unit of work is only the answer to a wave.
-      timeline.toil(worker && work > 1 ? latencies.slowness(work, nanos) : 0);
-      after(nanos, this::step);
+      after(latencies.step(work, random), this::step);
     }
 
     private void step() {

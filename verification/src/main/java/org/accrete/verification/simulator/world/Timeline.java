@@ -23,8 +23,6 @@ public final class Timeline {
   private final List<String> trace = new ArrayList<>();
   private long now;
   private long scheduled;
-  private long toil;
-  private long toilEnds;
 
   public long now() {
     return now;
@@ -56,17 +54,6 @@ public final class Timeline {
 
   public List<String> trace() {
     return List.copyOf(trace);
-  }
-
-  /** A worker has handled rows, and that takes it this much longer than a brisk one. */
-  void toil(long nanos) {
-    toil += Math.max(0, now + nanos - Math.max(now, toilEnds));
-    toilEnds = Math.max(toilEnds, now + nanos);
-  }
-
-  /** For how long at least one worker has been slow over its rows. */
-  public long toil() {
-    return toil;
   }
 
   /** How many events there have been. */

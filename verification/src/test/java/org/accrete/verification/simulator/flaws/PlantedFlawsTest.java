@@ -37,7 +37,7 @@ final class PlantedFlawsTest {
             LongStream.range(first, first + batch)
                 .parallel()
                 .mapToObj(flaw::scenario)
-                .filter(scenario -> !build.verdict(scenario).endsWith("passed"))
+                .filter(scenario -> !build.verdict(scenario).contains("# passed"))
                 .findFirst();
       }
       assertTrue(caught.isPresent(), flaw + " was not caught");

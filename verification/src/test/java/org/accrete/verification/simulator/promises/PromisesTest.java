@@ -4,6 +4,9 @@ import static org.accrete.core.query.QueryState.CANCELLED;
 import static org.accrete.core.query.QueryState.COMPLETE;
 import static org.accrete.core.query.QueryState.FAILED;
 import static org.accrete.core.query.QueryState.RUNNING;
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 
 import java.util.ArrayList;
@@ -45,11 +48,10 @@ final class PromisesTest {
   @Test
   void aFailureNeedsItsCause() {
     Observation full = reported(FAILED, "No space left on device");
-    breaksAtTheEnd(
-        new FailsOnlyWithCause(), new Observation.FaultInjected(FaultSeverity.CRASH), full);
+    breaksAtTheEnd(new FailsOnlyWithCause(), fault(FaultSeverity.CRASH, SECOND), full);
     breaksAtTheEnd(
         new FailsOnlyWithCause(),
-        new Observation.FaultInjected(FaultSeverity.SHORTAGE),
+        fault(FaultSeverity.SHORTAGE, SECOND),
         full,
         reported(FAILED, "oops"));
     breaksAtTheEnd(
@@ -67,12 +69,56 @@ final class PromisesTest {
   }
 
   @Test
-  void aCrashMustBeCheap() {
+  void anInternalExceptionIsNeverExcused() {
     breaksAtTheEnd(
-        new CrashesCostUnderAMinute(),
-        new Observation.FaultInjected(FaultSeverity.CRASH),
+        new FailsOnlyWithCause(),
+        fault(FaultSeverity.DISASTER, SECOND),
+        reported(FAILED, "its input is lost"),
+        reported(FAILED, "java.lang.ArrayIndexOutOfBoundsException: 7"));
+  }
+
+  @Test
+  void aCrashThatIsSaidToBeDearIsDear() {
+    breaksAtTheEnd(
+        new CrashesCostUnderAMinute(() -> 0, _ -> 0),
+        fault(FaultSeverity.CRASH, SECOND),
+        fault(FaultSeverity.CRASH, SECOND),
         reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 60)),
         reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 61)));
+  }
+
+  @Test
+  void aCrashIsTimedAgainstAFaultFreeRunWhateverTheClusterSays() {
+    Observation crash = fault(FaultSeverity.CRASH, SECOND);
+    assertEquals(List.of(), excusesForALateEnd(60, crash));
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(61, crash));
+  }
+
+  @Test
+  void aSecondFaultExcusesOnlyWhatItExplains() {
+    Observation crash = fault(FaultSeverity.CRASH, SECOND);
+    Observation blip = fault(FaultSeverity.DISTURBANCE, MILLISECOND);
+    Observation pause = fault(FaultSeverity.DISTURBANCE, 10 * SECOND);
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(61, crash, blip));
+    assertEquals(1, excusesForALateEnd(120, crash, crash).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(121, crash, crash));
+    assertEquals(1, excusesForALateEnd(130, crash, pause).size());
+    assertThrows(Promise.Broken.class, () -> excusesForALateEnd(131, crash, pause));
+  }
+
+  /** The query takes 100 seconds without faults, and says that it lost two. */
+  private static List<String> excusesForALateEnd(long lateSeconds, Observation... faults) {
+    long[] now = {0};
+    CrashesCostUnderAMinute promise = new CrashesCostUnderAMinute(() -> now[0], _ -> 100 * SECOND);
+    promise.check(SUBMITTED);
+    Arrays.stream(faults).forEach(promise::check);
+    now[0] = (100 + lateSeconds) * SECOND;
+    promise.check(reported(COMPLETE, "", new QueryReport.Recovery("a crash", 0, 2)));
+    return promise.excuses();
+  }
+
+  private static Observation fault(FaultSeverity severity, long nanos) {
+    return new Observation.FaultInjected(severity, nanos);
   }
 
   @Test
@@ -86,7 +132,7 @@ final class PromisesTest {
         new Observation.Listed(List.of(listed, listed)));
     breaksAtTheEnd(
         new FinishesOnceFaultsStop(),
-        new Observation.FaultInjected(FaultSeverity.SHORTAGE),
+        fault(FaultSeverity.SHORTAGE, SECOND),
         new Observation.Overdue(List.of("a load")));
     breaksAtTheEnd(
         new RedundancyReturns(),
