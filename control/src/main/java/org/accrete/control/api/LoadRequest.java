@@ -2,6 +2,7 @@ package org.accrete.control.api;
 
 import java.util.List;
 import org.accrete.core.rows.Heading;
+import org.accrete.core.wire.Tag;
 
 /**
  * The start of a load.
@@ -12,4 +13,7 @@ import org.accrete.core.rows.Heading;
  *     none of these relations may
  */
 public record LoadRequest(
-    String requestId, String dataset, List<Heading> relations, boolean append) {}
+    @Tag(1) String requestId,
+    @Tag(2) String dataset,
+    @Tag(3) List<Heading> relations,
+    @Tag(4) boolean append) {}

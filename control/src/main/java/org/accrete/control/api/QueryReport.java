@@ -3,6 +3,7 @@ package org.accrete.control.api;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.wire.Tag;
 import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.StageProgress;
 
@@ -52,16 +53,16 @@ public record QueryReport(
    * @param progress the last wave's view, while the stage runs
    */
   public record Stage(
-      String title,
-      double atSeconds,
-      double seconds,
-      boolean sealed,
-      int hubs,
-      List<Count> joinedByRule,
-      List<Count> rowsByRelation,
-      LoadStats loadStats,
-      Optional<StageProgress> progress) {}
+      @Tag(1) String title,
+      @Tag(2) double atSeconds,
+      @Tag(3) double seconds,
+      @Tag(4) boolean sealed,
+      @Tag(5) int hubs,
+      @Tag(6) List<Count> joinedByRule,
+      @Tag(7) List<Count> rowsByRelation,
+      @Tag(8) LoadStats loadStats,
+      @Tag(value = 9, buildSpecific = true) Optional<StageProgress> progress) {}
 
   /** A number that belongs to a rule's text or a relation's name. */
-  public record Count(String name, long count) {}
+  public record Count(@Tag(1) String name, @Tag(2) long count) {}
 }

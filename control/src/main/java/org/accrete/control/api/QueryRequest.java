@@ -3,6 +3,7 @@ package org.accrete.control.api;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.core.wire.Tag;
 
 /**
  * A query as it is submitted.
@@ -16,14 +17,14 @@ import java.util.Optional;
  * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the usual limit
  */
 public record QueryRequest(
-    String requestId,
-    String programName,
-    String program,
-    Optional<String> dataset,
-    Map<String, List<byte[]>> facts,
-    Optional<String> saveAs,
-    long timeLimitMillis,
-    long quotaBytes) {
+    @Tag(1) String requestId,
+    @Tag(2) String programName,
+    @Tag(3) String program,
+    @Tag(4) Optional<String> dataset,
+    @Tag(5) Map<String, List<byte[]>> facts,
+    @Tag(6) Optional<String> saveAs,
+    @Tag(7) long timeLimitMillis,
+    @Tag(8) long quotaBytes) {
 
   /** The most that the program and its facts may take together. */
   public static final int MAX_BYTES = 8 << 20;

@@ -24,7 +24,7 @@ import org.accrete.control.state.TableParts;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
-import org.accrete.core.wire.Codec;
+import org.accrete.core.wire.StoredCodec;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -168,7 +168,7 @@ public final class WorkingState {
       Edits edits = takeUnsent();
       Edits shared = (published == ControlMessage.Update.ANY ? state.everything() : edits).shared();
       LogEntry logEntry = new LogEntry(++version, author, time.now(), edits);
-      begin(true, shared, consensus.propose(Codec.encode(LogEntry.class, logEntry)));
+      begin(true, shared, consensus.propose(StoredCodec.encode(LogEntry.class, logEntry)));
     } else if (round == null && !waiting.isEmpty()) {
       begin(false, Edits.NONE, consensus.confirm());
     }

@@ -1,9 +1,12 @@
 package org.accrete.control.state;
 
 import java.util.List;
+import org.accrete.core.wire.Tag;
 
 /** An index, or other table derived from {@code sources} alone, that any query may use. */
-public record CachedIndex(String name, long table, List<Long> sources) implements CatalogueEntry {
+@Tag(11)
+public record CachedIndex(@Tag(1) String name, @Tag(2) long table, @Tag(3) List<Long> sources)
+    implements CatalogueEntry {
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.CACHED_INDEX, name);

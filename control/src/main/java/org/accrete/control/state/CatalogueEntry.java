@@ -1,6 +1,11 @@
 package org.accrete.control.state;
 
-/** One record of the replicated state. These bytes are kept on disk, so add new cases last. */
+import org.accrete.core.wire.Tag;
+
+/**
+ * One record of the replicated state. Each is stored in the log, so it and its components have
+ * {@link Tag}s.
+ */
 public sealed interface CatalogueEntry
     permits Epoch,
         IdCounters,

@@ -2,7 +2,7 @@ package org.accrete.control.state;
 
 import org.accrete.control.port.Consensus;
 import org.accrete.core.env.Scheduler;
-import org.accrete.core.wire.Codec;
+import org.accrete.core.wire.StoredCodec;
 
 /**
  * A coordinator's copy of the replicated state.
@@ -26,7 +26,7 @@ public final class CommittedState implements Consensus.StateMachine {
 
   @Override
   public void apply(byte[] entry) {
-    LogEntry logEntry = Codec.decode(LogEntry.class, entry);
+    LogEntry logEntry = StoredCodec.decode(LogEntry.class, entry);
     synchronized (this) {
       if (logEntry.version() == version + 1) {
         accept(logEntry);
@@ -36,12 +36,12 @@ public final class CommittedState implements Consensus.StateMachine {
 
   @Override
   public byte[] snapshot() {
-    return Codec.encode(LogEntry.class, asLogEntry());
+    return StoredCodec.encode(LogEntry.class, asLogEntry());
   }
 
   @Override
   public void restore(byte[] snapshot) {
-    LogEntry whole = Codec.decode(LogEntry.class, snapshot);
+    LogEntry whole = StoredCodec.decode(LogEntry.class, snapshot);
     synchronized (this) {
       catalogue = new Catalogue();
       accept(whole);

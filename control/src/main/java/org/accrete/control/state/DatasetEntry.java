@@ -3,12 +3,15 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.rows.Heading;
+import org.accrete.core.wire.Tag;
 
 /** Named relations, loaded or saved from queries. */
-public record DatasetEntry(String name, String owner, List<StoredRelation> relations)
+@Tag(10)
+public record DatasetEntry(
+    @Tag(1) String name, @Tag(2) String owner, @Tag(3) List<StoredRelation> relations)
     implements CatalogueEntry {
   /** A relation, with one table for its first load and one for each append. */
-  public record StoredRelation(Heading heading, List<Long> tables) {}
+  public record StoredRelation(@Tag(1) Heading heading, @Tag(2) List<Long> tables) {}
 
   public Optional<StoredRelation> find(String relation) {
     return relations.stream()

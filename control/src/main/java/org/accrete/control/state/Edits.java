@@ -1,9 +1,10 @@
 package org.accrete.control.state;
 
 import java.util.List;
+import org.accrete.core.wire.Tag;
 
 /** Entries to put and keys to remove. No key occurs twice. */
-public record Edits(List<CatalogueEntry> puts, List<EntryKey> removals) {
+public record Edits(@Tag(1) List<CatalogueEntry> puts, @Tag(2) List<EntryKey> removals) {
   public static final Edits NONE = new Edits(List.of(), List.of());
 
   /** Those that workers are told. */

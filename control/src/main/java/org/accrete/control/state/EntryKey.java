@@ -1,7 +1,10 @@
 package org.accrete.control.state;
 
+import org.accrete.core.wire.Tag;
+
 /** Names an {@link CatalogueEntry}: by a number, a name, or both. */
-public record EntryKey(EntryKind kind, long number, String name) implements Comparable<EntryKey> {
+public record EntryKey(@Tag(1) EntryKind kind, @Tag(2) long number, @Tag(3) String name)
+    implements Comparable<EntryKey> {
   static EntryKey of(EntryKind kind, long number) {
     return new EntryKey(kind, number, "");
   }

@@ -4,29 +4,48 @@ import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.Collectors;
+import org.accrete.core.wire.Tag;
 
 /**
  * The kinds of {@link CatalogueEntry}. Workers are told only the shared ones, which hold no
  * statistics.
  */
 public enum EntryKind {
+  @Tag(1)
   EPOCH(Epoch.class, true),
+  @Tag(2)
   COUNTERS(IdCounters.class, true),
+  @Tag(3)
   MEMBER(Member.class, true),
+  @Tag(4)
   REPLICA_SET(ReplicaSet.class, true),
+  @Tag(5)
   TABLE_PARTS(TableParts.class, true),
+  @Tag(6)
   STAGE(RunningStage.class, true),
+  @Tag(7)
   LOAD(LoadEntry.class, true),
+  @Tag(8)
   BLOCK(LoadedBlock.class, false),
+  @Tag(9)
   DESCRIPTION(TableDescription.class, false),
+  @Tag(10)
   DATASET(DatasetEntry.class, false),
+  @Tag(11)
   CACHED_INDEX(CachedIndex.class, false),
+  @Tag(12)
   SUBMISSION(SubmissionEntry.class, false),
+  @Tag(13)
   WORK(SealedWork.class, false),
+  @Tag(14)
   HISTORY(QueryHistoryEntry.class, false),
+  @Tag(15)
   OUTCOME(QueryOutcome.class, false),
+  @Tag(16)
   SNAPSHOT_WATERMARK(SnapshotWatermark.class, false),
+  @Tag(17)
   PUBLISHED_SNAPSHOT(PublishedSnapshot.class, false),
+  @Tag(18)
   RECEIPT(RequestReceipt.class, false);
 
   private static final Map<Class<?>, EntryKind> BY_TYPE =

@@ -1,6 +1,7 @@
 package org.accrete.control.state;
 
 import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Tag;
 
 /**
  * The current epoch.
@@ -9,7 +10,12 @@ import org.accrete.core.env.NodeId;
  *     true, and so with every change of members or placement
  * @param redundant whether the cluster has ever had two hosts
  */
-public record Epoch(long number, NodeId leader, long reportVersion, boolean redundant)
+@Tag(1)
+public record Epoch(
+    @Tag(1) long number,
+    @Tag(2) NodeId leader,
+    @Tag(3) long reportVersion,
+    @Tag(4) boolean redundant)
     implements CatalogueEntry {
   static final Epoch NONE = new Epoch(0, new NodeId(""), 0, false);
 

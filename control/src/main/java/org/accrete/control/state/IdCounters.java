@@ -1,7 +1,10 @@
 package org.accrete.control.state;
 
+import org.accrete.core.wire.Tag;
+
 /** The lowest ids not yet issued. A stage or a load takes its first table's id as its own. */
-public record IdCounters(long nextTable, long nextQuery) implements CatalogueEntry {
+@Tag(2)
+public record IdCounters(@Tag(1) long nextTable, @Tag(2) long nextQuery) implements CatalogueEntry {
   static final IdCounters FIRST = new IdCounters(1, 1);
 
   @Override

@@ -1,6 +1,7 @@
 package org.accrete.control.state;
 
 import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Tag;
 
 /**
  * One process.
@@ -8,11 +9,11 @@ import org.accrete.core.env.NodeId;
  * @param incarnation drawn at random when it starts, since a disk that counted might be rolled back
  */
 public record NodeIdentity(
-    NodeId id,
-    String host,
-    int workers,
-    long memoryBytes,
-    long incarnation,
-    boolean coordinator,
-    long pid,
-    String dataDirectory) {}
+    @Tag(1) NodeId id,
+    @Tag(2) String host,
+    @Tag(3) int workers,
+    @Tag(4) long memoryBytes,
+    @Tag(5) long incarnation,
+    @Tag(6) boolean coordinator,
+    @Tag(7) long pid,
+    @Tag(8) String dataDirectory) {}

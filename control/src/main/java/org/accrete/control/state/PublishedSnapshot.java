@@ -1,9 +1,15 @@
 package org.accrete.control.state;
 
 import java.util.Map;
+import org.accrete.core.wire.Tag;
 
 /** A snapshot that was served. It keeps its tables alive while a client may be reading them. */
-public record PublishedSnapshot(long query, long sequence, long atMillis, Map<String, Long> tables)
+@Tag(17)
+public record PublishedSnapshot(
+    @Tag(1) long query,
+    @Tag(2) long sequence,
+    @Tag(3) long atMillis,
+    @Tag(4) Map<String, Long> tables)
     implements CatalogueEntry {
 
   @Override

@@ -4,18 +4,24 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
+import org.accrete.core.wire.Tag;
 
 /** What has happened to a query, apart from its running stage. Nothing is decided from it. */
+@Tag(14)
 public record QueryHistoryEntry(
-    long query,
-    long joined,
-    long bytesSent,
-    List<QueryReport.Stage> stages,
-    List<Recovery> recoveries)
+    @Tag(1) long query,
+    @Tag(2) long joined,
+    @Tag(3) long bytesSent,
+    @Tag(4) List<QueryReport.Stage> stages,
+    @Tag(5) List<Recovery> recoveries)
     implements CatalogueEntry {
 
   /** A fault, the epoch that it ended, and when everything that it cost had been redone. */
-  public record Recovery(String cause, long epoch, long atMillis, Optional<Long> redoneAtMillis) {
+  public record Recovery(
+      @Tag(1) String cause,
+      @Tag(2) long epoch,
+      @Tag(3) long atMillis,
+      @Tag(4) Optional<Long> redoneAtMillis) {
     public Recovery redoneAt(long millis) {
       return redoneAtMillis.isPresent()
           ? this

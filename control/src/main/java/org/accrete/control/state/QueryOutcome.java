@@ -2,6 +2,7 @@ package org.accrete.control.state;
 
 import java.util.Map;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.wire.Tag;
 
 /**
  * How a query ended. It never changes.
@@ -9,13 +10,14 @@ import org.accrete.core.query.QueryState;
  * @param answers by output or counted relation, its table; none unless the query is complete
  * @param sequence higher than that of any snapshot taken while it ran
  */
+@Tag(15)
 public record QueryOutcome(
-    long query,
-    QueryState state,
-    String reason,
-    long atMillis,
-    Map<String, Long> answers,
-    long sequence)
+    @Tag(1) long query,
+    @Tag(2) QueryState state,
+    @Tag(3) String reason,
+    @Tag(4) long atMillis,
+    @Tag(5) Map<String, Long> answers,
+    @Tag(6) long sequence)
     implements CatalogueEntry {
 
   @Override

@@ -3,6 +3,7 @@ package org.accrete.control.state;
 import java.util.ArrayList;
 import java.util.List;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.Tag;
 
 /**
  * Who holds a partition.
@@ -11,8 +12,12 @@ import org.accrete.core.env.NodeId;
  * @param formerHolders holders that were lost, latest first; they are preferred when they return,
  *     since they may still have the files
  */
+@Tag(4)
 public record ReplicaSet(
-    int partition, NodeId owner, List<NodeId> backups, List<NodeId> formerHolders)
+    @Tag(1) int partition,
+    @Tag(2) NodeId owner,
+    @Tag(3) List<NodeId> backups,
+    @Tag(4) List<NodeId> formerHolders)
     implements CatalogueEntry {
 
   /** The first of the holders is the owner. */

@@ -9,6 +9,7 @@ import java.util.stream.Stream;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
+import org.accrete.core.wire.Tag;
 import org.accrete.runtime.port.Rewind;
 
 /**
@@ -16,15 +17,16 @@ import org.accrete.runtime.port.Rewind;
  *
  * @param id also the id of the table that its first store is sealed as
  */
+@Tag(6)
 public record RunningStage(
-    long query,
-    long id,
-    String analyst,
-    StagePlan plan,
-    long quotaBytes,
-    long startedAtMillis,
-    List<Rewind> rewinds,
-    Optional<PendingSnapshot> snapshot)
+    @Tag(1) long query,
+    @Tag(2) long id,
+    @Tag(3) String analyst,
+    @Tag(value = 4, buildSpecific = true) StagePlan plan,
+    @Tag(5) long quotaBytes,
+    @Tag(6) long startedAtMillis,
+    @Tag(value = 7, buildSpecific = true) List<Rewind> rewinds,
+    @Tag(8) Optional<PendingSnapshot> snapshot)
     implements CatalogueEntry {
 
   /**
@@ -32,7 +34,7 @@ public record RunningStage(
    *
    * @param previous by store, the table that it must not fall behind
    */
-  public record PendingSnapshot(long firstTable, Map<Integer, Long> previous) {}
+  public record PendingSnapshot(@Tag(1) long firstTable, @Tag(2) Map<Integer, Long> previous) {}
 
   public RunningStage withRewind(Rewind rewind) {
     List<Rewind> longer = Stream.concat(rewinds.stream(), Stream.of(rewind)).toList();

@@ -8,6 +8,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
+import org.accrete.core.wire.Tag;
 
 /**
  * What an unfinished query has sealed so far.
@@ -15,8 +16,12 @@ import org.accrete.core.plan.Hub;
  * @param tables by the names that the planner gave them
  * @param hubs those for which one of its stages was given up
  */
+@Tag(13)
 public record SealedWork(
-    long query, Map<String, Long> tables, Set<EvaluationError> errors, List<Hub> hubs)
+    @Tag(1) long query,
+    @Tag(2) Map<String, Long> tables,
+    @Tag(value = 3, buildSpecific = true) Set<EvaluationError> errors,
+    @Tag(value = 4, buildSpecific = true) List<Hub> hubs)
     implements CatalogueEntry {
   public static SealedWork none(long query) {
     return new SealedWork(query, Map.of(), Set.of(), List.of());

@@ -2,6 +2,7 @@ package org.accrete.control.state;
 
 import java.util.Map;
 import java.util.TreeMap;
+import org.accrete.core.wire.Tag;
 
 /**
  * The most that an unfinished query is known to have derived. No snapshot may show less.
@@ -9,10 +10,12 @@ import java.util.TreeMap;
  * @param sequence of the last snapshot that was served
  * @param latest by output relation; the table may since have been lost
  */
-public record SnapshotWatermark(long query, long sequence, Map<String, Latest> latest)
+@Tag(16)
+public record SnapshotWatermark(
+    @Tag(1) long query, @Tag(2) long sequence, @Tag(3) Map<String, Latest> latest)
     implements CatalogueEntry {
   /** A table, and the stage that wrote it: as a snapshot, or when it sealed. */
-  public record Latest(long table, long stage) {}
+  public record Latest(@Tag(1) long table, @Tag(2) long stage) {}
 
   public static SnapshotWatermark nothing(long query) {
     return new SnapshotWatermark(query, 0, Map.of());

@@ -5,6 +5,7 @@ import java.util.Map;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.core.rows.Heading;
+import org.accrete.core.wire.Tag;
 
 /**
  * A query as it was accepted. It has either {@link SealedWork} or an {@link QueryOutcome}.
@@ -13,14 +14,15 @@ import org.accrete.core.rows.Heading;
  * @param stored by relation, the data set's tables at that moment
  * @param outputs the relations with an {@code .output} directive
  */
+@Tag(12)
 public record SubmissionEntry(
-    long query,
-    Caller caller,
-    QueryRequest request,
-    long atMillis,
-    long wallMillis,
-    Map<String, List<Long>> stored,
-    List<Heading> outputs)
+    @Tag(1) long query,
+    @Tag(2) Caller caller,
+    @Tag(3) QueryRequest request,
+    @Tag(4) long atMillis,
+    @Tag(5) long wallMillis,
+    @Tag(6) Map<String, List<Long>> stored,
+    @Tag(7) List<Heading> outputs)
     implements CatalogueEntry {
 
   public List<Long> storedTables() {

@@ -1,9 +1,11 @@
 package org.accrete.control.state;
 
 import org.accrete.core.plan.Table;
+import org.accrete.core.wire.Tag;
 
 /** A finished table as the planner sees it. It goes with the {@link TableParts}. */
-public record TableDescription(Table table) implements CatalogueEntry {
+@Tag(9)
+public record TableDescription(@Tag(1) Table table) implements CatalogueEntry {
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.DESCRIPTION, table.id());

@@ -2,9 +2,11 @@ package org.accrete.control.state;
 
 import java.util.List;
 import org.accrete.core.table.Part;
+import org.accrete.core.wire.Tag;
 
 /** A table's files. Only while its load is open can it gain more. */
-public record TableParts(long table, List<Part> parts) implements CatalogueEntry {
+@Tag(5)
+public record TableParts(@Tag(1) long table, @Tag(2) List<Part> parts) implements CatalogueEntry {
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.TABLE_PARTS, table);

@@ -15,7 +15,7 @@ import org.accrete.control.state.Edits;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
-import org.accrete.core.wire.Codec;
+import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 
 class LeaderTermTest {
@@ -35,7 +35,7 @@ class LeaderTermTest {
     LogEntry rival =
         new LogEntry(
             cluster.committedState.asLogEntry().version() + 1, -1, ClusterTime.ORIGIN, Edits.NONE);
-    cluster.committedState.apply(Codec.encode(LogEntry.class, rival));
+    cluster.committedState.apply(StoredCodec.encode(LogEntry.class, rival));
     assertEquals(Optional.empty(), cluster.send(new LeaderRequest.ListDatasets()).get());
   }
 

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.accrete.control.leadership.ManualClock;
-import org.accrete.core.wire.Codec;
+import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 
 class CommittedStateTest {
@@ -35,13 +35,14 @@ class CommittedStateTest {
     committedState.apply(change(2, 7, 20));
     CommittedState other = new CommittedState(new ManualClock());
     Edits stray = new Edits(List.of(new RequestReceipt("stray", 1, 1)), List.of());
-    other.apply(Codec.encode(LogEntry.class, new LogEntry(1, 8, ClusterTime.ORIGIN, stray)));
+    other.apply(StoredCodec.encode(LogEntry.class, new LogEntry(1, 8, ClusterTime.ORIGIN, stray)));
     other.restore(committedState.snapshot());
     assertEquals(committedState.asLogEntry(), other.asLogEntry());
   }
 
   private static byte[] change(long version, long author, long nextTable) {
     Edits edits = new Edits(List.of(new IdCounters(nextTable, 1)), List.of());
-    return Codec.encode(LogEntry.class, new LogEntry(version, author, ClusterTime.ORIGIN, edits));
+    return StoredCodec.encode(
+        LogEntry.class, new LogEntry(version, author, ClusterTime.ORIGIN, edits));
   }
 }

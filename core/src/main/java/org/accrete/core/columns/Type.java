@@ -1,13 +1,19 @@
 package org.accrete.core.columns;
 
+import org.accrete.core.wire.Tag;
+
 /**
  * What a column holds. Every value is one {@code long}: floats as their raw bits, symbols as ids in
  * a {@link SymbolDictionary} dictionary. Two values are equal exactly when their longs are.
  */
 public enum Type {
+  @Tag(1)
   NUMBER,
+  @Tag(2)
   UNSIGNED,
+  @Tag(3)
   FLOAT,
+  @Tag(4)
   SYMBOL;
 
   /**

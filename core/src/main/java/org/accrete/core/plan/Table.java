@@ -3,6 +3,7 @@ package org.accrete.core.plan;
 import java.util.List;
 import org.accrete.core.columns.Type;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.wire.Tag;
 
 /**
  * Immutable rows on two hosts' disks, as the planner sees them: loaded input, an index, or what a
@@ -12,4 +13,8 @@ import org.accrete.core.table.Statistics;
  * @param key the columns by which a partition can be probed; empty for loaded tables
  */
 public record Table(
-    long id, List<Type> types, Route route, List<Integer> key, Statistics statistics) {}
+    @Tag(1) long id,
+    @Tag(2) List<Type> types,
+    @Tag(3) Route route,
+    @Tag(4) List<Integer> key,
+    @Tag(5) Statistics statistics) {}

@@ -3,9 +3,11 @@ package org.accrete.core.rows;
 import java.util.Collections;
 import java.util.List;
 import org.accrete.core.columns.Type;
+import org.accrete.core.wire.Tag;
 
 /** A relation's name, and the names and types of its columns. */
-public record Heading(String relation, List<String> columns, List<Type> types) {
+public record Heading(
+    @Tag(1) String relation, @Tag(2) List<String> columns, @Tag(3) List<Type> types) {
   public Heading {
     if (columns.size() != types.size()) {
       throw new IllegalArgumentException(relation + " needs one type for each of " + columns);

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.Type;
+import org.accrete.core.wire.Tag;
 
 /**
  * What is known about some rows without reading them. Parts combine with {@link #plus}, in any
@@ -16,14 +17,18 @@ import org.accrete.core.columns.Type;
  * @param sketches for each column, HyperLogLog registers; none if the rows were only counted
  * @param sample the rows that drew the lowest tickets, so a uniform sample however it was merged
  */
-public record Statistics(long rows, long digest, List<byte[]> sketches, List<Sampled> sample) {
+public record Statistics(
+    @Tag(1) long rows,
+    @Tag(2) long digest,
+    @Tag(3) List<byte[]> sketches,
+    @Tag(4) List<Sampled> sample) {
   public static final Statistics EMPTY = counted(0);
   static final int SAMPLE_ROWS = 4096;
   static final int SKETCH_BITS = 8;
 
   /** A sampled row, with each value cut to its {@linkplain Type#portableBits portable bits}. */
   @SuppressWarnings("ArrayRecordComponent")
-  public record Sampled(long ticket, long[] values) {}
+  public record Sampled(@Tag(1) long ticket, @Tag(2) long[] values) {}
 
   /** Statistics that know only how many rows there are. */
   public static Statistics counted(long rows) {

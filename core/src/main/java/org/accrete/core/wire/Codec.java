@@ -7,8 +7,8 @@ package org.accrete.core.wire;
  * Optional}, strings, primitives, their boxes, and arrays. Nothing may be null. Collections keep
  * their iteration order and come back unmodifiable.
  *
- * <p>A sealed interface's cases and an enum's constants are numbered in the order of their
- * declaration, so add new ones last wherever the bytes are kept on disk.
+ * <p>The bytes follow the order of the declarations, so they pass only between nodes of one build.
+ * What must outlast a build is written with {@link StoredCodec}.
  */
 public final class Codec {
   private Codec() {}

@@ -69,6 +69,28 @@ final class WireReader {
     return Arrays.copyOfRange(bytes, position - length, position);
   }
 
+  /** A reader of the length-prefixed bytes that come next, which this one then skips. */
+  WireReader delimited() {
+    int length = count();
+    position += length;
+    return new WireReader(bytes, position - length, position);
+  }
+
+  long fixed64() {
+    if (end - position < Long.BYTES) {
+      throw new MalformedMessage("a number is cut short");
+    }
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      value |= (bytes[position++] & 0xFFL) << shift;
+    }
+    return value;
+  }
+
+  boolean hasMore() {
+    return position < end;
+  }
+
   void descend() {
     if (++depth > MAX_DEPTH) {
       throw new MalformedMessage("a message is nested more than " + MAX_DEPTH + " deep");

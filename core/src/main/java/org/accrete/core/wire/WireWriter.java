@@ -22,6 +22,14 @@ final class WireWriter {
     unsigned(value << 1 ^ value >> 63);
   }
 
+  /** Eight bytes, lowest first. */
+  void fixed64(long value) {
+    reserve(Long.BYTES);
+    for (int shift = 0; shift < Long.SIZE; shift += Byte.SIZE) {
+      bytes[size++] = (byte) (value >>> shift);
+    }
+  }
+
   void bytes(byte[] value) {
     unsigned(value.length);
     reserve(value.length);

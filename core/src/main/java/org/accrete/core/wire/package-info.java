@@ -1,5 +1,5 @@
 /**
- * Records as bytes, for control messages and replicated state. Facts travel as columns instead.
- * Start at {@link Codec}.
+ * Records as bytes: {@link Codec} for messages, and {@link StoredCodec} for what is kept on disk.
+ * Facts travel as columns instead.
  */
 package org.accrete.core.wire;

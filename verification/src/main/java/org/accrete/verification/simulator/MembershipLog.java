@@ -6,7 +6,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Member;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.wire.Codec;
+import org.accrete.core.wire.StoredCodec;
 
 /** Reads in the coordinators' log whether a node was rightly unknown to the cluster. */
 final class MembershipLog {
@@ -21,7 +21,7 @@ final class MembershipLog {
     long version = 0;
     boolean absent = since == 0;
     for (int entries = 1; entries <= log.size(); entries++) {
-      LogEntry logEntry = Codec.decode(LogEntry.class, log.get(entries - 1));
+      LogEntry logEntry = StoredCodec.decode(LogEntry.class, log.get(entries - 1));
       Optional<Member> before = state.find(Member.class, node.address());
       boolean drained =
           before.filter(Member::draining).isPresent()
