@@ -90,7 +90,7 @@ public final class Client {
 
   public String explain(QuerySubmission submission) {
     return connection
-        .call(ApiRequest.post("explain", submission), QuerySubmission.Explanation.class)
+        .call(ApiRequest.post("explain", submission).asCostly(), QuerySubmission.Explanation.class)
         .plan();
   }
 

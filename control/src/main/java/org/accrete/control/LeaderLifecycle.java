@@ -42,6 +42,7 @@ final class LeaderLifecycle {
     long now = context.scheduler().nanos();
     if (leader != null && (leader.isDeposed() || !leading.equals(OptionalLong.of(term)))) {
       leader = null;
+      context.planningPool().cancelAll();
       retryAt = now + context.timings().heartbeatNanos();
     }
     if (leader == null && leading.isPresent() && now >= retryAt) {

@@ -12,6 +12,8 @@ import org.accrete.control.leader.Leader;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
+import org.accrete.control.planning.PlannerWarmUp;
+import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.CommittedState;
@@ -58,7 +60,7 @@ public final class Node implements Network.Receiver {
   private final StateDispatcher dispatcher;
   private final LeaderClient leaderClient;
   private final ClusterService service;
-  private final Optional<PlannerThread> plannerThread;
+  private final Optional<PlanningPool> plannerThread;
   private final Optional<LeaderLifecycle> lifecycle;
 
   /**
@@ -129,7 +131,7 @@ public final class Node implements Network.Receiver {
             storage,
             dispatcher::manifest,
             dispatcher::wasRunning);
-    plannerThread = consensus.map(_ -> new PlannerThread(scheduler));
+    plannerThread = consensus.map(_ -> new PlanningPool(scheduler, mailbox));
     lifecycle =
         consensus.map(quorum ->
             new LeaderLifecycle(context(settings, scheduler, wallClock, quorum, log), treeNode));
@@ -271,7 +273,7 @@ public final class Node implements Network.Receiver {
       peerMonitor.step();
       if (dispatcher.epoch().number() != epoch) {
         if (epoch == 0 && !dispatcher.epoch().leader().equals(self.id())) {
-          plannerThread.ifPresent(PlannerThread::warmUp);
+          plannerThread.ifPresent(PlannerWarmUp::runOn);
         }
         epoch = dispatcher.epoch().number();
         leaderClient.follow(

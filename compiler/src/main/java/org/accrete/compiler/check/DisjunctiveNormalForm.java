@@ -8,6 +8,7 @@ import org.accrete.compiler.syntax.Formula;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Token;
 import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.query.Cancellation;
 
 /** Rewrites a body as alternatives, each a plain conjunction: its disjunctive normal form. */
 final class DisjunctiveNormalForm {
@@ -56,6 +57,7 @@ final class DisjunctiveNormalForm {
   }
 
   private static void add(List<List<Conjunct>> alternatives, List<Conjunct> added, Formula from) {
+    Cancellation.check();
     if (alternatives.size() == MOST_ALTERNATIVES || added.size() > MOST_CONDITIONS) {
       throw start(from)
           .error(

@@ -1,16 +1,18 @@
 package org.accrete.compiler.check;
 
 import org.accrete.compiler.syntax.SourceSpan;
+import org.accrete.core.query.Cancellation;
 
 /** Bounds what a program may expand to, as heads, alternatives and witnesses multiply its text. */
 final class ExpansionBudget {
-  private static final int MOST_IN_PROGRAM = 2_000_000;
+  private static final int MOST_IN_PROGRAM = 500_000;
   private static final int MOST_IN_RULE = 2_000;
 
   private int inProgram;
   private int inRule;
 
   void startRule() {
+    Cancellation.check();
     inRule = 0;
   }
 

@@ -50,7 +50,7 @@ public interface ClusterService {
   CompletableFuture<QueryReport> submit(Caller caller, QueryRequest request);
 
   /** The plan as text, given the data set's statistics and the indexes kept so far. */
-  CompletableFuture<String> explain(QueryRequest request);
+  CompletableFuture<String> explain(Caller caller, QueryRequest request);
 
   CompletableFuture<QueryReport> status(long query);
 

@@ -1,5 +1,7 @@
 package org.accrete.control.api;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -28,6 +30,25 @@ public record QueryRequest(
 
   /** The most that the program and its facts may take together. */
   public static final int MAX_BYTES = 8 << 20;
+
+  /** The most that the program may take. Its text is kept for as long as its answer. */
+  public static final int MAX_PROGRAM_BYTES = 1 << 20;
+
+  /** Refuses a program that is too long, before any time is spent on it. */
+  public static void checkProgram(String name, String text) {
+    Names.check("a program's name", name);
+    if (text.length() > MAX_PROGRAM_BYTES || text.getBytes(UTF_8).length > MAX_PROGRAM_BYTES) {
+      throw Refusal.badRequest(
+          "a program may take %d MiB; move its facts to `.input` files"
+              .formatted(MAX_PROGRAM_BYTES >> 20));
+    }
+  }
+
+  /** What the program and the facts take. */
+  public long bytes() {
+    return program.length()
+        + facts.values().stream().flatMap(List::stream).mapToLong(block -> block.length).sum();
+  }
 
   /** A query over a data set, with no facts of its own and no limits. */
   public static QueryRequest of(String requestId, String program, String dataset) {

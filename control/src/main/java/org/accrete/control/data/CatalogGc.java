@@ -84,6 +84,30 @@ public final class CatalogGc {
     state.all(PublishedSnapshot.class, outcome.query()).forEach(workingState::remove);
   }
 
+  /**
+   * Deletes an analyst's ended queries until so many bytes of programs are freed, cheap ones first
+   * and then the oldest. Each has had a minute to be fetched.
+   */
+  public void freeProgramBytes(String analyst, long bytes) {
+    List<QueryOutcome> candidates =
+        state.all(QueryOutcome.class).stream()
+            .filter(outcome -> workingState.millis() - outcome.atMillis() > SURPLUS_RESULT_MILLIS)
+            .filter(outcome -> submission(outcome).caller().analyst().equals(analyst))
+            .sorted(
+                Comparator.comparing(outcome ->
+                    outcome.atMillis() - submission(outcome).atMillis() >= CHEAP_QUERY_MILLIS))
+            .toList();
+    long freed = 0;
+    for (int i = 0; i < candidates.size() && freed < bytes; i++) {
+      freed += submission(candidates.get(i)).request().bytes();
+      forget(candidates.get(i));
+    }
+  }
+
+  private SubmissionEntry submission(QueryOutcome outcome) {
+    return state.get(SubmissionEntry.class, outcome.query());
+  }
+
   private void expireResults(long now) {
     List<QueryOutcome> outcomes = state.all(QueryOutcome.class);
     int surplus = outcomes.size() - MOST_RESULTS;

@@ -111,18 +111,13 @@ public final class Gateway implements ClusterService {
 
   @Override
   public CompletableFuture<QueryReport> submit(Caller caller, QueryRequest request) {
-    return ifSmall(request, () -> askStatus(new LeaderRequest.Submit(caller, request)));
+    return askStatus(new LeaderRequest.Submit(caller, request));
   }
 
   @Override
-  public CompletableFuture<String> explain(QueryRequest request) {
-    return ifSmall(
-        request,
-        () ->
-            ask(
-                new LeaderRequest.Explain(request),
-                LeaderReply.Text.class,
-                LeaderReply.Text::text));
+  public CompletableFuture<String> explain(Caller caller, QueryRequest request) {
+    return ask(
+        new LeaderRequest.Explain(caller, request), LeaderReply.Text.class, LeaderReply.Text::text);
   }
 
   @Override
@@ -209,19 +204,6 @@ public final class Gateway implements ClusterService {
     return manifest.get().isDead(part.table())
         ? Refusal.notFound("these rows are gone: their snapshot or result expired, or was deleted")
         : Refusal.unavailable(Refusal.of(failure).getMessage());
-  }
-
-  private static <T> CompletableFuture<T> ifSmall(
-      QueryRequest request, Supplier<CompletableFuture<T>> call) {
-    long factBytes =
-        request.facts().values().stream().flatMap(List::stream).mapToLong(b -> b.length).sum();
-    if (request.program().length() + factBytes <= QueryRequest.MAX_BYTES) {
-      return call.get();
-    }
-    return CompletableFuture.failedFuture(
-        Refusal.badRequest(
-            "a query's program and facts may take %d MiB; load larger relations into a data set"
-                .formatted(QueryRequest.MAX_BYTES >> 20)));
   }
 
   private CompletableFuture<Void> order(LeaderRequest request) {

@@ -78,6 +78,11 @@ public final class LeaderClient {
   CompletableFuture<LeaderReply> ask(LeaderRequest request) {
     long id = nextId.getAndIncrement();
     byte[] frame = Codec.encode(ControlMessage.class, new ControlMessage.Call(id, request));
+    try {
+      RequestLimits.check(request, frame.length);
+    } catch (Refusal tooLarge) {
+      return CompletableFuture.failedFuture(tooLarge);
+    }
     CompletableFuture<LeaderReply> reply = new CompletableFuture<>();
     controlThread.execute(() -> {
       if (calls.size() >= MOST_CALLS) {

@@ -114,6 +114,7 @@ public final class Leader {
     requests.step();
     loads.step();
     catalogGc.step();
+    queries.reclaimProgramBytes(catalogGc::freeProgramBytes);
     long now = context.scheduler().nanos();
     flushBy = Math.min(flushBy, now + PLANNING_GRACE_NANOS);
     if (!queries.arePlanning() || now >= flushBy) {
@@ -137,7 +138,7 @@ public final class Leader {
       case LeaderRequest.Drop r ->
           done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset()));
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query());
-      case LeaderRequest.Explain r -> queries.explain(r.query());
+      case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
       case LeaderRequest.Await r -> queries.await(r.query(), r.patienceNanos());
       case LeaderRequest.FindProgram r -> DeferredReply.of(queries.program(r.query()));
       case LeaderRequest.ListQueries _ -> DeferredReply.of(queries.list());

@@ -3,13 +3,12 @@ package org.accrete.control.leadership;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import java.util.function.Supplier;
 import org.accrete.compiler.planner.PlannerThresholds;
 import org.accrete.control.message.ControlSender;
+import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.CommittedState;
@@ -23,7 +22,7 @@ import org.accrete.runtime.port.StageProgress;
  *
  * @param partitions how many there are to be; 0 to choose
  * @param controlThread runs a task in a later step of the control agent; safe for any thread
- * @param planningThread for compiling and planning, which must not hold up heartbeats
+ * @param planningPool for compiling and planning, which must not hold up heartbeats
  * @param progress by stage, what this node's engine knows
  */
 public record LeaderContext(
@@ -38,13 +37,6 @@ public record LeaderContext(
     Consensus consensus,
     CommittedState committedState,
     Executor controlThread,
-    Executor planningThread,
+    PlanningPool planningPool,
     LongFunction<Optional<StageProgress>> progress,
-    Consumer<String> log) {
-
-  /** Runs a computation on the planning thread, and wakes the control agent when it is done. */
-  public <T> CompletableFuture<T> plan(Supplier<T> computation) {
-    return CompletableFuture.supplyAsync(computation, planningThread)
-        .whenCompleteAsync((_, _) -> {}, controlThread);
-  }
-}
+    Consumer<String> log) {}

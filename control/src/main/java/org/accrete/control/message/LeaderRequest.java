@@ -45,7 +45,7 @@ public sealed interface LeaderRequest {
 
   record Submit(Caller caller, QueryRequest query) implements LeaderRequest {}
 
-  record Explain(QueryRequest query) implements LeaderRequest {}
+  record Explain(Caller caller, QueryRequest query) implements LeaderRequest {}
 
   record Await(long query, long patienceNanos) implements LeaderRequest {}
 

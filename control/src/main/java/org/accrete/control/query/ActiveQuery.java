@@ -7,13 +7,15 @@ import java.util.concurrent.Future;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.PlanningContext;
 import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.jspecify.annotations.Nullable;
 
 /** What a leader remembers of an unfinished query. Its successor works all of it out again. */
 final class ActiveQuery {
   /** What the planner was told, and its answer. */
-  record PendingPlan(PlanningContext context, CompletableFuture<NextAction> next) {}
+  record PendingPlan(
+      PlanningContext context, CompletableFuture<NextAction> next, long askedAtMillis) {}
 
   /** A stage that had run for so long. */
   record AbandonedStage(String title, long millis) {}
@@ -29,6 +31,14 @@ final class ActiveQuery {
   boolean admitted;
 
   boolean heavy;
+
+  /** The size of its running stage's plan, or 0. */
+  int stageBytes;
+
+  private @Nullable StagePlan measuredPlan;
+  private int measuredBytes;
+  private long compiledBytes;
+
   long admittedAtMillis;
 
   /** Whether it was let in as a small query, proved heavy, and had to give up its stage. */
@@ -70,5 +80,32 @@ final class ActiveQuery {
     return number >= 0 && compiled.isDone() && !compiled.isCompletedExceptionally()
         ? Optional.of(compiled.resultNow().program().rules().get(number).text())
         : Optional.empty();
+  }
+
+  void stopPlanning() {
+    compiled.cancel(false);
+    if (pendingPlan != null) {
+      pendingPlan.next().cancel(false);
+      pendingPlan = null;
+    }
+  }
+
+  /**
+   * The size of a plan for its next stage. A queued query asks at every step, so it is remembered.
+   */
+  @SuppressWarnings("ReferenceEquality")
+  int planBytes(StagePlan plan) {
+    if (plan != measuredPlan) {
+      measuredPlan = plan;
+      measuredBytes = StageLifecycle.bytes(plan);
+    }
+    return measuredBytes;
+  }
+
+  long compiledBytes() {
+    if (compiledBytes == 0 && compiled.state() == Future.State.SUCCESS) {
+      compiledBytes = compiled.resultNow().heapBytes();
+    }
+    return compiledBytes;
   }
 }

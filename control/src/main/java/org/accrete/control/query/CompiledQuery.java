@@ -20,7 +20,22 @@ import org.accrete.core.rows.Heading;
 /** A request's program and facts, checked. Making one can take a while. */
 record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
 
+  /** A block of a few bytes can decode to millions of values. */
+  private static final long MOST_SUPPLIED_VALUES = 2 << 20;
+
+  /** Rough sizes on the heap, with their terms and positions. */
+  private static final int BYTES_PER_LITERAL = 400;
+
+  private static final int BYTES_PER_FACT = 120;
+
   static CompiledQuery of(QueryRequest request) {
+    if (request.facts().values().stream().flatMap(List::stream).mapToLong(RowBlock::valuesIn).sum()
+        > MOST_SUPPLIED_VALUES) {
+      throw Refusal.badRequest(
+          "a query's facts may hold "
+              + MOST_SUPPLIED_VALUES
+              + " values; load larger relations into a data set");
+    }
     Program program;
     try {
       program = Compiler.compile(request.programName(), request.program());
@@ -37,6 +52,19 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
           supplied.put(name, blocks.stream().map(b -> decode(relation, b, symbols)).toList());
         });
     return new CompiledQuery(program, supplied);
+  }
+
+  /** About what this takes on the leader's heap. */
+  long heapBytes() {
+    long literals = program.rules().stream().mapToLong(rule -> 1L + rule.body().size()).sum();
+    long values =
+        supplied.values().stream()
+            .flatMap(List::stream)
+            .mapToLong(block -> (long) block.rows() * block.types().size())
+            .sum();
+    return literals * BYTES_PER_LITERAL
+        + (long) program.facts().size() * BYTES_PER_FACT
+        + values * Long.BYTES;
   }
 
   List<Heading> outputs() {

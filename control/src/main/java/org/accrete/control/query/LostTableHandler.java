@@ -135,6 +135,9 @@ final class LostTableHandler {
     }
     if (stageLost || !Collections.disjoint(work.tables().values(), lost)) {
       workingState.put(work.without((_, table) -> lost.contains(table)));
+      if (run.pendingPlan != null) {
+        run.pendingPlan.next().cancel(false);
+      }
       run.pendingPlan = null;
       run.rebuilding = true;
       historyRecorder.recordRecovery(

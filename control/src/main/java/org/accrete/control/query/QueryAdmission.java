@@ -3,9 +3,11 @@ package org.accrete.control.query;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
+import org.accrete.core.query.FairShare;
 import org.accrete.runtime.port.StageProgress;
 
 /**
@@ -16,17 +18,24 @@ import org.accrete.runtime.port.StageProgress;
  * does not wait behind long work. Among those waiting, the analyst with the fewest running is
  * first.
  *
+ * <p>No analyst can take all places: each has a {@link FairShare} of them, and one with nothing
+ * running, or nothing heavy, has a place in reserve.
+ *
  * <p>No plan tells a lookup from a recursion that will reach everything. One that proves heavy when
  * there is no place for it gives up the little that it has done, and waits.
  */
 final class QueryAdmission {
   private static final int MOST_HEAVY = 8;
 
-  /** Only for analysts who have no other, so that nobody can take them all. */
-  private static final int SPARE_HEAVY = 4;
+  /** Beyond those, so many analysts may each have one heavy query running. */
+  private static final int MOST_HEAVY_ANALYSTS = 12;
 
   private static final int MOST_LIGHT = 12;
   private static final int MOST_RUNNING = 32;
+
+  /** Beyond those, only analysts with nothing running are let in, up to this many queries. */
+  private static final int MOST_RUNNING_WITH_RESERVE = 64;
+
   private static final long HEAVY_ROWS = 4_000_000;
   private static final long HEAVY_AFTER_MILLIS = 3_000;
 
@@ -56,17 +65,17 @@ final class QueryAdmission {
       run.heavy |= heavyStage;
       return true;
     }
-    int heavy = 0;
-    int light = 0;
-    for (ActiveQuery other : runs) {
-      if (other.admitted && other != run) {
-        heavy += isHeavy(other, nowMillis) ? 1 : 0;
-        light += isHeavy(other, nowMillis) ? 0 : 1;
-      }
-    }
+    List<ActiveQuery> others =
+        runs.stream().filter(other -> other.admitted && other != run).toList();
+    List<ActiveQuery> heavy = others.stream().filter(other -> isHeavy(other, nowMillis)).toList();
+    long own = others.stream().filter(other -> other.analyst().equals(run.analyst())).count();
+    boolean hasShare =
+        own == 0
+            ? others.size() < MOST_RUNNING_WITH_RESERVE
+            : FairShare.allows(own, others.size(), MOST_RUNNING);
     run.admitted =
-        heavy + light < MOST_RUNNING
-            && (heavyStage ? heavy < heavyPlaces(run, runs) : light < MOST_LIGHT);
+        hasShare
+            && (heavyStage ? hasHeavyPlace(run, heavy) : others.size() - heavy.size() < MOST_LIGHT);
     run.heavy = run.admitted && heavyStage;
     run.admittedAtMillis = nowMillis;
     return run.admitted;
@@ -83,19 +92,19 @@ final class QueryAdmission {
     if (run.heavy || work < HEAVY_ROWS) {
       return false;
     }
-    long heavy = runs.stream().filter(other -> other.admitted && other.heavy).count();
-    run.requeued = heavy >= heavyPlaces(run, runs) && ageMillis < YOUNG_MILLIS;
+    List<ActiveQuery> heavy = runs.stream().filter(other -> other.admitted && other.heavy).toList();
+    run.requeued = !hasHeavyPlace(run, heavy) && ageMillis < YOUNG_MILLIS;
     run.admitted = !run.requeued;
     run.heavy = run.admitted;
     return run.requeued;
   }
 
-  private static int heavyPlaces(ActiveQuery run, Collection<ActiveQuery> runs) {
+  private static boolean hasHeavyPlace(ActiveQuery run, List<ActiveQuery> heavy) {
     boolean hasOne =
-        runs.stream()
-            .anyMatch(
-                other -> other.admitted && other.heavy && other.analyst().equals(run.analyst()));
-    return MOST_HEAVY + (hasOne ? 0 : SPARE_HEAVY);
+        heavy.stream().anyMatch(other -> other.heavy && other.analyst().equals(run.analyst()));
+    return heavy.size() < MOST_HEAVY
+        || (!hasOne
+            && heavy.stream().map(ActiveQuery::analyst).distinct().count() < MOST_HEAVY_ANALYSTS);
   }
 
   private static boolean isHeavy(ActiveQuery run, long nowMillis) {

@@ -5,8 +5,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlanningContext;
+import java.util.function.ObjLongConsumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
@@ -30,7 +29,7 @@ import org.accrete.runtime.port.StageDecisions;
 
 /** What clients and the engine may ask of the leader about queries. */
 public final class QueryManager {
-  private static final int MOST_UNFINISHED = 1_000;
+  private static final long RECOUNT_MILLIS = 500;
   private static final long LONGEST_WAIT_MILLIS = 60_000;
 
   private final LeaderContext context;
@@ -43,6 +42,9 @@ public final class QueryManager {
   private final LostTableHandler lostTables;
   private final SnapshotManager snapshots;
   private final StatusReporter statusReporter;
+  private final SubmissionBudget budget;
+  private final SubmissionIntake intake;
+  private long recountAtMillis;
 
   public QueryManager(
       LeaderContext context,
@@ -57,9 +59,18 @@ public final class QueryManager {
     historyRecorder = new HistoryRecorder(context, workingState);
     stages = new StageLifecycle(workingState, historyRecorder);
     QueryFinisher finisher = new QueryFinisher(workingState, datasets, stages, historyRecorder);
+    budget = new SubmissionBudget(workingState, context.self().memoryBytes());
     queryScheduler =
         new QueryScheduler(
-            context, workingState, replicaTracker, rebalancer, stages, historyRecorder, finisher);
+            context,
+            workingState,
+            replicaTracker,
+            rebalancer,
+            stages,
+            historyRecorder,
+            finisher,
+            budget);
+    intake = new SubmissionIntake(context, workingState, budget, queryScheduler);
     lostTables = new LostTableHandler(workingState, replicaTracker, stages, historyRecorder);
     snapshots = new SnapshotManager(workingState, replicaTracker, stages);
     statusReporter = new StatusReporter(workingState, queryScheduler, historyRecorder, lostTables);
@@ -68,6 +79,15 @@ public final class QueryManager {
   public void step() {
     lostTables.step(queryScheduler.all());
     queryScheduler.step();
+  }
+
+  /** Now and then counts what queries hold, and names an analyst who must free so many bytes. */
+  public void reclaimProgramBytes(ObjLongConsumer<String> free) {
+    if (workingState.millis() >= recountAtMillis) {
+      recountAtMillis = workingState.millis() + RECOUNT_MILLIS;
+      budget.recount(queryScheduler.all());
+      budget.reclaim(free);
+    }
   }
 
   /** Whether a stage is about to be started. */
@@ -88,8 +108,13 @@ public final class QueryManager {
   public DeferredReply submit(Caller caller, QueryRequest request) {
     long atMillis = workingState.millis();
     String name = RequestReceipt.name("submit", caller, request.requestId());
-    return DeferredReply.after(
-        context.plan(() -> CompiledQuery.of(request)),
+    Optional<RequestReceipt> earlier = state.find(RequestReceipt.class, name);
+    if (earlier.isPresent()) {
+      return DeferredReply.of(status(earlier.get().id()));
+    }
+    return intake.submit(
+        caller,
+        request,
         compiled -> {
           if (state.find(RequestReceipt.class, name).isEmpty()) {
             workingState.put(
@@ -99,17 +124,13 @@ public final class QueryManager {
         });
   }
 
-  public DeferredReply explain(QueryRequest request) {
-    return DeferredReply.after(
-        context
-            .plan(() -> CompiledQuery.of(request))
-            .thenCompose(compiled -> {
-              PlanningContext situation =
-                  queryScheduler.situation(
-                      compiled, inputsToExplain(request, compiled), SealedWork.none(0));
-              return context.plan(() -> Planner.explain(compiled.program(), situation));
-            }),
-        LeaderReply.Text::new);
+  public DeferredReply explain(Caller caller, QueryRequest request) {
+    return intake.explain(
+        caller,
+        request,
+        compiled ->
+            queryScheduler.situation(
+                compiled, inputsToExplain(request, compiled), SealedWork.none(0)));
   }
 
   public DeferredReply await(long query, long patienceNanos) {
@@ -170,9 +191,7 @@ public final class QueryManager {
   }
 
   private long accept(Caller caller, QueryRequest request, CompiledQuery compiled, long atMillis) {
-    if (queryScheduler.all().size() >= MOST_UNFINISHED) {
-      throw Refusal.unavailable(MOST_UNFINISHED + " queries are waiting already; try again later");
-    }
+
     Map<String, List<Long>> stored = compiled.bind(request.dataset().map(datasets::named));
     request
         .saveAs()

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -37,7 +38,14 @@ import org.accrete.runtime.port.StageProgress;
  * planner says so and two live hosts have every part of its answer.
  */
 final class QueryScheduler {
+  /** A stage's plan enters the log, whose entries have a limit, and goes to every node. */
+  private static final int MOST_PLAN_BYTES = QueryRequest.MAX_BYTES + (2 << 20);
+
+  /** A plan that has taken longer is not worth holding a commit for. */
+  private static final long PROMPT_PLAN_MILLIS = 100;
+
   private final LeaderContext context;
+  private final SubmissionBudget budget;
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
@@ -54,7 +62,9 @@ final class QueryScheduler {
       Rebalancer rebalancer,
       StageLifecycle stages,
       HistoryRecorder historyRecorder,
-      QueryFinisher finisher) {
+      QueryFinisher finisher,
+      SubmissionBudget budget) {
+    this.budget = budget;
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -66,8 +76,15 @@ final class QueryScheduler {
     for (SealedWork work : state.all(SealedWork.class)) {
       SubmissionEntry submission = state.get(SubmissionEntry.class, work.query());
       ActiveQuery run =
-          new ActiveQuery(submission, context.plan(() -> CompiledQuery.of(submission.request())));
-      run.admitted = state.find(RunningStage.class, run.id()).isPresent();
+          new ActiveQuery(
+              submission,
+              context
+                  .planningPool()
+                  .submit(
+                      submission.caller().analyst(), () -> CompiledQuery.of(submission.request())));
+      Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
+      run.admitted = stage.isPresent();
+      run.stageBytes = stage.map(running -> StageLifecycle.bytes(running.plan())).orElse(0);
       runs.put(run.id(), run);
     }
   }
@@ -93,13 +110,17 @@ final class QueryScheduler {
 
   void stop(ActiveQuery run, QueryState ending, String reason) {
     finisher.stop(run, ending, reason);
+    run.stopPlanning();
     runs.remove(run.id());
   }
 
   /** Whether the planner is about to answer, so that its stage could share a commit. */
   boolean arePlanning() {
     return runs.values().stream()
-        .anyMatch(r -> r.pendingPlan != null && !r.pendingPlan.next().isDone());
+        .anyMatch(r ->
+            r.pendingPlan != null
+                && !r.pendingPlan.next().isDone()
+                && workingState.millis() - r.pendingPlan.askedAtMillis() < PROMPT_PLAN_MILLIS);
   }
 
   void step() {
@@ -213,7 +234,11 @@ final class QueryScheduler {
           situation(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()));
       run.pendingPlan =
           new ActiveQuery.PendingPlan(
-              situation, context.plan(() -> Planner.next(compiled.program(), situation)));
+              situation,
+              context
+                  .planningPool()
+                  .submit(run.analyst(), () -> Planner.next(compiled.program(), situation)),
+              workingState.millis());
     } else if (awaited.isDone() && pendingPlan != null) {
       switch (pendingPlan.next().resultNow()) {
         case NextAction.Run next -> start(run, next);
@@ -244,15 +269,26 @@ final class QueryScheduler {
 
   private void start(ActiveQuery run, NextAction.Run next) {
     Optional<RunningStage> builder = stages.building(next.stage());
-    if (builder.isPresent()) {
+    int bytes = run.planBytes(next.stage());
+    if (bytes > MOST_PLAN_BYTES) {
+      stop(
+          run,
+          QueryState.FAILED,
+          ("the plan of %s takes %d MiB, and the limit is %d; load its facts into a data set, or"
+                  + " split its rules")
+              .formatted(next.stage().title(), bytes >> 20, MOST_PLAN_BYTES >> 20));
+    } else if (!SubmissionBudget.hasRoomForStage(run.analyst(), bytes, runs.values())) {
+      run.waitReason = "other queries with large plans or many facts are running";
+    } else if (builder.isPresent()) {
       run.admitted = false;
       run.waitReason =
           "query " + builder.get().query() + " is building an index that this one needs";
     } else if (!QueryAdmission.admit(run, next.stage(), runs.values(), workingState.millis())) {
       run.waitReason = "the cluster is running as many queries of this size as it can";
-    } else {
+    } else if (budget.tryReserveLog(bytes)) {
       run.waitReason = "";
       run.pendingPlan = null;
+      run.stageBytes = bytes;
       stages.start(run, next);
     }
   }

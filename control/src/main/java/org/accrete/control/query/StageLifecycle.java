@@ -24,6 +24,7 @@ import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Statistics;
+import org.accrete.core.wire.Codec;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
 
@@ -82,13 +83,13 @@ final class StageLifecycle {
     long askedBytes = run.submission.request().quotaBytes();
     long quotaBytes =
         askedBytes > 0 ? askedBytes : StageQuota.defaultBytes(plan, state.all(Member.class));
-    List<Table> inputs = plan.inputs().stream().map(StageLifecycle::withoutSample).toList();
+
     workingState.put(
         new RunningStage(
             run.id(),
             workingState.issueTables(plan.stores().size()),
             run.analyst(),
-            new StagePlan(plan.title(), inputs, plan.stores(), plan.pipelines()),
+            withoutSamples(plan),
             quotaBytes,
             workingState.millis(),
             List.of(Rewind.start(state.epoch().number())),
@@ -157,6 +158,7 @@ final class StageLifecycle {
   void end(ActiveQuery run, RunningStage stage, boolean sealed) {
     historyRecorder.stageEnded(run, stage, sealed);
     workingState.remove(stage);
+    run.stageBytes = 0;
   }
 
   /** The table as those need it who do not plan: they are spared up to a megabyte. */
@@ -164,5 +166,15 @@ final class StageLifecycle {
     Statistics full = table.statistics();
     Statistics brief = new Statistics(full.rows(), full.digest(), List.of(), List.of());
     return new Table(table.id(), table.types(), table.route(), table.key(), brief);
+  }
+
+  /** About what the plan takes in the log. */
+  static int bytes(StagePlan plan) {
+    return Codec.encode(StagePlan.class, withoutSamples(plan)).length;
+  }
+
+  private static StagePlan withoutSamples(StagePlan plan) {
+    List<Table> inputs = plan.inputs().stream().map(StageLifecycle::withoutSample).toList();
+    return new StagePlan(plan.title(), inputs, plan.stores(), plan.pipelines());
   }
 }

@@ -19,6 +19,7 @@ import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlSender;
+import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.Catalogue;
@@ -132,7 +133,7 @@ class CatalogGcTest {
         silent,
         new CommittedState(clock),
         Runnable::run,
-        Runnable::run,
+        new PlanningPool(clock, Runnable::run),
         _ -> Optional.empty(),
         _ -> {});
   }

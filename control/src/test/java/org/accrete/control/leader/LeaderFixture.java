@@ -30,6 +30,7 @@ import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.Catalogue;
@@ -103,7 +104,7 @@ final class LeaderFixture implements Consensus {
             this,
             committedState,
             tasks::add,
-            tasks::add,
+            new PlanningPool(clock, tasks::add),
             _ -> progress,
             _ -> {});
     leader = nextLeader();

@@ -3,7 +3,7 @@ package org.accrete.control.leadership;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Scheduler;
 
-/** A scheduler that is only a clock, which moves when it is told to. */
+/** A scheduler whose clock moves when it is told to, and whose agents run when they are woken. */
 public final class ManualClock implements Scheduler {
   private long nanos;
 
@@ -22,7 +22,11 @@ public final class ManualClock implements Scheduler {
 
   @Override
   public Runnable start(String name, Agent agent) {
-    throw new UnsupportedOperationException("only a clock");
+    return () -> {
+      while (agent.step() > 0) {
+        /* Until it has nothing to do. */
+      }
+    };
   }
 
   @Override

@@ -31,6 +31,15 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
     return out.take();
   }
 
+  /** How many values an encoded block says that it holds, a row of no columns counting as one. */
+  public static long valuesIn(byte[] bytes) {
+    if (bytes.length < 2 * Integer.BYTES) {
+      return 0;
+    }
+    ByteBuffer in = ColumnCodec.reader(bytes);
+    return (long) Math.max(0, in.getInt()) * Math.max(1, in.getInt());
+  }
+
   /** As {@link #decode}, and also refuses NaN, which no relation may hold. */
   public static RowBlock decodeInput(byte[] bytes, SymbolDictionary symbols) {
     RowBlock block = decode(bytes, symbols);

@@ -54,7 +54,8 @@ final class QueryRoutes {
   }
 
   private QuerySubmission.Explanation explain(RouteRequest request) {
-    return new QuerySubmission.Explanation(await(service.explain(query(request))));
+    return new QuerySubmission.Explanation(
+        await(service.explain(request.caller(), query(request))));
   }
 
   private QueryStatus submit(RouteRequest request) {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.clause.Goal;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.query.Cancellation;
 
 /**
  * Finds a cheap order for a clause's goals: dynamic programming over which goals are done and where
@@ -32,6 +33,7 @@ final class JoinOrder {
     long kept = Math.clamp(EFFORT / (length * length), 1, MOST_DRAFTS);
     List<PartialPlan> made = starts;
     while (true) {
+      Cancellation.check();
       for (PartialPlan partial : made) {
         byMovesLeft
             .computeIfAbsent(movesLeft(partial), _ -> new LinkedHashMap<>())

@@ -1,0 +1,49 @@
+package org.accrete.control.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import org.accrete.control.api.Names;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.message.LeaderRequest;
+
+/** Refuses oversized requests where they enter, so that they never reach a coordinator. */
+final class RequestLimits {
+  /** For all that a request holds besides a program, facts or a block's statistics. */
+  private static final int MOST_OTHER_BYTES = 64 << 10;
+
+  private RequestLimits() {}
+
+  static void check(LeaderRequest request, int encodedBytes) {
+    long payloadBytes =
+        switch (request) {
+          case LeaderRequest.Submit submit -> check(submit.query());
+          case LeaderRequest.Explain explain -> check(explain.query());
+          case LeaderRequest.RecordBlock _ -> encodedBytes;
+          case LeaderRequest.BeginLoad begin -> checkId(begin.load().requestId());
+          case LeaderRequest.Drop drop -> checkId(drop.requestId());
+          default -> 0;
+        };
+    if (encodedBytes - payloadBytes > MOST_OTHER_BYTES) {
+      throw Refusal.badRequest(
+          "a request's names and columns may take %d KiB together"
+              .formatted(MOST_OTHER_BYTES >> 10));
+    }
+  }
+
+  private static long check(QueryRequest query) {
+    QueryRequest.checkProgram(query.programName(), query.program());
+    if (query.bytes() > QueryRequest.MAX_BYTES) {
+      throw Refusal.badRequest(
+          "a query's program and facts may take %d MiB; load larger relations into a data set"
+              .formatted(QueryRequest.MAX_BYTES >> 20));
+    }
+    long multibyteExtra = query.program().getBytes(UTF_8).length - query.program().length();
+    return checkId(query.requestId()) + query.bytes() + multibyteExtra;
+  }
+
+  private static int checkId(String requestId) {
+    Names.check("a request id", requestId);
+    return requestId.length();
+  }
+}

@@ -1,0 +1,36 @@
+package org.accrete.control.planning;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.PlanningContext;
+
+/**
+ * A process's first plan costs ten times a later one. A coordinator that does not lead pays that
+ * while it has time, which it will not have when it takes over.
+ */
+public final class PlannerWarmUp {
+  private static final String EXERCISE =
+      """
+      .decl link(from: number, to: number, weight: number)
+      .decl distance(vertex: number, min length: number)
+      .decl degree(vertex: number, links: number)
+      .output distance, degree
+      link(1, 2, 3).
+      distance(1, 0).
+      distance(y, d + w) :- distance(x, d), link(x, y, w), !link(y, x, _), w > 0.
+      degree(x, n) :- distance(x, _), n = count : { link(x, _, _) }.
+      """;
+
+  private PlannerWarmUp() {}
+
+  public static void runOn(PlanningPool pool) {
+    PlanningContext nothing =
+        new PlanningContext(
+            1, 1, Map.of(), Map.of(), Map.of(), Set.of(), List.of(), PlannerThresholds.DEFAULT);
+    var _ = pool.submit("", () -> Planner.explain(Compiler.compile("exercise", EXERCISE), nothing));
+  }
+}

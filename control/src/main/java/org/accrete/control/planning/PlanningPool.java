@@ -1,0 +1,207 @@
+package org.accrete.control.planning;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SequencedMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.query.Cancellation;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Compiles and plans off the control thread, so that no program can hold up another analyst's.
+ *
+ * <p>It is a multilevel feedback queue. A task starts in level 0 and rises as it uses time. With
+ * three levels and three threads, at most one task runs in level 2, and at most two above level 0,
+ * so a thread is always left for new tasks. A task that cannot rise is stopped, and starts again
+ * when its level has room. Within a level, analysts take turns.
+ */
+public final class PlanningPool {
+  /** The time that a task may have used in each level. After the last, it fails. */
+  private static final long[] LEVEL_NANOS = {100_000_000L, 2_000_000_000L, 60_000_000_000L};
+
+  /** A longer gap between two checks is taken for a pause of the process, and counts as this. */
+  private static final long LONGEST_GAP_NANOS = 250_000_000;
+
+  private final Scheduler scheduler;
+  private final Executor controlThread;
+  private final List<PlannerThread> threads = new ArrayList<>();
+
+  /** For each level, the waiting tasks by analyst. Bounded by the leader's requests and queries. */
+  private final List<SequencedMap<String, Deque<Task<?>>>> queues = new ArrayList<>();
+
+  /** Starts the threads. Futures are completed on the {@code controlThread}. */
+  public PlanningPool(Scheduler scheduler, Executor controlThread) {
+    this.scheduler = scheduler;
+    this.controlThread = controlThread;
+    for (int level = 0; level < LEVEL_NANOS.length; level++) {
+      queues.add(new LinkedHashMap<>());
+      PlannerThread thread = new PlannerThread();
+      threads.add(thread);
+      thread.waker = scheduler.start("planner-" + level, thread);
+    }
+  }
+
+  /** The computation must be repeatable. Cancelling the future stops it at its next check. */
+  public synchronized <T> CompletableFuture<T> submit(String analyst, Supplier<T> computation) {
+    Task<T> task = new Task<>(analyst, computation);
+    enqueue(task);
+    wakeOne();
+    return task.result;
+  }
+
+  /** For the end of a leader term. */
+  public synchronized void cancelAll() {
+    running().forEach(task -> task.abandoned = true);
+    queues.forEach(Map::clear);
+  }
+
+  private void enqueue(Task<?> task) {
+    queues.get(task.level).computeIfAbsent(task.analyst, _ -> new ArrayDeque<>()).add(task);
+  }
+
+  private void wakeOne() {
+    threads.stream().filter(each -> each.task == null).findFirst().ifPresent(t -> t.waker.run());
+  }
+
+  private Stream<Task<?>> running() {
+    return threads.stream().flatMap(thread -> Stream.<Task<?>>ofNullable(thread.task));
+  }
+
+  private boolean hasRoom(int level) {
+    return running().filter(task -> task.level >= level).count() < LEVEL_NANOS.length - level;
+  }
+
+  private synchronized Optional<Task<?>> take(PlannerThread thread) {
+    thread.task = null;
+    for (int level = 0; level < queues.size() && hasRoom(level); level++) {
+      Map.Entry<String, Deque<Task<?>>> turn = queues.get(level).pollFirstEntry();
+      if (turn != null) {
+        Task<?> task = turn.getValue().remove();
+        if (!turn.getValue().isEmpty()) {
+          queues.get(level).putLast(turn.getKey(), turn.getValue());
+        }
+        thread.task = task;
+        if (queues.stream().anyMatch(queue -> !queue.isEmpty())) {
+          wakeOne();
+        }
+        return Optional.of(task);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether the task may go on in the next level. If not, it has been queued there. */
+  private synchronized boolean raise(Task<?> task) {
+    boolean goesOn = hasRoom(task.level + 1) && queues.get(task.level + 1).isEmpty();
+    if (!goesOn) {
+      threads.stream().filter(each -> task.equals(each.task)).forEach(each -> each.task = null);
+    }
+    task.level++;
+    if (!goesOn) {
+      enqueue(task);
+    }
+    return goesOn;
+  }
+
+  /** Unwinds a computation that has been cancelled or queued again. */
+  private static final class Stopped extends RuntimeException {
+    private static final long serialVersionUID = 1L;
+
+    Stopped() {
+      super(null, null, false, false);
+    }
+  }
+
+  private final class Task<T> {
+    final String analyst;
+    final Supplier<T> computation;
+    final CompletableFuture<T> result = new CompletableFuture<>();
+    volatile boolean abandoned;
+    int level;
+    private long usedNanos;
+    private long checkedAtNanos;
+
+    Task(String analyst, Supplier<T> computation) {
+      this.analyst = analyst;
+      this.computation = computation;
+    }
+
+    void run() {
+      usedNanos = 0;
+      checkedAtNanos = scheduler.nanos();
+      try {
+        check();
+        T value = Cancellation.run(this::check, computation);
+        controlThread.execute(() -> result.complete(value));
+      } catch (Stopped _) {
+        // Nobody wants the result, or a later run will give it.
+      } catch (RuntimeException e) {
+        fail(e);
+      } catch (StackOverflowError | OutOfMemoryError _) {
+        fail(tooComplex("more memory than the leader has"));
+      }
+    }
+
+    private void check() {
+      long now = scheduler.nanos();
+      usedNanos += Math.min(now - checkedAtNanos, LONGEST_GAP_NANOS);
+      checkedAtNanos = now;
+      if (abandoned || result.isDone()) {
+        throw new Stopped();
+      } else if (usedNanos <= LEVEL_NANOS[level]) {
+        return;
+      } else if (level == LEVEL_NANOS.length - 1) {
+        throw tooComplex("more than " + TimeUnit.NANOSECONDS.toSeconds(LEVEL_NANOS[level]) + " s");
+      } else if (!raise(this)) {
+        throw new Stopped();
+      }
+    }
+
+    private void fail(RuntimeException cause) {
+      controlThread.execute(() -> result.completeExceptionally(cause));
+    }
+  }
+
+  /** The refusal for a program whose planning takes this much. */
+  public static Refusal tooComplex(String cost) {
+    return Refusal.failed(
+        "planning takes %s; split its longest rules, and give each `;` group a relation of its own"
+            .formatted(cost));
+  }
+
+  private final class PlannerThread implements Agent {
+    Runnable waker = () -> {};
+    @Nullable Task<?> task;
+
+    @Override
+    public int step() {
+      Optional<Task<?>> next = take(this);
+      next.ifPresent(Task::run);
+      return next.isPresent() ? 1 : 0;
+    }
+
+    /** Every query waits for the planner between its stages. */
+    @Override
+    public boolean isUrgent() {
+      return true;
+    }
+
+    @Override
+    public long maxSleepNanos() {
+      return Duration.ofMinutes(1).toNanos();
+    }
+  }
+}

@@ -1,0 +1,132 @@
+package org.accrete.control.query;
+
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.accrete.compiler.planner.Planner;
+import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.leadership.DeferredReply;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.planning.PlanningPool;
+import org.accrete.core.query.FairShare;
+
+/** Compiles what clients submit or want explained, within the {@link SubmissionBudget}. */
+final class SubmissionIntake {
+  private static final int MOST_UNFINISHED = 1_000;
+
+  /** Requests that are being compiled or explained. Each holds its program and facts. */
+  private static final long COMPILING_BYTES = 12 << 20;
+
+  /** What the smallest of those counts as, which bounds their number. */
+  private static final long LEAST_REQUEST_BYTES = 16 << 10;
+
+  /** Nobody can cancel an explanation, so it gets less time than a query's plan. */
+  private static final long EXPLAIN_MILLIS = 10_000;
+
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final SubmissionBudget budget;
+  private final QueryScheduler queryScheduler;
+  private final Map<String, Long> compilingByAnalyst = new HashMap<>();
+
+  SubmissionIntake(
+      LeaderContext context,
+      WorkingState workingState,
+      SubmissionBudget budget,
+      QueryScheduler queryScheduler) {
+    this.context = context;
+    this.workingState = workingState;
+    this.budget = budget;
+    this.queryScheduler = queryScheduler;
+  }
+
+  /** Calls {@code accept} once the request is compiled and there is room for it in the log. */
+  DeferredReply submit(
+      Caller caller, QueryRequest request, Function<CompiledQuery, LeaderReply> accept) {
+    checkRoom(caller.analyst());
+    return whileCompiling(
+        caller,
+        request,
+        compiled ->
+            () -> {
+              checkRoom(caller.analyst());
+              if (!budget.tryReserveLog(request.bytes())) {
+                return Optional.empty();
+              }
+              LeaderReply reply = accept.apply(compiled);
+              budget.charge(caller.analyst(), request.bytes() + compiled.heapBytes());
+              return Optional.of(reply);
+            });
+  }
+
+  DeferredReply explain(
+      Caller caller, QueryRequest request, Function<CompiledQuery, PlanningContext> situation) {
+    return whileCompiling(
+        caller,
+        request,
+        compiled -> {
+          PlanningContext now = situation.apply(compiled);
+          CompletableFuture<String> text =
+              context
+                  .planningPool()
+                  .submit(caller.analyst(), () -> Planner.explain(compiled.program(), now));
+          return DeferredReply.after(text, LeaderReply.Text::new)
+              .within(
+                  workingState,
+                  EXPLAIN_MILLIS,
+                  () -> {
+                    text.cancel(false);
+                    throw PlanningPool.tooComplex("more than " + EXPLAIN_MILLIS / 1000 + " s");
+                  });
+        });
+  }
+
+  private void checkRoom(String analyst) {
+    Collection<ActiveQuery> all = queryScheduler.all();
+    long own = all.stream().filter(query -> query.analyst().equals(analyst)).count();
+    if (!FairShare.allows(own, all.size(), MOST_UNFINISHED)) {
+      throw Refusal.unavailable(
+          "%d queries are unfinished, %d of them yours; try again later"
+              .formatted(all.size(), own));
+    }
+    budget.checkRoom(analyst);
+  }
+
+  /** Compiles, and then goes on with {@code next}. The request counts until it has its reply. */
+  private DeferredReply whileCompiling(
+      Caller caller, QueryRequest request, Function<CompiledQuery, DeferredReply> next) {
+    String analyst = caller.analyst();
+    long total = compilingByAnalyst.values().stream().mapToLong(Long::longValue).sum();
+    if (!FairShare.allows(compilingByAnalyst.getOrDefault(analyst, 0L), total, COMPILING_BYTES)) {
+      throw Refusal.unavailable("the leader is still compiling earlier requests; try again");
+    }
+    long bytes = Math.max(request.bytes(), LEAST_REQUEST_BYTES);
+    compilingByAnalyst.merge(analyst, bytes, Long::sum);
+    CompletableFuture<DeferredReply> rest =
+        context.planningPool().submit(analyst, () -> CompiledQuery.of(request)).thenApply(next);
+    return () -> {
+      boolean replied = true;
+      try {
+        if (rest.isCompletedExceptionally()) {
+          throw Refusal.of(rest.exceptionNow());
+        }
+        Optional<LeaderReply> reply = rest.isDone() ? rest.resultNow().poll() : Optional.empty();
+        replied = reply.isPresent();
+        return reply;
+      } finally {
+        if (replied) {
+          compilingByAnalyst.merge(
+              analyst, -bytes, (held, less) -> held + less == 0 ? null : held + less);
+        }
+      }
+    };
+  }
+}

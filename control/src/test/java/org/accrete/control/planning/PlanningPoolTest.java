@@ -1,0 +1,136 @@
+package org.accrete.control.planning;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.query.Cancellation;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** Real threads, and a clock that only the computations move. */
+@Timeout(60)
+class PlanningPoolTest implements Scheduler {
+  private final ThreadLocal<long[]> threadNanos = ThreadLocal.withInitial(() -> new long[1]);
+  private final List<Thread> threads = new ArrayList<>();
+  private final PlanningPool pool = new PlanningPool(this, Runnable::run);
+
+  @AfterEach
+  void stop() {
+    pool.cancelAll();
+    threads.forEach(Thread::interrupt);
+  }
+
+  @Test
+  void plansThatNeverEndLeaveAThreadForNewOnesAndForAnalystsWithSlowOnes() {
+    AtomicInteger started = new AtomicInteger();
+    for (int i = 0; i < 20; i++) {
+      var _ =
+          pool.submit(
+              "eve",
+              () -> {
+                started.incrementAndGet();
+                spend(5);
+                return stall();
+              });
+    }
+    while (started.get() < 20) {
+      Thread.onSpinWait();
+    }
+    assertEquals(0, pool.submit("ada", () -> spend(0)).join());
+    assertEquals(1, pool.submit("ada", () -> spend(1)).join());
+  }
+
+  @Test
+  void cancellingStopsAPlanAndTheNextInItsLevelRuns() throws InterruptedException {
+    CountDownLatch inLastLevel = new CountDownLatch(1);
+    CompletableFuture<Integer> stalled =
+        pool.submit(
+            "eve",
+            () -> {
+              spend(5);
+              inLastLevel.countDown();
+              return stall();
+            });
+    inLastLevel.await();
+    CompletableFuture<Integer> next = pool.submit("ada", () -> spend(5));
+    stalled.cancel(false);
+    assertEquals(5, next.join());
+  }
+
+  @Test
+  void aPlanFailsAfterAMinuteButNotForAPauseOfTheProcess() {
+    CompletionException failure =
+        assertThrows(CompletionException.class, () -> pool.submit("eve", () -> spend(61)).join());
+    assertTrue(Refusal.of(failure).getMessage().contains("planning takes more than 60 s"));
+
+    Supplier<Integer> paused =
+        () -> {
+          threadNanos.get()[0] += TimeUnit.HOURS.toNanos(1);
+          return spend(1);
+        };
+    assertEquals(1, pool.submit("ada", paused).join());
+  }
+
+  private int spend(int seconds) {
+    for (int i = 0; i < 100 * seconds; i++) {
+      threadNanos.get()[0] += 10_000_000;
+      Cancellation.check();
+    }
+    return seconds;
+  }
+
+  /** Keeps its thread without using up its time. */
+  private static int stall() {
+    while (!Thread.currentThread().isInterrupted()) {
+      Cancellation.check();
+      LockSupport.parkNanos(1_000_000);
+    }
+    return 0;
+  }
+
+  @Override
+  public Runnable start(String name, Agent agent) {
+    Thread thread =
+        Thread.ofPlatform()
+            .daemon()
+            .start(() -> {
+              while (!Thread.currentThread().isInterrupted()) {
+                LockSupport.park();
+                while (agent.step() > 0) {
+                  Thread.onSpinWait();
+                }
+              }
+            });
+    threads.add(thread);
+    return () -> LockSupport.unpark(thread);
+  }
+
+  @Override
+  public void compute(Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public void blocking(Runnable task) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public long nanos() {
+    return threadNanos.get()[0];
+  }
+}
