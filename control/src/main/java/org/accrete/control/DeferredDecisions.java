@@ -6,6 +6,7 @@ import java.util.function.Consumer;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageFailure;
 
 /** Carries the engine's decisions from its threads to whoever leads on this node. */
 record DeferredDecisions(Consumer<Consumer<StageDecisions>> leader) implements StageDecisions {
@@ -32,8 +33,8 @@ record DeferredDecisions(Consumer<Consumer<StageDecisions>> leader) implements S
   }
 
   @Override
-  public void failed(long stage, long epoch, String reason) {
-    leader.accept(decisions -> decisions.failed(stage, epoch, reason));
+  public void failed(long stage, long epoch, StageFailure failure) {
+    leader.accept(decisions -> decisions.failed(stage, epoch, failure));
   }
 
   @Override

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.Disk;
 import org.accrete.core.env.Network;
@@ -27,14 +28,15 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each piece is checksummed
  * together with its position, and a stream takes no more pieces after a failed write or a restart,
- * when its end may have been lost. The build is checksummed too, since another could misread a
- * piece.
+ * when its end may have been lost. The format version and the build are checksummed too, so a
+ * node finds no pieces in a stream that it could misread, and recomputes them.
  */
 final class DiskCheckpoints implements CheckpointStorage {
   private static final String FOLDER = "checkpoints";
   private static final Pattern NAME =
       Pattern.compile(FOLDER + "/(-?\\d{1,19})_(\\d{1,9})_(-?\\d{1,19})");
   private static final int HEADER_BYTES = 2 * Integer.BYTES;
+  private static final int FORMAT_VERSION = 1;
   private static final long CLOSED = -1;
 
   private final Disk disk;
@@ -123,6 +125,7 @@ final class DiskCheckpoints implements CheckpointStorage {
 
   private int checksum(long position, byte[] piece) {
     CRC32C checksum = new CRC32C();
+    checksum.update(FORMAT_VERSION);
     checksum.update(build);
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
     checksum.update(piece);

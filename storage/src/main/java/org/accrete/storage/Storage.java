@@ -19,7 +19,6 @@ import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.BackgroundSync;
 import org.accrete.storage.files.DiskFullMonitor;
@@ -105,15 +104,21 @@ public final class Storage implements PartStorage {
   }
 
   @Override
-  public Optional<MemorySegment> open(Part part, Unread unread) {
-    Optional<MemorySegment> mapping = local.mapping(part, unread);
+  public Optional<MemorySegment> open(Part part) {
+    Optional<MemorySegment> mapping = local.mapping(part);
     if (mapping.isEmpty() && queuedDemands.add(part)) {
       io.post(() -> {
         queuedDemands.remove(part);
-        agent.demand(part, unread);
+        agent.demand(part);
       });
     }
     return mapping;
+  }
+
+  @Override
+  public void suspect(Part part) {
+    local.withdraw(part);
+    io.post(() -> agent.suspect(part));
   }
 
   @Override

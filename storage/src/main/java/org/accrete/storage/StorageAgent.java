@@ -9,7 +9,6 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 import org.accrete.storage.download.DownloadScheduler;
 import org.accrete.storage.download.PartFetcher;
 import org.accrete.storage.download.PartLease;
@@ -126,8 +125,13 @@ final class StorageAgent implements Agent {
     }
   }
 
-  void demand(Part part, Unread unread) {
-    fetcher.demand(part, unread);
+  void demand(Part part) {
+    fetcher.demand(part);
+  }
+
+  void suspect(Part part) {
+    local.distrust(part);
+    scrubber.suspect(part);
   }
 
   void publish(Part part, MemorySegment bytes, CompletableFuture<DurablePart> outcome) {

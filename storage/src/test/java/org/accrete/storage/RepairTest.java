@@ -6,23 +6,13 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.lang.foreign.MemorySegment;
-import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.stream.IntStream;
-import org.accrete.core.columns.RowBlock;
-import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.columns.Type;
-import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.TableImage;
-import org.accrete.core.table.TableWriter;
-import org.accrete.core.table.Unread;
 import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.Manifest;
@@ -79,7 +69,7 @@ class RepairTest {
     cluster.node(0).kill();
     cluster.place(2, 1);
     cluster.runUntil(() -> cluster.node(2).storage.report().unavailable().contains(part));
-    assertEquals(Optional.empty(), cluster.node(2).storage.open(part, Unread.NONE));
+    assertEquals(Optional.empty(), cluster.node(2).storage.open(part));
     assertEquals(Set.of(), cluster.node(1).storage.report().completePartitions());
     assertEquals(Set.of(part.table()), cluster.node(1).storage.report().incompleteTables());
 
@@ -132,23 +122,23 @@ class RepairTest {
   }
 
   @Test
-  void damageInAColumnIsRepairedBeforeItsFirstReaderGetsIt() throws IOException {
-    damageTheMiddleOfThreeColumns();
-    open(1, new Unread(Set.of(1)));
-    assertEquals(List.of(0), cluster.holders(part));
-
-    open(1, new Unread(Set.of(0, 2)));
-    assertEquals(List.of(0, 1), cluster.holders(part));
+  void aCopyThatAReaderSuspectsIsReplacedBeforeItIsOpenedAgain() throws IOException {
     assertOpens(1);
+    cluster.node(1).disk.corrupt(part);
+    cluster.node(1).storage.suspect(part);
+    assertOpens(1);
+    assertEquals(List.of(0, 1), cluster.holders(part));
   }
 
   @Test
-  void damageInAColumnThatNobodyReadsIsRepairedToo() throws IOException {
-    damageTheMiddleOfThreeColumns();
-    open(1, new Unread(Set.of(1)));
-    cluster.runFor(700);
-
-    assertEquals(List.of(0, 1), cluster.holders(part));
+  void afterOneDamagedFileAllAreCheckedAtOnce() throws IOException {
+    List<Part> others = IntStream.range(1, 30).mapToObj(size -> cluster.commit(size * 9)).toList();
+    for (Part other : others) {
+      cluster.node(1).disk.corrupt(other);
+    }
+    cluster.node(1).storage.suspect(others.getFirst());
+    cluster.runFor(10);
+    others.forEach(other -> assertEquals(List.of(0, 1), cluster.holders(other)));
   }
 
   @Test
@@ -235,26 +225,17 @@ class RepairTest {
         CompletionException.class, () -> cluster.await(cluster.node(2).storage.read(part)));
   }
 
-  private void damageTheMiddleOfThreeColumns() throws IOException {
-    long[][] columns = new long[3][];
-    Arrays.setAll(columns, _ -> cluster.random.longs(200).toArray());
-    RowBlock rows =
-        new RowBlock(Collections.nCopies(3, Type.NUMBER), columns, 200, new SymbolDictionary());
-    try (TableImage image = TableWriter.segment(rows, new NativeMemory())) {
-      part = cluster.commit(cluster.invent(image.bytes().toArray(ValueLayout.JAVA_BYTE)));
-    }
-    cluster.node(1).disk.corrupt(part);
-  }
+  
 
   private void assertOpens(int node) {
-    assertEquals(-1, open(node, Unread.NONE).mismatch(cluster.bytes(part)));
+    assertEquals(-1, open(node).mismatch(cluster.bytes(part)));
   }
 
-  private MemorySegment open(int node, Unread unread) {
+  private MemorySegment open(int node) {
     Storage storage = cluster.node(node).storage;
-    for (int second = 0; second < 300 && storage.open(part, unread).isEmpty(); second++) {
+    for (int second = 0; second < 300 && storage.open(part).isEmpty(); second++) {
       cluster.runFor(1);
     }
-    return storage.open(part, unread).orElseThrow();
+    return storage.open(part).orElseThrow();
   }
 }

@@ -191,6 +191,11 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
+  public void suspect(Part part) {
+    storage.suspect(part);
+  }
+
+  @Override
   public List<NodeId> holders(Part part) {
     List<Replicas> placement = manifest.get().placement();
     if (part.partition() >= placement.size()) {

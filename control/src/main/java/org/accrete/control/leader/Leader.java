@@ -71,7 +71,7 @@ public final class Leader {
         new MembershipManager(
             context, workingState, replicaTracker, rebalancer, queries::recordRecovery, takeover);
     decisions =
-        queries.decisions(_ -> membership.startEpoch("a message was lost", workingState.millis()));
+        queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
   }
 

@@ -157,6 +157,17 @@ public final class MembershipManager {
     workingState.put(state.epoch().next());
   }
 
+  /** The same, for a fault that has only just happened. */
+  public void startEpoch(String cause) {
+    startEpoch(cause, workingState.millis());
+  }
+
+  /** Has the backups take over from a node that has lost its state, as if it had restarted. */
+  public void failOver(NodeId node, String cause) {
+    startEpoch(cause);
+    rebalancer.membersChanged(Set.of(node), false);
+  }
+
   public boolean isJoining(NodeId node) {
     return state.view().isLive(node) ? !replicaTracker.knows(node) : joinRequests.isWaiting(node);
   }

@@ -116,17 +116,28 @@ final class LostTableHandler {
                     replicaTracker.describeDownNodes()));
   }
 
+  /** Runs the stage again from its start, because none of its facts can be trusted. */
+  void restart(ActiveQuery run, RunningStage stage, String cause) {
+    workingState.logAfterCommit("query " + run.id() + " runs a stage again: " + cause);
+    abandon(run, stage);
+    run.rebuilding = true;
+    historyRecorder.recordRecovery(run, cause, workingState.millis());
+  }
+
+  private void abandon(ActiveQuery run, RunningStage stage) {
+    ActiveQuery.AbandonedStage abandoned =
+        new ActiveQuery.AbandonedStage(
+            stage.plan().title(), workingState.millis() - stage.startedAtMillis());
+    run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandoned));
+    stages.end(run, stage, false);
+  }
+
   private void replan(ActiveQuery run, Set<Long> lost) {
     SealedWork work = state.get(SealedWork.class, run.id());
     Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
     boolean stageLost = stage.filter(s -> !Collections.disjoint(s.inputs(), lost)).isPresent();
     if (stageLost) {
-      RunningStage ended = stage.orElseThrow();
-      ActiveQuery.AbandonedStage abandonedStage =
-          new ActiveQuery.AbandonedStage(
-              ended.plan().title(), workingState.millis() - ended.startedAtMillis());
-      run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandonedStage));
-      stages.end(run, ended, false);
+      abandon(run, stage.orElseThrow());
     } else if (stage
         .flatMap(RunningStage::snapshot)
         .filter(snapshot -> !Collections.disjoint(snapshot.previous().values(), lost))

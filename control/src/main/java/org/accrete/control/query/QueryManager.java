@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
@@ -14,6 +13,7 @@ import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
@@ -185,9 +185,9 @@ public final class QueryManager {
     return snapshots.result(submission(query));
   }
 
-  /** The engine's decisions, for the control thread. A stuck stage is passed to {@code stuck}. */
-  public StageDecisions decisions(Consumer<RunningStage> stuck) {
-    return new StageDecisionHandler(stages, queryScheduler, snapshots, stuck);
+  /** The engine's decisions, for the control thread.  */
+  public StageDecisions decisions(MembershipManager membership) {
+    return new StageDecisionHandler(stages, queryScheduler, snapshots, lostTables, membership);
   }
 
   private long accept(Caller caller, QueryRequest request, CompiledQuery compiled, long atMillis) {

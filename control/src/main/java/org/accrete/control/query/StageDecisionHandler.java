@@ -2,12 +2,13 @@ package org.accrete.control.query;
 
 import java.util.Map;
 import java.util.Set;
-import java.util.function.Consumer;
+import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.query.QueryState;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageFailure;
 
 /**
  * Commits what the engine has decided. The epoch is checked against the working state, which no
@@ -17,7 +18,8 @@ record StageDecisionHandler(
     StageLifecycle stages,
     QueryScheduler queryScheduler,
     SnapshotManager snapshots,
-    Consumer<RunningStage> onStuck)
+    LostTableHandler lostTables,
+    MembershipManager membership)
     implements StageDecisions {
 
   @Override
@@ -43,15 +45,21 @@ record StageDecisionHandler(
   }
 
   @Override
-  public void failed(long id, long epoch, String reason) {
-    stages
-        .current(id, epoch)
-        .ifPresent(stage -> queryScheduler.stop(run(stage), QueryState.FAILED, reason));
+  public void failed(long id, long epoch, StageFailure failure) {
+    stages.current(id, epoch).ifPresent(stage -> failed(run(stage), stage, failure));
+  }
+
+  private void failed(ActiveQuery run, RunningStage stage, StageFailure failure) {
+    switch (failure.kind()) {
+      case TAINTED -> lostTables.restart(run, stage, failure.reason());
+      case CORRUPT_INPUT -> membership.failOver(failure.node(), failure.reason());
+      case FATAL, DISK_FULL -> queryScheduler.stop(run, QueryState.FAILED, failure.reason());
+    }
   }
 
   @Override
   public void stuck(long id, long epoch) {
-    stages.current(id, epoch).ifPresent(onStuck);
+    stages.current(id, epoch).ifPresent(_ -> membership.startEpoch("a message was lost"));
   }
 
   private ActiveQuery run(RunningStage stage) {

@@ -4,16 +4,18 @@ import java.lang.foreign.MemorySegment;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 
 /** The seam to table files. Safe for any thread, and never blocks for long. */
 public interface PartStorage {
   /**
    * Returns the part as native memory that stays valid while it is reachable. Returns nothing until
-   * this node has a verified copy; asking is enough to make it fetch one, so ask again. The unread
-   * columns may not have been verified.
+   * this node has a copy; asking is enough to make it fetch one, so ask again. The copy may have
+   * rotted since it was written, so the reader must verify what it reads.
    */
-  Optional<MemorySegment> open(Part part, Unread unread);
+  Optional<MemorySegment> open(Part part);
+
+  /** The part failed a checksum. It is not opened again until it has been checked or replaced. */
+  void suspect(Part part);
 
   /** A number that changes if this node's file is written to, replaced or deleted. */
   long revision(Part part);

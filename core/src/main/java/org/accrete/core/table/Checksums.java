@@ -1,7 +1,6 @@
 package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
-import java.util.List;
 import java.util.zip.CRC32C;
 
 /** The checksum in a {@link Part}'s name. */
@@ -23,26 +22,8 @@ public final class Checksums {
     return (int) crc.getValue();
   }
 
-  /**
-   * The checksum of a table file, taking the file's own word for that of each unread column. If it
-   * matches the name, then all the other bytes are as sure as after a whole check.
-   */
-  public static int of(MemorySegment file, Unread unread) {
-    List<Stripe> stripes = unread.columns().isEmpty() ? List.of() : Stripe.listedIn(file);
-    int checksum = 0;
-    long done = 0;
-    for (int column = 0; column < stripes.size(); column++) {
-      Stripe stripe = stripes.get(column);
-      if (unread.has(column)) {
-        checksum = extend(checksum, file.asSlice(done, stripe.start() - done));
-        checksum = extend(checksum, stripe.checksum(), stripe.end() - stripe.start());
-        done = stripe.end();
-      }
-    }
-    return extend(checksum, file.asSlice(done));
-  }
-
-  private static int extend(int checksum, MemorySegment more) {
+  /** The checksum of some bytes that had {@code checksum}, with {@code more} appended. */
+  static int extend(int checksum, MemorySegment more) {
     return extend(checksum, of(more), more.byteSize());
   }
 

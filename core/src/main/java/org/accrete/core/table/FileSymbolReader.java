@@ -16,16 +16,18 @@ final class FileSymbolReader {
   private static final int BATCH = 256;
 
   private final MemorySegment file;
-  private final PackedField.Accessor starts;
+  private final BlockVerifier verifier;
+  private final VerifiedField starts;
   private final int size;
   private final SymbolDictionary symbols;
 
   /** By place, or 0 for a symbol that has not been read. */
   private long[] ids = new long[0];
 
-  FileSymbolReader(MemorySegment file, PackedField starts, SymbolDictionary symbols) {
+  FileSymbolReader(MemorySegment file, BlockVerifier verifier, PackedField starts, SymbolDictionary symbols) {
     this.file = file;
-    this.starts = new PackedField.Accessor(starts, file.address());
+    this.verifier = verifier;
+    this.starts = new VerifiedField(starts, file.address(), verifier);
     this.symbols = symbols;
     size = starts.count();
   }
@@ -35,6 +37,7 @@ final class FileSymbolReader {
     if (ids[place] == 0) {
       long start = starts.get(place);
       MemorySegment bytes = file.asSlice(start, starts.get(place + 1) - start);
+      verifier.verifyOnce(start, bytes.byteSize());
       ids[place] = symbols.intern(bytes.toArray(ValueLayout.JAVA_BYTE));
     }
     return ids[place];
@@ -74,6 +77,7 @@ final class FileSymbolReader {
     ByteSink texts = new ByteSink();
     for (int i = 0; i < count; i++) {
       int length = (int) (starts.get(places[i] + 1) - found[i]);
+      verifier.verifyOnce(found[i], length);
       texts.putInt(length).put(file, found[i], length);
     }
     ColumnCodec.read(ColumnCodec.reader(texts.take()), Type.SYMBOL, found, count, symbols);

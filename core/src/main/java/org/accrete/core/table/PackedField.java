@@ -12,9 +12,9 @@ import org.accrete.core.memory.NativeAccess;
  * @param stride bytes from one value to the next
  */
 record PackedField(long offset, int stride, int count, long base, int width) {
-  static final PackedField EMPTY = new PackedField(0, 0, 0, 0, 0);
+  
 
-  /** A field in memory. Files end in a spare word, so that whole words can be read. */
+  /** A field in memory. More bytes must follow it, so that whole words can be read. */
   static final class Accessor {
     private final long address;
     private final long stride;

@@ -11,6 +11,8 @@ import org.accrete.core.columns.Type;
 /**
  * Reads one part of a table where it lies, touching only the columns and keys asked for. See {@link
  * TableHeader} for the layout. For one thread at a time.
+ *
+ * <p>Every method that reads verifies the blocks that it uses, and may throw {@link CorruptBlock}.
  */
 @SuppressWarnings("ReachabilityFenceUsage") // Nothing is read after an exception.
 public final class TableFile {
@@ -18,11 +20,12 @@ public final class TableFile {
   public static final int ABSENT = -1;
 
   private final MemorySegment file;
+  private final BlockVerifier verifier;
   private final TableHeader header;
   private final SymbolDictionary symbols;
-  private final PackedField.Accessor[] columns;
-  private final PackedField.Accessor buckets;
-  private final PackedField.Accessor starts;
+  private final VerifiedField[] columns;
+  private final VerifiedField buckets;
+  private final VerifiedField starts;
   private final FileSymbolReader listed;
   private final int[] key;
   private final boolean[] isKey;
@@ -35,38 +38,38 @@ public final class TableFile {
   @SuppressWarnings("unused")
   private long touched;
 
-  private TableFile(MemorySegment file, Unread unread, SymbolDictionary symbols) {
+  private TableFile(Part part, MemorySegment file, SymbolDictionary symbols) {
     this.file = file;
     this.symbols = symbols;
-    header = TableHeader.read(file);
+    verifier = new BlockVerifier(part, file);
+    header = TableHeader.read(file, verifier);
     int arity = header.types().size();
-    columns = new PackedField.Accessor[arity];
+    columns = new VerifiedField[arity];
     isKey = new boolean[arity];
     isSymbol = new boolean[arity];
     for (int column = 0; column < arity; column++) {
-      PackedField field = unread.has(column) ? PackedField.EMPTY : header.columns().get(column);
-      columns[column] = new PackedField.Accessor(field, file.address());
+      columns[column] = new VerifiedField(header.columns().get(column), file.address(), verifier);
       isKey[column] = header.key().contains(column);
       isSymbol[column] = header.types().get(column) == Type.SYMBOL;
     }
-    buckets = new PackedField.Accessor(header.buckets(), file.address());
-    starts = new PackedField.Accessor(header.starts(), file.address());
-    listed = new FileSymbolReader(file, header.symbolStarts(), symbols);
+    buckets = new VerifiedField(header.buckets(), file.address(), verifier);
+    starts = new VerifiedField(header.starts(), file.address(), verifier);
+    listed = new FileSymbolReader(file, verifier, header.symbolStarts(), symbols);
     key = header.key().stream().mapToInt(Integer::intValue).toArray();
     oneRowEach = header.groups() == header.rows();
   }
 
-  /** Opens native memory whose checksum has been verified. Symbols are read into the dictionary. */
-  public static TableFile open(MemorySegment file, SymbolDictionary symbols) {
-    return open(file, Unread.NONE, symbols);
-  }
-
-  /** The unread columns need not have been verified, and reading one throws. */
-  public static TableFile open(MemorySegment file, Unread unread, SymbolDictionary symbols) {
+  /** Opens the part's bytes, which must be native memory. Symbols are read into the dictionary. */
+  public static TableFile open(Part part, MemorySegment file, SymbolDictionary symbols) {
     if (!file.isNative()) {
       throw new IllegalArgumentException("a table file must be in native memory");
     }
-    return new TableFile(file, unread, symbols);
+    return new TableFile(part, file, symbols);
+  }
+
+  /** Whether all that has been read so far was read from intact blocks: see {@link BlockVerifier}. */
+  public boolean recheck() {
+    return verifier.recheck();
   }
 
   public int rows() {
@@ -103,7 +106,8 @@ public final class TableFile {
   /** One column of consecutive rows. */
   public void read(int column, int fromRow, int count, long[] out) {
     if (!isKey[column] || oneRowEach) {
-      readStored(column, fromRow, count, out, 0);
+      columns[column].scan(fromRow, count, out);
+      translate(column, out, 0, count);
       return;
     }
     for (int done = 0, group = groupOf(fromRow); done < count; group++) {
@@ -122,7 +126,7 @@ public final class TableFile {
 
   /** Scattered values as stored: by group for a key column, and by row for any other. */
   public void gather(int column, int[] positions, int count, long[] out) {
-    PackedField.Accessor field = columns[column];
+    VerifiedField field = columns[column];
     for (int i = 0; i < count; i++) {
       out[i] = field.get(positions[i]);
     }
@@ -158,17 +162,17 @@ public final class TableFile {
     Reference.reachabilityFence(file);
   }
 
-  private void touch(PackedField.Accessor field, int[] positions, int count) {
+  private void touch(VerifiedField field, int[] positions, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
-      sum += field.get(positions[i]);
+      sum += field.peek(positions[i]);
     }
     touched = sum;
   }
 
   /** Moves each position on to whichever of the next few groups starts with the right value. */
   private void pickLikely(long[] wanted, int count, int[] groups) {
-    PackedField.Accessor field = columns[key[0]];
+    VerifiedField field = columns[key[0]];
     int last = header.groups() - 1;
     for (int i = 0; i < count; i++) {
       int first = groups[i];
@@ -177,10 +181,10 @@ public final class TableFile {
       int fourth = Math.min(last, first + 3);
       groups[i] =
           Math.max(
-              Math.max(first, second & isEqual(field.get(second), wanted[i])),
+              Math.max(first, second & isEqual(field.peek(second), wanted[i])),
               Math.max(
-                  third & isEqual(field.get(third), wanted[i]),
-                  fourth & isEqual(field.get(fourth), wanted[i])));
+                  third & isEqual(field.peek(third), wanted[i]),
+                  fourth & isEqual(field.peek(fourth), wanted[i])));
     }
   }
 

@@ -50,12 +50,12 @@ record TableHeader(
     file.copyFrom(MemorySegment.ofArray(out.take()));
   }
 
-  static TableHeader read(MemorySegment file) {
-    ByteBuffer in = prefix(file, 2 * Integer.BYTES);
+  static TableHeader read(MemorySegment file, BlockVerifier verifier) {
+    ByteBuffer in = prefix(file, verifier, 2 * Integer.BYTES);
     if (in.getInt() != MAGIC) {
-      throw new IllegalArgumentException("not a table file of this version");
+      throw new IllegalArgumentException("not a table file");
     }
-    in = prefix(file, in.getInt()).position(in.position());
+    in = prefix(file, verifier, in.getInt()).position(in.position());
     int rows = in.getInt();
     int groups = in.getInt();
     int bucketBits = in.getInt();
@@ -77,8 +77,10 @@ record TableHeader(
         rows, groups, bucketBits, types, key, columns, field(in), field(in), field(in));
   }
 
-  private static ByteBuffer prefix(MemorySegment file, int length) {
-    return ColumnCodec.reader(file.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE));
+  private static ByteBuffer prefix(MemorySegment file, BlockVerifier verifier, int length) {
+    byte[] bytes = file.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE);
+    verifier.verifyOnce(0, length);
+    return ColumnCodec.reader(bytes);
   }
 
   private static PackedField field(ByteBuffer in) {

@@ -10,10 +10,10 @@ public final class TableImage implements AutoCloseable {
   private final int checksum;
   private final Memory memory;
 
-  TableImage(MemorySegment bytes, Statistics statistics, Memory memory) {
+  TableImage(MemorySegment bytes, int checksum, Statistics statistics, Memory memory) {
     this.bytes = bytes;
     this.statistics = statistics;
-    this.checksum = Checksums.of(bytes);
+    this.checksum = checksum;
     this.memory = memory;
   }
 

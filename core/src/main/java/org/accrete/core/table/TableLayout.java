@@ -51,14 +51,9 @@ final class TableLayout {
             rows, groups, bucketBits, types, key, List.of(columns), buckets, starts, symbolStarts);
   }
 
-  /** The columns that each lie by themselves: all of them if there is no key, or else none. */
-  List<PackedField> stripes() {
-    return header.key().isEmpty() ? header.columns() : List.of();
-  }
-
-  /** The file's size. The number of stripes is its spare word. */
-  long bytes() {
-    return size + Stripe.listBytes(stripes().size());
+  /** The file's size, less its {@link BlockChecksums}. */
+  long bodyBytes() {
+    return size;
   }
 
   /** Appends {@code count} records to the file, and returns their fields. */

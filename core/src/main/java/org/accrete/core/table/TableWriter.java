@@ -125,13 +125,13 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
 
   private TableImage image(RowList payloadRows) {
     TableLayout layout = new TableLayout(types, key, bounds, rows, groups.size(), symbolWriter);
-    MemorySegment file = memory.allocate(layout.bytes());
+    MemorySegment file = memory.allocate(BlockChecksums.fileBytes(layout.bodyBytes()));
     layout.header.write(file);
     writeGroups(layout.header, file.address());
     writePayloads(payloadRows, layout.header, file.address());
     symbolWriter.write(layout.header.symbolStarts(), file);
-    Stripe.list(layout.stripes(), file);
-    return new TableImage(file, collector.result(), memory);
+    int checksum = BlockChecksums.write(file, layout.bodyBytes());
+    return new TableImage(file, checksum, collector.result(), memory);
   }
 
   private void writeGroups(TableHeader header, long address) {

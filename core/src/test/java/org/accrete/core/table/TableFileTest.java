@@ -35,7 +35,7 @@ class TableFileTest {
       RowBlock block = randomBlock(new Random(seed));
       RowBlock received = RowBlock.decode(block.encode(), new SymbolDictionary());
       try (TableImage image = TableWriter.segment(received, memory)) {
-        TableFile file = TableFile.open(image.bytes(), symbols);
+        TableFile file = open(image);
         assertEquals(rowsOf(block), rowsOf(file.read(0, file.rows())), "seed " + seed);
         assertEquals(Digest.of(block), image.statistics().digest());
       }
@@ -43,43 +43,80 @@ class TableFileTest {
   }
 
   @Test
-  void damageThatACheckOverlooksIsInAnUnreadColumn() {
-    int overlooked = 0;
-    for (int seed = 0; seed < 200; seed++) {
+  void aFlippedBitIsRefusedOrChangesNothing() {
+    int refused = 0;
+    for (int seed = 0; seed < 60; seed++) {
       Random random = new Random(seed);
       RowBlock block = randomBlock(random);
-      if (block.types().isEmpty()) {
-        continue;
-      }
-      int spared = random.nextInt(block.types().size());
-      Unread unread = new Unread(Set.of(spared));
-      try (TableImage image = TableWriter.segment(block, memory)) {
-        MemorySegment bytes = image.bytes();
-        int name = image.part(0, 0, 0).checksum();
-        assertEquals(name, Checksums.of(bytes, unread), "seed " + seed);
-        List<Stripe> stripes = Stripe.listedIn(bytes);
-        for (int flip = 0; flip < 200; flip++) {
-          // Half of the flips are aimed at the list of stripes.
-          long at = bytes.byteSize() - 1 - random.nextLong(flip % 2 == 0 ? 100 : bytes.byteSize());
-          byte sound = bytes.get(JAVA_BYTE, at);
-          bytes.set(JAVA_BYTE, at, (byte) (sound ^ 1 << random.nextInt(8)));
-          boolean inSpared = stripes.get(spared).start() <= at && at < stripes.get(spared).end();
-          assertEquals(inSpared, Checksums.of(bytes, unread) == name, "seed " + seed);
-          overlooked += inSpared ? 1 : 0;
-          bytes.set(JAVA_BYTE, at, sound);
+      List<Integer> key = block.types().isEmpty() || seed % 3 == 0 ? List.of() : List.of(0);
+      TableImage image = image(block, key, 0);
+      assertEquals(Checksums.of(image.bytes()), image.part(0, 0, 0).checksum());
+      List<Object> expected = readEveryWay(image, key, block);
+      for (int flip = 0; flip < 40; flip++) {
+        // Half of the flips are aimed at the checksums and the footer.
+        long size = image.bytes().byteSize();
+        long at = size - 1 - random.nextLong(flip % 2 == 0 ? 28 : size);
+        int bit = random.nextInt(8);
+        flip(image, at, bit);
+        try {
+          assertEquals(expected, readEveryWay(image, key, block), "seed " + seed);
+        } catch (CorruptBlock _) {
+          refused++;
         }
+        flip(image, at, bit);
       }
     }
-    assertTrue(overlooked > 0);
+    assertTrue(refused > 2000, refused + " refused");
   }
 
   @Test
-  void anUncheckedColumnCannotBeRead() {
-    RowBlock row = new RowBlock(List.of(Type.NUMBER), new long[][] {{7}}, 1, symbols);
-    try (TableImage image = TableWriter.segment(row, memory)) {
-      TableFile file = TableFile.open(image.bytes(), new Unread(Set.of(0)), symbols);
-      assertThrows(IndexOutOfBoundsException.class, () -> file.read(0, 1));
+  void aLookupVerifiesOnlyItsOwnBlocksAndARecheckOnlyThose() {
+    TableImage image = image(numbers(0), List.of(0), 0);
+    long size = image.bytes().byteSize();
+    int blocksThatMatter = 0;
+    for (long at = 100; at < size - 4096; at += 4096) {
+      TableFile before = open(image);
+      assertTrue(find(before, List.of(0), List.of(777L, 0L)) >= 0);
+      flip(image, at, 0);
+      boolean matters = !before.recheck();
+      if (matters) {
+        assertThrows(CorruptBlock.class, () -> find(open(image), List.of(0), List.of(777L, 0L)));
+      } else {
+        assertTrue(find(open(image), List.of(0), List.of(777L, 0L)) >= 0);
+      }
+      blocksThatMatter += matters ? 1 : 0;
+      flip(image, at, 0);
     }
+    assertEquals(3, blocksThatMatter, "the header, a bucket and a group, of " + size / 4096);
+  }
+
+  @Test
+  void aScanVerifiesEveryTimeItReads() {
+    TableImage image = TableWriter.segment(numbers(0), memory);
+    TableFile file = open(image);
+    file.read(0, file.rows());
+    flip(image, image.bytes().byteSize() / 2, 3);
+    assertThrows(CorruptBlock.class, () -> file.read(0, file.rows()));
+  }
+
+  @Test
+  void anotherFilesValidBlocksDoNotPass() {
+    TableImage image = TableWriter.segment(numbers(0), memory);
+    MemorySegment other = TableWriter.segment(numbers(1), memory).bytes();
+    assertThrows(CorruptBlock.class, () -> TableFile.open(image.part(0, 0, 0), other, symbols));
+    image.bytes().copyFrom(other.asSlice(0, other.byteSize() - BlockChecksums.FOOTER_BYTES));
+    assertThrows(CorruptBlock.class, () -> open(image));
+  }
+
+  @Test
+  void anotherFormatIsNamedAndNotTakenForDamage() {
+    MemorySegment bytes = TableWriter.segment(numbers(0), memory).bytes();
+    bytes.set(BlockChecksums.INT, bytes.byteSize() - 3 * Integer.BYTES, 99);
+    Part part = new Part(1, 0, 0, 1, bytes.byteSize(), Checksums.of(bytes));
+    assertTrue(
+        assertThrows(IllegalStateException.class, () -> TableFile.open(part, bytes, symbols))
+            .toString()
+            .contains("format 99"));
   }
 
   @Test
@@ -131,6 +168,39 @@ class TableFileTest {
 
   /** Groups plain rows if {@code runRows} is 0, and otherwise sorted runs. */
   private TableFile index(RowBlock block, List<Integer> key, int runRows) {
+    return open(image(block, key, runRows));
+  }
+
+  private TableFile open(TableImage image) {
+    return TableFile.open(image.part(0, 0, 0), image.bytes(), symbols);
+  }
+
+  private List<Object> readEveryWay(TableImage image, List<Integer> key, RowBlock block) {
+    TableFile file = open(image);
+    List<Object> seen = new ArrayList<>();
+    for (int row = 0; !key.isEmpty() && row < block.rows(); row += 1 + block.rows() / 50) {
+      int group = find(file, key, List.of(block.columns()[0][row]));
+      long[] value = new long[1];
+      int last = block.types().size() - 1;
+      file.gather(last, new int[] {last == 0 ? group : file.start(group)}, 1, value);
+      seen.add(value[0]);
+    }
+    seen.add(Digest.of(file.read(0, file.rows())));
+    return seen;
+  }
+
+  private static void flip(TableImage image, long at, int bit) {
+    image.bytes().set(JAVA_BYTE, at, (byte) (image.bytes().get(JAVA_BYTE, at) ^ 1 << bit));
+  }
+
+  private RowBlock numbers(long seed) {
+    long[][] columns = {
+      IntStream.range(0, 50_000).asLongStream().toArray(), new Random(seed).longs(50_000).toArray()
+    };
+    return new RowBlock(List.of(Type.NUMBER, Type.NUMBER), columns, 50_000, symbols);
+  }
+
+  private TableImage image(RowBlock block, List<Integer> key, int runRows) {
     try (Rows rows = new Rows(memory, block.types().size());
         SortedRunBuffer buffer = new SortedRunBuffer(block.types(), key, runRows, memory);
         TableWriter writer = new TableWriter(block.types(), key, block.rows(), symbols, memory)) {
@@ -139,7 +209,7 @@ class TableFileTest {
         rows.forEachBlock(0, buffer::append);
       }
       RowGrouper.of(runRows > 0 ? buffer : rows, block.types(), key, false, memory, writer);
-      return TableFile.open(writer.finish().bytes(), symbols);
+      return writer.finish();
     }
   }
 

@@ -2,60 +2,61 @@ package org.accrete.runtime.assignment;
 
 import java.lang.foreign.MemorySegment;
 import java.util.Optional;
+import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.storage.PartStorage;
-import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
+import org.accrete.core.table.TableFile;
 
 /**
- * A part that a stage reads in place. If another program writes to the file, facts that follow from
- * the damage may already have spread, and no rewind can take them back: the stage has to fail.
+ * A part that a stage reads in place. If a block changes after the stage has verified it, facts
+ * that follow from the damage may already have spread, and no rewind can take them back.
  */
 public final class InputPart {
   public final MemorySegment bytes;
+  final TableFile file;
   private final PartStorage parts;
   private final Part part;
-  private final Unread unread;
   private long revision;
 
-  /** The message is for the analyst. */
+  /** The stage must start again. */
   public static final class Overwritten extends RuntimeException {
     private static final long serialVersionUID = 1L;
 
     Overwritten(Part part) {
-      super(
-          "a file of table "
-              + part.table()
-              + " was damaged while it was being read; run the query again");
+      super("a file of table " + part.table() + " was damaged while it was being read");
     }
   }
 
-  private InputPart(
-      PartStorage parts, Part part, Unread unread, MemorySegment bytes, long revision) {
-    this.unread = unread;
+  private InputPart(PartStorage parts, Part part, MemorySegment bytes, SymbolDictionary symbols) {
     this.parts = parts;
     this.part = part;
     this.bytes = bytes;
-    this.revision = revision;
+    revision = parts.revision(part);
+    file = TableFile.open(part, bytes, symbols);
   }
 
-  public static Optional<InputPart> open(PartStorage parts, Part part, Unread unread) {
-    long revision = parts.revision(part);
-    return parts
-        .open(part, unread)
-        .map(bytes -> new InputPart(parts, part, unread, bytes, revision));
+  static Optional<InputPart> open(PartStorage parts, Part part, SymbolDictionary symbols) {
+    return parts.open(part).map(bytes -> new InputPart(parts, part, bytes, symbols));
   }
 
   public long table() {
     return part.table();
   }
 
-  /** Cheap, unless the file has changed. */
-  public void requireIntact() {
-    long latest = parts.revision(part);
-    if (latest != revision && Checksums.of(bytes, unread) != part.checksum()) {
+  /** Must pass before anything that was derived from the part is committed. */
+  void requireIntact() {
+    if (!file.recheck()) {
+      parts.suspect(part);
       throw new Overwritten(part);
     }
-    revision = latest;
+  }
+
+  /** Notices at once, and cheaply, if another program has written to the file. */
+  void requireIntactIfWritten() {
+    long latest = parts.revision(part);
+    if (latest != revision) {
+      requireIntact();
+      revision = latest;
+    }
   }
 }

@@ -11,7 +11,6 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
-import org.accrete.core.table.Unread;
 import org.accrete.core.wire.Codec;
 import org.accrete.runtime.memory.WorkingSet;
 import org.accrete.runtime.output.PartBuilder;
@@ -143,11 +142,8 @@ public final class OwnedPartition implements AutoCloseable {
       List<TableFile> files = new ArrayList<>();
       for (Part part : table.getValue()) {
         if (part.partition() == number) {
-          Unread unread = assignment.fragmentedPlan.unread(part.table());
-          Optional<InputPart> open = InputPart.open(context.parts(), part, unread);
-          open.ifPresent(
-              each.andThen(
-                  file -> files.add(TableFile.open(file.bytes, unread, assignment.symbols))));
+          Optional<InputPart> open = InputPart.open(context.parts(), part, assignment.symbols);
+          open.ifPresent(each.andThen(input -> files.add(input.file)));
           whole &= open.isPresent();
         }
       }
@@ -182,6 +178,10 @@ public final class OwnedPartition implements AutoCloseable {
    */
   private boolean mayMoveTo(NodeId node) {
     return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
+  }
+
+  public void watchInput() {
+    inputs.forEach(InputPart::requireIntactIfWritten);
   }
 
   public void requireIntactInput() {

@@ -1,14 +1,11 @@
 package org.accrete.runtime.operator;
 
 import java.util.ArrayList;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
-import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -19,8 +16,6 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
-import org.accrete.core.plan.Table;
-import org.accrete.core.table.Unread;
 import org.accrete.runtime.exchange.Channel;
 
 /**
@@ -37,7 +32,7 @@ public final class FragmentedPlan {
   private final Map<Integer, PlanFragment> fragmentsByMaterializationPoint = new LinkedHashMap<>();
   private final List<FiringSource> firingSources = new ArrayList<>();
 
-  private final Map<Long, Unread> unread = new HashMap<>();
+  
 
   public FragmentedPlan(StagePlan plan) {
     this.plan = plan;
@@ -55,9 +50,7 @@ public final class FragmentedPlan {
     }
     fragmentsByExchange.forEach(this::addIntermediateSource);
     fragmentsByMaterializationPoint.forEach(this::addIntermediateSource);
-    plan.inputs().stream()
-        .filter(table -> table.key().isEmpty() && !probes(table.id()))
-        .forEach(table -> unread.put(table.id(), findUnread(table)));
+    
   }
 
   private void addIntermediateSource(int channel, PlanFragment fragment) {
@@ -131,21 +124,7 @@ public final class FragmentedPlan {
             });
   }
 
-  /** The columns that the stage leaves alone. For a table that is not its input, none. */
-  public Unread unread(long table) {
-    return unread.getOrDefault(table, Unread.NONE);
-  }
-
-  private Unread findUnread(Table table) {
-    Set<Integer> columns = new HashSet<>();
-    IntStream.range(0, table.types().size()).forEach(columns::add);
-    plan.pipelines().stream()
-        .flatMap(pipeline -> pipeline.source().underlying().stream())
-        .filter(source -> source instanceof Source.Scan scan && scan.table() == table.id())
-        .flatMap(source -> source.bindings().stream())
-        .forEach(binding -> columns.remove(binding.column()));
-    return new Unread(columns);
-  }
+  
 
   /** Whether the order in which facts fire decides how many of them there are. */
   public boolean firesBestFirst() {

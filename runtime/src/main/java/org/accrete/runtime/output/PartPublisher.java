@@ -10,9 +10,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Statistics;
 import org.accrete.core.table.TableImage;
-import org.accrete.core.table.Unread;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
 
 /**
@@ -51,7 +51,11 @@ public record PartPublisher(
       return Optional.of(NOTHING);
     }
     DurablePart before = written.parts().getFirst();
-    Optional<MemorySegment> bytes = parts.open(before.part(), Unread.NONE);
+    Optional<MemorySegment> bytes = parts.open(before.part());
+    if (bytes.isPresent() && Checksums.of(bytes.get()) != before.part().checksum()) {
+      parts.suspect(before.part());
+      return Optional.empty();
+    }
     return bytes.map(file ->
         parts
             .publish(before.part(), file)

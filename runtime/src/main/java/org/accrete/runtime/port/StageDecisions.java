@@ -26,8 +26,8 @@ public interface StageDecisions {
   /** That snapshot cannot be taken. The stage goes on. */
   void snapshotRefused(long stage, long epoch, long firstTable, String reason);
 
-  /** The stage cannot go on: it passed its quota, or met a full disk. */
-  void failed(long stage, long epoch, String reason);
+  /** The stage cannot go on as it is. */
+  void failed(long stage, long epoch, StageFailure failure);
 
   /** Nothing has moved for seconds although work remains, so a frame was lost: start an epoch. */
   void stuck(long stage, long epoch);

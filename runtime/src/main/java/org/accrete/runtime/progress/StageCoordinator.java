@@ -11,6 +11,7 @@ import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.StageDecisions;
+import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageProgress.Phase;
@@ -145,7 +146,10 @@ final class StageCoordinator {
     if (complete) {
       publish.accept(metrics.record(epoch, phase, report));
     }
-    Optional<String> failure = report.failure().or(() -> limitPassed(report.workload()));
+    Optional<StageFailure> failure =
+        report
+            .failure()
+            .or(() -> limitPassed(report.workload()).map(why -> new StageFailure(StageFailure.Kind.FATAL, orders.leader(), why)));
     if (failure.isPresent()) {
       decisions.failed(order.id(), epoch, failure.get());
       pacer.delay(nowNanos, SECOND_NANOS);

@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.output.StageOutput;
+import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.state.FrontierStats;
 
@@ -28,7 +29,7 @@ public record WaveReport(
     Workload workload,
     Map<NodeId, NodeUsage> usage,
     StageOutput output,
-    Optional<String> failure,
+    Optional<StageFailure> failure,
     Optional<String> refusal) {
 
   public static final WaveReport NONE = of(PartitionCounts.NONE, StageOutput.NONE);
@@ -138,8 +139,8 @@ public record WaveReport(
     return only(counts, output, Optional.empty(), Optional.empty());
   }
 
-  public static WaveReport failed(String reason) {
-    return only(PartitionCounts.NONE, StageOutput.NONE, Optional.of(reason), Optional.empty());
+  public static WaveReport failed(StageFailure failure) {
+    return only(PartitionCounts.NONE, StageOutput.NONE, Optional.of(failure), Optional.empty());
   }
 
   public static WaveReport refused(String reason) {
@@ -149,7 +150,7 @@ public record WaveReport(
   private static WaveReport only(
       PartitionCounts counts,
       StageOutput output,
-      Optional<String> failure,
+      Optional<StageFailure> failure,
       Optional<String> refusal) {
     Workload nothing = new Workload(0, false, Long.MAX_VALUE, 0, 0, List.of(), FrontierStats.NONE);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
@@ -164,7 +165,7 @@ public record WaveReport(
         workload.plus(other.workload),
         bothUsages,
         output.plus(other.output),
-        failure.or(other::failure),
+        StageFailure.graver(failure, other.failure),
         refusal.or(other::refusal));
   }
 

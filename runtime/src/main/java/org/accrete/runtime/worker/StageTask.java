@@ -8,12 +8,14 @@ import java.util.function.Supplier;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.runtime.assignment.InputPart;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CheckpointMessage;
@@ -34,7 +36,7 @@ final class StageTask implements AutoCloseable {
 
   private static final int LIGHT_GENERATIONS = 10;
 
-  private record Failure(String reason, boolean forFullDisk, long atNanos) {}
+  private record Failure(StageFailure cause, long atNanos) {}
 
   private final WorkerContext context;
   private final int worker;
@@ -75,14 +77,22 @@ final class StageTask implements AutoCloseable {
     if (latest.epoch() != assignment.epoch()) {
       endEvaluation();
       assigned = latest.partitionsOf(worker);
-      partitions.values().stream()
-          .filter(owned -> !assigned.contains(owned.partition.number()))
-          .forEach(OwnedPartition::close);
-      partitions.keySet().retainAll(assigned);
-      failure = failure != null && failure.forFullDisk() && assigned.isEmpty() ? null : failure;
+      failure = failure != null && failure.cause().endsWithEpoch() ? null : failure;
+      guarded(this::releaseUnassigned, false);
     }
     assignment = latest;
     partitions.values().forEach(owned -> owned.update(latest));
+  }
+
+  /** What a departing partition derived stays behind, so its input is checked one last time. */
+  private boolean releaseUnassigned() {
+    List<OwnedPartition> departing =
+        partitions.values().stream()
+            .filter(owned -> !assigned.contains(owned.partition.number()))
+            .toList();
+    departing.forEach(OwnedPartition::requireIntactInput);
+    departing.forEach(OwnedPartition::close);
+    return partitions.keySet().retainAll(assigned);
   }
 
   /** Whether the stage is young and has done little here, as a lookup has. */
@@ -117,9 +127,8 @@ final class StageTask implements AutoCloseable {
       return report;
     }
     boolean mayPass =
-        failure.forFullDisk()
-            && context.scheduler().nanos() - failure.atNanos() < FULL_DISK_PATIENCE_NANOS;
-    return mayPass ? WaveReport.NONE : WaveReport.failed(failure.reason());
+        failure.cause().kind() == StageFailure.Kind.DISK_FULL && context.scheduler().nanos() - failure.atNanos() < FULL_DISK_PATIENCE_NANOS;
+    return mayPass ? WaveReport.NONE : WaveReport.failed(failure.cause());
   }
 
   void receive(NodeId from, CheckpointMessage reply) {
@@ -177,12 +186,14 @@ final class StageTask implements AutoCloseable {
     try {
       return action.get();
     } catch (RuntimeException e) {
-      boolean forFullDisk = MemoryExhausted.isForDisk(e);
-      if (forFullDisk) {
-        context.parts().diskRefused(String.valueOf(e.getMessage()));
+      StageFailure cause = waveHandler.diagnose(e, assignment);
+      try {
+        // A block that changed under a probe can cause any failure at all.
+        partitions.values().forEach(OwnedPartition::requireIntactInput);
+      } catch (InputPart.Overwritten damage) {
+        cause = waveHandler.diagnose(damage, assignment);
       }
-      failure =
-          new Failure(waveHandler.explain(e, assignment), forFullDisk, context.scheduler().nanos());
+      failure = new Failure(cause, context.scheduler().nanos());
       buffer.truncate(0);
       close();
       return otherwise;

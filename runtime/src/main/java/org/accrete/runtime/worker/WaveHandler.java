@@ -11,6 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.plan.Hub;
+import org.accrete.core.table.CorruptBlock;
 import org.accrete.runtime.assignment.InputPart;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
@@ -20,6 +21,7 @@ import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.output.SealJob;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.output.StageOutput;
+import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress.Phase;
 import org.accrete.runtime.progress.WaveMessage.Gather;
@@ -111,8 +113,10 @@ final class WaveHandler {
           PartitionCounts.covering(owned.partition.number(), covers, owned.takenOver),
           StageOutput.NONE);
     }
-    if (wave.gather() == Gather.USAGE || wave.gather() == Gather.ROWS) {
+    if (wave.gather() == Gather.ROWS) {
       owned.requireIntactInput();
+    } else if (wave.gather() == Gather.USAGE) {
+      owned.watchInput();
     }
     owned.partition.drained(wave.drained());
     StageOutput rows =
@@ -147,7 +151,7 @@ final class WaveHandler {
       if (failure.orElse(null) instanceof MemoryExhausted exhausted) {
         throw exhausted;
       }
-      return failure.map(e -> WaveReport.failed(explain(e, assignment))).orElse(WaveReport.NONE);
+      return failure.map(e -> WaveReport.failed(diagnose(e, assignment))).orElse(WaveReport.NONE);
     }
     boolean gathered = wave.gather() == Gather.SEALED;
     return WaveReport.of(
@@ -165,8 +169,8 @@ final class WaveHandler {
     Optional<SealJob> snapshot;
     try {
       snapshot = owned.snapshot(request);
-    } catch (MemoryExhausted e) {
-      return WaveReport.refused(explain(e, assignment));
+    } catch (MemoryExhausted | CorruptBlock e) {
+      return WaveReport.refused(diagnose(e, assignment).reason());
     }
     if (snapshot.isEmpty()) {
       return nowNanos - snapshotAskedNanos < SNAPSHOT_WAIT_NANOS
@@ -177,7 +181,7 @@ final class WaveHandler {
       return snapshot
           .get()
           .failure()
-          .map(e -> WaveReport.refused(explain(e, assignment)))
+          .map(e -> WaveReport.refused(diagnose(e, assignment).reason()))
           .orElse(WaveReport.NONE);
     }
     boolean gathered = wave.gather() == Gather.SNAPSHOT;
@@ -185,10 +189,24 @@ final class WaveHandler {
         PartitionCounts.SNAPSHOTTED, gathered ? snapshot.get().output(Set.of()) : StageOutput.NONE);
   }
 
-  /** Says what went wrong in words for the analyst. */
-  String explain(Throwable error, StageAssignment assignment) {
-    if (error instanceof InputPart.Overwritten damage) {
-      return "on node " + context.self() + ", " + damage.getMessage();
+  /** Says what went wrong, and tells storage if the cause lies there. */
+  StageFailure diagnose(Throwable error, StageAssignment assignment) {
+    StageFailure.Kind kind = StageFailure.Kind.FATAL;
+    if (error instanceof InputPart.Overwritten) {
+      kind = StageFailure.Kind.TAINTED;
+    } else if (error instanceof CorruptBlock corrupt) {
+      context.parts().suspect(corrupt.part());
+      kind = StageFailure.Kind.CORRUPT_INPUT;
+    } else if (MemoryExhausted.isForDisk(error)) {
+      context.parts().diskRefused(String.valueOf(error.getMessage()));
+      kind = StageFailure.Kind.DISK_FULL;
+    }
+    return new StageFailure(kind, context.self(), explain(error, assignment));
+  }
+
+  private String explain(Throwable error, StageAssignment assignment) {
+    if (error instanceof InputPart.Overwritten || error instanceof CorruptBlock) {
+      return "on node " + context.self() + ", " + error.getMessage();
     } else if (error instanceof IOException) {
       return "node " + context.self() + " could not save its work: " + error.getMessage();
     } else if (error instanceof MemoryExhausted) {

@@ -23,7 +23,6 @@ import org.accrete.core.plan.Store;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.StageDecisions.WrittenTable;
@@ -91,9 +90,12 @@ class SmallResultCollectorTest {
     }
 
     @Override
-    public Optional<MemorySegment> open(Part part, Unread unread) {
+    public Optional<MemorySegment> open(Part part) {
       return Optional.empty();
     }
+
+    @Override
+    public void suspect(Part part) {}
 
     @Override
     public long revision(Part part) {

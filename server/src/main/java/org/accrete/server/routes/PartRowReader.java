@@ -12,6 +12,7 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.wire.Codec;
@@ -65,8 +66,17 @@ public final class PartRowReader {
   }
 
   private RowBlock readHere(Range range, SymbolDictionary symbols) {
+    try {
+      return readCopy(range, symbols);
+    } catch (CorruptBlock _) {
+      service.suspect(range.part());
+      return readCopy(range, symbols);
+    }
+  }
+
+  private RowBlock readCopy(Range range, SymbolDictionary symbols) {
     try (PartLease file = await(service.read(range.part()))) {
-      return TableFile.open(file.bytes(), symbols).read(range.from(), range.count());
+      return TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), range.count());
     }
   }
 }

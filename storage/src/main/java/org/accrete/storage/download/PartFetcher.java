@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 import org.accrete.storage.download.Download.Priority;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
@@ -55,10 +54,9 @@ public final class PartFetcher {
     this.downloads = downloads;
   }
 
-  /** Has the part mapped, for a reader of all but those columns. */
-  public void demand(Part part, Unread unread) {
-    FetchRequest request = renew(part, Priority.DEMANDED);
-    request.unread = request.unread == null ? unread : request.unread.and(unread);
+  /** Has the part mapped, for a reader. */
+  public void demand(Part part) {
+    renew(part, Priority.DEMANDED);
   }
 
   void repair(Part part) {
@@ -86,7 +84,7 @@ public final class PartFetcher {
   public void install(Part part) {
     local.install(part);
     if (view.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
-      local.map(part, Unread.NONE);
+      local.map(part);
     }
   }
 
@@ -126,8 +124,7 @@ public final class PartFetcher {
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Priority priority = Priority.REPAIR;
 
-    /** What none of its readers touches, if it has any. */
-    @Nullable Unread unread;
+    
 
     @Nullable Download download;
     @Nullable String failure;
@@ -145,7 +142,7 @@ public final class PartFetcher {
       if (local.isVerified(part)) {
         offerers.forEach(node -> io.send(node, new StorageMessage.Stored(part)));
         offerers.clear();
-        if (unread == null || local.mapping(part, unread).isPresent()) {
+        if (priority != Priority.DEMANDED || local.mapping(part).isPresent()) {
           return true;
         }
       }
@@ -170,8 +167,8 @@ public final class PartFetcher {
           expired = false;
           download = downloads.start(part, priority, this);
         }
-      } else if (unread != null) {
-        local.map(part, unread);
+      } else if (priority == Priority.DEMANDED) {
+        local.map(part);
       } else if (!local.isVerified(part)) {
         local.verify(part);
       }

@@ -11,7 +11,6 @@ import java.util.concurrent.CompletableFuture;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 import org.accrete.storage.files.LocalParts;
 import org.jspecify.annotations.Nullable;
 
@@ -66,9 +65,9 @@ public final class PartReads {
                   + "; try again when one of its holders is back");
         }
       } else if (local.has(part)) {
-        local.map(part, Unread.NONE);
+        local.map(part);
         local
-            .mapping(part, Unread.NONE)
+            .mapping(part)
             .ifPresent(bytes -> outcome.complete(new PartLease(bytes, () -> {})));
       } else {
         download = downloads.start(part, Download.Priority.DEMANDED, this);

@@ -1,5 +1,6 @@
 package org.accrete.storage.files;
 
+import static java.util.Objects.requireNonNull;
 import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.io.IOException;
@@ -13,17 +14,16 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 import org.accrete.storage.manifest.ManifestView;
 import org.accrete.storage.message.StorageIo;
 
 /**
  * The state of each part's file on this node.
  *
- * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its
- * bytes match its name and fsynced it (but see {@link ManifestView#needsFsync}), and is handed to
- * the engine only through a mapping that matched too, in all the columns that it will read. At most
- * one disk call changes or checks a file at a time.
+ * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its bytes
+ * match its name and fsynced it (but see {@link ManifestView#needsFsync}), and only such a part is
+ * mapped for readers. That says nothing of rot since, which readers and the {@link Scrubber} find.
+ * At most one disk call changes or checks a file at a time.
  */
 public final class LocalParts {
   private static final System.Logger LOG = System.getLogger(LocalParts.class.getName());
@@ -35,13 +35,13 @@ public final class LocalParts {
   private enum State {
     /** Being written or deleted. */
     CLAIMED,
-    /** Left by an earlier process. Peers may read it, since they check what they get. */
+    /** Left by an earlier process, or under suspicion. Peers may read it, since they check what they get. */
     FOUND,
     VERIFIED
   }
 
-  /** Bytes that matched their name while the file was at this revision. */
-  private record Mapping(MemorySegment bytes, Unread unchecked, long revision) {}
+  /** A file as it was at this revision. */
+  private record Mapping(MemorySegment bytes, long revision) {}
 
   private static final class Copy {
     State state;
@@ -61,6 +61,7 @@ public final class LocalParts {
   private final Set<Part> mappingOrder = new LinkedHashSet<>();
   private final List<Part> changes = new ArrayList<>();
   private int checks;
+  private long damagedFiles;
 
   public LocalParts(StorageIo io, PartFiles files) {
     this.io = io;
@@ -72,16 +73,37 @@ public final class LocalParts {
     copies.putIfAbsent(part, new Copy(State.FOUND, io.nanos()));
   }
 
-  /** Safe for any thread. A file that has been written to since its check needs another. */
-  public Optional<MemorySegment> mapping(Part part, Unread unread) {
+  /** Safe for any thread. A file that has been written to or cut short must be mapped again. */
+  public Optional<MemorySegment> mapping(Part part) {
     Mapping mapping = mappings.get(part);
     if (mapping != null && mapping.revision() != files.revision(part)) {
       mappings.remove(part, mapping);
       return Optional.empty();
     }
-    return Optional.ofNullable(mapping)
-        .filter(each -> unread.hasAll(each.unchecked()))
-        .map(Mapping::bytes);
+    return Optional.ofNullable(mapping).map(Mapping::bytes);
+  }
+
+  /** Hands the present mapping to no further reader. Safe for any thread. */
+  public void withdraw(Part part) {
+    mappings.remove(part);
+  }
+
+  /** The file counts as a copy again only once all of it has been checked. */
+  public void distrust(Part part) {
+    unmap(part);
+    if (isVerified(part)) {
+      requireNonNull(copies.get(part)).state = State.FOUND;
+      changes.add(part);
+    }
+  }
+
+  boolean isChecking() {
+    return checks > 0;
+  }
+
+  /** How many files have failed a check in this process. */
+  long damagedFiles() {
+    return damagedFiles;
   }
 
   public boolean isVerified(Part part) {
@@ -150,27 +172,20 @@ public final class LocalParts {
         });
   }
 
-  /**
-   * Like {@link #verify}, and leaves a {@link #mapping}. The unread columns of a verified file are
-   * left to the scrubber, or to their first reader.
-   */
-  public void map(Part part, Unread unread) {
-    Mapping before = mappings.get(part);
-    if (before != null && unread.hasAll(before.unchecked())) {
-      return;
+  /** Starts to make a {@link #mapping}, after checking the file if it is unverified or has changed. */
+  public void map(Part part) {
+    boolean verified = isVerified(part) && !mappingOrder.contains(part);
+    if (!mappings.containsKey(part)) {
+      check(
+          part,
+          () -> {
+            long revision = files.revision(part);
+            if (!verified) {
+              files.verify(part);
+            }
+            return Optional.of(new Mapping(files.map(part), revision));
+          });
     }
-    Unread spared = isVerified(part) ? unread : Unread.NONE;
-    check(
-        part,
-        () -> {
-          long revision = files.revision(part);
-          Mapping mapping =
-              before != null && before.revision() == revision
-                  ? new Mapping(before.bytes(), spared.and(before.unchecked()), revision)
-                  : new Mapping(files.map(part), spared, revision);
-          PartFiles.verifyMapped(part, mapping.bytes(), mapping.unchecked());
-          return Optional.of(mapping);
-        });
   }
 
   private boolean check(Part part, StorageIo.DiskCall<Optional<Mapping>> call) {
@@ -193,9 +208,12 @@ public final class LocalParts {
         mapping -> {
           checks--;
           copy.checking = false;
-          copy.state = State.VERIFIED;
-          changes.add(part);
-          mapping.ifPresent(checked -> keepMapping(part, checked));
+          boolean distrustedMeanwhile = !unsynced && copy.state == State.FOUND;
+          if (!distrustedMeanwhile) {
+            copy.state = State.VERIFIED;
+            changes.add(part);
+            mapping.ifPresent(checked -> keepMapping(part, checked));
+          }
         },
         failure -> {
           checks--;
@@ -211,6 +229,7 @@ public final class LocalParts {
         PartFiles.name(part),
         failure);
     if (failure instanceof PartFiles.Damaged) {
+      damagedFiles++;
       abandon(part);
     } else {
       forget(part);

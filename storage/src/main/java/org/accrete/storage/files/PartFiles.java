@@ -8,9 +8,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.zip.CRC32C;
 import org.accrete.core.env.Disk;
-import org.accrete.core.table.Checksums;
 import org.accrete.core.table.Part;
-import org.accrete.core.table.Unread;
 import org.accrete.storage.message.Chunking;
 
 /**
@@ -101,13 +99,11 @@ public final class PartFiles {
     expect(part, part.bytes(), (int) checksum.getValue());
   }
 
+  /** Reads nothing: each reader verifies the blocks that it uses. */
   MemorySegment map(Part part) throws IOException {
-    return disk.map(name(part));
-  }
-
-  /** Checking through a mapping also takes the page faults that a worker would have taken. */
-  static void verifyMapped(Part part, MemorySegment bytes, Unread unread) throws Damaged {
-    expect(part, bytes.byteSize(), Checksums.of(bytes, unread));
+    MemorySegment bytes = disk.map(name(part));
+    expect(part, bytes.byteSize(), part.checksum());
+    return bytes;
   }
 
   private static void expect(Part part, long bytes, int checksum) throws Damaged {

@@ -14,7 +14,8 @@ import org.accrete.storage.message.StorageIo;
 
 /**
  * Compares the disk with what the node believes, so that a copy that vanished or rotted is replaced
- * before the other one is needed. It lists the folder often and reads the files again slowly.
+ * before the other one is needed. It lists the folder often and reads the files again slowly;
+ * but damage seldom comes alone, so after any it reads them all without pausing.
  */
 public final class Scrubber {
   private static final long LISTING_NANOS = 5 * SECOND;
@@ -29,6 +30,8 @@ public final class Scrubber {
   private final Queue<Part> rereads = new ArrayDeque<>();
   private long nextListingNanos;
   private long nextRereadNanos;
+  private long damagedFiles;
+  private boolean hurrying;
   private boolean listing;
   private boolean listed;
 
@@ -60,7 +63,14 @@ public final class Scrubber {
       io.callBlocking(files::list, seen -> compare(believed, seen), _ -> listing = false);
     }
     suspects.removeIf(part -> !local.has(part) || local.verify(part));
-    if (now - nextRereadNanos >= 0) {
+    if (!hurrying && local.damagedFiles() > damagedFiles) {
+      hurrying = true;
+      rereads.clear();
+      rereads.addAll(local.olderThan(0));
+    }
+    if (hurrying) {
+      rereadNextAtOnce();
+    } else if (now - nextRereadNanos >= 0) {
       if (rereads.isEmpty()) {
         rereads.addAll(local.olderThan(REREAD_AFTER_SECONDS));
       }
@@ -68,6 +78,19 @@ public final class Scrubber {
       next.ifPresent(this::suspect);
       nextRereadNanos =
           now + SECOND * (1 + next.map(Part::bytes).orElse(0L) / REREAD_BYTES_PER_SECOND);
+    }
+  }
+
+  /** One file at a time, which leaves most of the disk to queries. */
+  private void rereadNextAtOnce() {
+    while (hurrying && !local.isChecking()) {
+      Part next = rereads.poll();
+      if (next == null) {
+        hurrying = false;
+        damagedFiles = local.damagedFiles();
+      } else {
+        local.verify(next);
+      }
     }
   }
 

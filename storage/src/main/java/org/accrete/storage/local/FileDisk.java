@@ -13,8 +13,9 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
-import java.nio.file.attribute.BasicFileAttributes;
+import java.nio.file.attribute.FileTime;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
@@ -125,8 +126,10 @@ public final class FileDisk implements Disk {
 
   @Override
   public long revision(String name) throws IOException {
-    BasicFileAttributes file = Files.readAttributes(root.resolve(name), BasicFileAttributes.class);
-    return file.lastModifiedTime().to(TimeUnit.NANOSECONDS) + file.size();
+    // Unlike the time of modification, the time of change cannot be set back.
+    Map<String, Object> file = Files.readAttributes(root.resolve(name), "unix:ctime,size");
+    return ((FileTime) requireNonNull(file.get("ctime"))).to(TimeUnit.NANOSECONDS)
+        + (long) requireNonNull(file.get("size"));
   }
 
   @Override

@@ -21,7 +21,6 @@ import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
@@ -120,12 +119,7 @@ public final class DrillCluster {
 
   /** What the coordinators have committed. */
   public Catalogue state() {
-    CommittedState state =
-        new CommittedState(cluster.alive().getFirst().incarnation().orElseThrow().process());
-    cluster.log.entries().forEach(state::apply);
-    Catalogue catalogue = new Catalogue();
-    catalogue.apply(state.asLogEntry().edits());
-    return catalogue;
+    return cluster.committedState();
   }
 
   /** Waits until everything has two copies, and every node its partitions. */

@@ -16,6 +16,7 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
@@ -63,6 +64,20 @@ final class FaultInjector {
       case OLD_DISK ->
           powerOff(host, machine -> machine.disk.restore(random.pick(backupsOf(machine))));
       case CORRUPT_DISK -> powerOff(host, machine -> machine.disk.corrupt(random));
+      case ROT -> {
+        List<String> inUse =
+            cluster.committedState().all(RunningStage.class).stream()
+                .flatMap(stage -> stage.inputs().stream())
+                .map(table -> "parts/" + table + "-")
+                .toList();
+        victim.disk.rot(
+            name -> inUse.stream().noneMatch(name::startsWith), random.oneOf(0.2, 1.0), random);
+        yield () -> {};
+      }
+      case ROT_IN_EVERY_FILE -> {
+        victim.disk.rot(_ -> true, 1, random);
+        yield () -> {};
+      }
       case DESTRUCTION -> {
         host.forEach(SimulatedMachine::losePower);
         yield () -> {};

@@ -44,6 +44,9 @@ final class FaultScheduler {
   private boolean hostDestroyed;
   private boolean disaster;
 
+  /** Nobody knows when all of its rot has been found, so no other host's data may be destroyed. */
+  private @Nullable SimulatedMachine rotten;
+
   FaultScheduler(
       SimulatedCluster cluster,
       SimulatedClient operator,
@@ -87,7 +90,7 @@ final class FaultScheduler {
 
   /** Takes one host's data at once, to test the cluster's word that it has two of everything. */
   void emptyOneDisk() {
-    injector.inject(FaultType.EMPTY_DISK, random.pick(cluster.alive())).run();
+    injector.inject(FaultType.EMPTY_DISK, rotten == null ? random.pick(cluster.alive()) : rotten).run();
   }
 
   private void arm() {
@@ -155,7 +158,9 @@ final class FaultScheduler {
     cluster.timeline.after(lasts, injector.inject(faultType, victim));
     quietFrom = Math.max(quietFrom, cluster.timeline.now() + lasts + SECOND);
     hostDestroyed |= faultType == FaultType.DESTRUCTION;
-    if (faultType.destroysData()) {
+    if (faultType == FaultType.ROT) {
+      rotten = victim;
+    } else if (faultType.destroysData()) {
       awaitRepair(cluster.onHost(victim.host));
     }
     if (!storm && random.chance(0.3)) {
@@ -177,7 +182,7 @@ final class FaultScheduler {
   private boolean isSurvivable(FaultType faultType) {
     int hosts = cluster.shape.hosts();
     return !faultType.destroysData()
-        || (!awaitingRepair
+        || (!awaitingRepair && rotten == null
             && hosts >= 2
             && (faultType != FaultType.DESTRUCTION || (hosts >= 3 && !hostDestroyed)));
   }

@@ -17,6 +17,13 @@ public enum FaultType {
   EMPTY_DISK(6, FaultSeverity.CRASH),
   OLD_DISK(6, FaultSeverity.CRASH),
   CORRUPT_DISK(4, FaultSeverity.CRASH),
+  /** Bits flip under a running node, in any file but those that a running stage is reading. */
+  ROT(5, FaultSeverity.CRASH),
+  /**
+   * Bits flip in those too. It is only for drills, since it must come alone: a node that dies before
+   * it has rechecked its blocks takes the evidence with it.
+   */
+  ROT_IN_EVERY_FILE(0, FaultSeverity.DISTURBANCE),
   /** A host goes silent for good. */
   DESTRUCTION(5, FaultSeverity.CRASH),
   /** Every host loses power at once. */
@@ -68,6 +75,6 @@ public enum FaultType {
 
   /** Whether synced data is lost. */
   boolean destroysData() {
-    return this == EMPTY_DISK || this == OLD_DISK || this == CORRUPT_DISK || this == DESTRUCTION;
+    return this == EMPTY_DISK || this == OLD_DISK || this == CORRUPT_DISK || this == ROT || this == DESTRUCTION;
   }
 }

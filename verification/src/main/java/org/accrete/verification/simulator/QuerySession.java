@@ -16,8 +16,10 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
 import org.accrete.verification.programs.SeededRandom;
@@ -105,8 +107,11 @@ final class QuerySession {
         .read(part)
         .thenApply(lease -> {
           try (lease) {
-            TableFile file = TableFile.open(lease.bytes(), new SymbolDictionary());
+            TableFile file = TableFile.open(part, lease.bytes(), new SymbolDictionary());
             return RowBlocks.rows(file.read(0, file.rows()));
+          } catch (CorruptBlock corrupt) {
+            service.suspect(part);
+            throw Refusal.unavailable(String.valueOf(corrupt.getMessage()));
           }
         });
   }

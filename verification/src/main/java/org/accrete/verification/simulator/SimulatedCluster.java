@@ -7,12 +7,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.accrete.control.port.Tuning;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CommittedState;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.world.LatencyModel;
 import org.accrete.verification.simulator.world.SimulatedDisk;
 import org.accrete.verification.simulator.world.SimulatedLog;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
+import org.accrete.verification.simulator.world.SimulatedProcess;
 import org.accrete.verification.simulator.world.Timeline;
 
 /** The machines of one simulation, and what they share. */
@@ -70,6 +73,16 @@ final class SimulatedCluster implements AutoCloseable {
 
   List<SimulatedMachine> alive() {
     return machines.stream().filter(machine -> machine.incarnation().isPresent()).toList();
+  }
+
+  /** What the coordinators have committed. */
+  Catalogue committedState() {
+    CommittedState state =
+        new CommittedState(new SimulatedProcess(timeline, latencies, new SeededRandom(0)));
+    log.entries().forEach(state::apply);
+    Catalogue catalogue = new Catalogue();
+    catalogue.apply(state.asLogEntry().edits());
+    return catalogue;
   }
 
   @Override

@@ -12,6 +12,7 @@ import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.FileTime;
 import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
@@ -135,9 +136,11 @@ class OperatorTest {
     JsonNode before = shell.json("query shortest-paths --dataset web");
     try (Stream<Path> files = Files.walk(Path.of(nodes.get(1).get("data_dir").asText(), "store"))) {
       for (Path part : files.filter(file -> file.toFile().length() > 10_000).toList()) {
+        FileTime modified = Files.getLastModifiedTime(part);
         try (FileChannel file = FileChannel.open(part, StandardOpenOption.WRITE)) {
           file.write(ByteBuffer.allocate(2_000), file.size() - 3_000);
         }
+        Files.setLastModifiedTime(part, modified);
       }
     }
     assertEquals(

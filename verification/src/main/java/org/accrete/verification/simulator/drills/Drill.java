@@ -22,6 +22,9 @@ public enum Drill {
   LONG_FIRING(DrillSettings.slow(5), CrashDrills::throughoutALongFiring),
   STAGE_GIVEN_UP(DrillSettings.slow(6), CrashDrills::ofBothHolders),
 
+  ROT_BETWEEN_QUERIES(DrillSettings.of(4), RotDrills::betweenQueries),
+  ROT_UNDER_A_RECURSION(DrillSettings.slow(4), RotDrills::underARecursion),
+
   POWER_RETURNS(DrillSettings.of(6), RejoinDrills::afterAPowerCut),
   BRIEF_EVICTION(DrillSettings.slow(5), RejoinDrills::beforeItsWorkerNotices),
   PARTITIONS_RETURN(DrillSettings.of(8), RejoinDrills::besideASlowNode),

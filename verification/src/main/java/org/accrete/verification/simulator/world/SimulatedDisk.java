@@ -7,11 +7,15 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.file.NoSuchFileException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import org.accrete.core.env.Disk;
 import org.accrete.verification.programs.SeededRandom;
 
@@ -20,6 +24,11 @@ public final class SimulatedDisk implements Disk {
   private final NavigableMap<String, byte[]> files = new TreeMap<>();
   private final NavigableMap<String, byte[]> synced = new TreeMap<>();
   private final Arena mappings;
+  private final Map<String, List<MemorySegment>> mapped = new HashMap<>();
+
+  /** Rot does not show in a file's revision. */
+  private final Map<String, Long> revisionsBeforeRot = new HashMap<>();
+
   private boolean full;
 
   /**
@@ -36,6 +45,7 @@ public final class SimulatedDisk implements Disk {
     byte[] after = Arrays.copyOf(before, Math.max(before.length, (int) position + length));
     MemorySegment.copy(bytes, JAVA_BYTE, 0, after, (int) position, length);
     files.put(name, after);
+    revisionsBeforeRot.remove(name);
     if (full) {
       throw new IOException("No space left on device");
     }
@@ -58,6 +68,7 @@ public final class SimulatedDisk implements Disk {
   public MemorySegment map(String name) throws IOException {
     MemorySegment mapping = mappings.allocate(size(name), Long.BYTES);
     read(name, 0, mapping);
+    mapped.computeIfAbsent(name, _ -> new ArrayList<>()).add(mapping);
     return mapping.asReadOnly();
   }
 
@@ -73,12 +84,14 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long revision(String name) throws IOException {
-    return Arrays.hashCode(contents(name));
+    return revisionsBeforeRot.getOrDefault(name, (long) Arrays.hashCode(contents(name)));
   }
 
   @Override
   public void delete(String name) {
     files.remove(name);
+    mapped.remove(name);
+    revisionsBeforeRot.remove(name);
   }
 
   @Override
@@ -131,6 +144,8 @@ public final class SimulatedDisk implements Disk {
   public void restore(NavigableMap<String, byte[]> image) {
     files.clear();
     files.putAll(image);
+    mapped.clear();
+    revisionsBeforeRot.clear();
     synced.clear();
     synced.putAll(image);
   }
@@ -148,6 +163,23 @@ public final class SimulatedDisk implements Disk {
       return random.chance(0.8) ? damaged : Arrays.copyOf(bytes, random.below(bytes.length));
     });
     restore(image);
+  }
+
+  /** Flips a bit in some of these files, and in their mappings, and leaves no other trace. */
+  public void rot(Predicate<String> exposed, double share, SeededRandom random) {
+    for (String name : names()) {
+      byte[] bytes = files.getOrDefault(name, new byte[0]).clone();
+      if (bytes.length > 0 && exposed.test(name) && random.chance(share)) {
+        revisionsBeforeRot.putIfAbsent(name, (long) Arrays.hashCode(bytes));
+        int at = random.below(bytes.length);
+        bytes[at] ^= (byte) (1 << random.below(8));
+        files.put(name, bytes);
+        synced.replace(name, bytes);
+        mapped.getOrDefault(name, List.of()).stream()
+            .filter(mapping -> at < mapping.byteSize())
+            .forEach(mapping -> mapping.set(JAVA_BYTE, at, bytes[at]));
+      }
+    }
   }
 
   /** Cut short, or with a hole, somewhere after the synced bytes. */
