@@ -28,8 +28,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each piece is checksummed
  * together with its position, and a stream takes no more pieces after a failed write or a restart,
- * when its end may have been lost. The format version and the build are checksummed too, so a
- * node finds no pieces in a stream that it could misread, and recomputes them.
+ * when its end may have been lost. The format version and the build are checksummed too, so a node
+ * finds no pieces in a stream that it could misread, and recomputes them.
  */
 final class DiskCheckpoints implements CheckpointStorage {
   private static final String FOLDER = "checkpoints";

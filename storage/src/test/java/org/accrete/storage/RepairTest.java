@@ -225,8 +225,6 @@ class RepairTest {
         CompletionException.class, () -> cluster.await(cluster.node(2).storage.read(part)));
   }
 
-  
-
   private void assertOpens(int node) {
     assertEquals(-1, open(node).mismatch(cluster.bytes(part)));
   }

@@ -81,7 +81,9 @@ public interface ClusterService {
   /** One part of an {@link QueryResult}, as a table file. Close it after use. */
   CompletableFuture<PartLease> read(Part part);
 
-  /** What {@link #read} gave failed a checksum. The next read gives another copy, or a checked one. */
+  /**
+   * What {@link #read} gave failed a checksum. The next read gives another copy, or a checked one.
+   */
   void suspect(Part part);
 
   /** The live nodes at which {@link #read} needs no copying, as far as this node knows. */

@@ -70,8 +70,7 @@ public final class Leader {
     membership =
         new MembershipManager(
             context, workingState, replicaTracker, rebalancer, queries::recordRecovery, takeover);
-    decisions =
-        queries.decisions(membership);
+    decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
   }
 

@@ -185,7 +185,7 @@ public final class QueryManager {
     return snapshots.result(submission(query));
   }
 
-  /** The engine's decisions, for the control thread.  */
+  /** The engine's decisions, for the control thread. */
   public StageDecisions decisions(MembershipManager membership) {
     return new StageDecisionHandler(stages, queryScheduler, snapshots, lostTables, membership);
   }

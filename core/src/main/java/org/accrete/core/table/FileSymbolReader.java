@@ -24,7 +24,8 @@ final class FileSymbolReader {
   /** By place, or 0 for a symbol that has not been read. */
   private long[] ids = new long[0];
 
-  FileSymbolReader(MemorySegment file, BlockVerifier verifier, PackedField starts, SymbolDictionary symbols) {
+  FileSymbolReader(
+      MemorySegment file, BlockVerifier verifier, PackedField starts, SymbolDictionary symbols) {
     this.file = file;
     this.verifier = verifier;
     this.starts = new VerifiedField(starts, file.address(), verifier);

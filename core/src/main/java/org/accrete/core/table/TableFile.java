@@ -67,7 +67,9 @@ public final class TableFile {
     return new TableFile(part, file, symbols);
   }
 
-  /** Whether all that has been read so far was read from intact blocks: see {@link BlockVerifier}. */
+  /**
+   * Whether all that has been read so far was read from intact blocks: see {@link BlockVerifier}.
+   */
   public boolean recheck() {
     return verifier.recheck();
   }

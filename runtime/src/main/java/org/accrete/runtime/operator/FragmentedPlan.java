@@ -32,8 +32,6 @@ public final class FragmentedPlan {
   private final Map<Integer, PlanFragment> fragmentsByMaterializationPoint = new LinkedHashMap<>();
   private final List<FiringSource> firingSources = new ArrayList<>();
 
-  
-
   public FragmentedPlan(StagePlan plan) {
     this.plan = plan;
     for (Store store : plan.stores()) {
@@ -50,7 +48,6 @@ public final class FragmentedPlan {
     }
     fragmentsByExchange.forEach(this::addIntermediateSource);
     fragmentsByMaterializationPoint.forEach(this::addIntermediateSource);
-    
   }
 
   private void addIntermediateSource(int channel, PlanFragment fragment) {
@@ -123,8 +120,6 @@ public final class FragmentedPlan {
               default -> false;
             });
   }
-
-  
 
   /** Whether the order in which facts fire decides how many of them there are. */
   public boolean firesBestFirst() {

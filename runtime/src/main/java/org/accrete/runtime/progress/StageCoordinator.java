@@ -149,7 +149,9 @@ final class StageCoordinator {
     Optional<StageFailure> failure =
         report
             .failure()
-            .or(() -> limitPassed(report.workload()).map(why -> new StageFailure(StageFailure.Kind.FATAL, orders.leader(), why)));
+            .or(() ->
+                limitPassed(report.workload())
+                    .map(why -> new StageFailure(StageFailure.Kind.FATAL, orders.leader(), why)));
     if (failure.isPresent()) {
       decisions.failed(order.id(), epoch, failure.get());
       pacer.delay(nowNanos, SECOND_NANOS);

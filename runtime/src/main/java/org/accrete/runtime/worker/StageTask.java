@@ -127,7 +127,8 @@ final class StageTask implements AutoCloseable {
       return report;
     }
     boolean mayPass =
-        failure.cause().kind() == StageFailure.Kind.DISK_FULL && context.scheduler().nanos() - failure.atNanos() < FULL_DISK_PATIENCE_NANOS;
+        failure.cause().kind() == StageFailure.Kind.DISK_FULL
+            && context.scheduler().nanos() - failure.atNanos() < FULL_DISK_PATIENCE_NANOS;
     return mayPass ? WaveReport.NONE : WaveReport.failed(failure.cause());
   }
 

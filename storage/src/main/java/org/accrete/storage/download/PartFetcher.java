@@ -124,8 +124,6 @@ public final class PartFetcher {
     final Set<NodeId> offerers = new LinkedHashSet<>();
     Priority priority = Priority.REPAIR;
 
-    
-
     @Nullable Download download;
     @Nullable String failure;
     long failedNanos;

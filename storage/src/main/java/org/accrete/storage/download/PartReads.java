@@ -66,9 +66,7 @@ public final class PartReads {
         }
       } else if (local.has(part)) {
         local.map(part);
-        local
-            .mapping(part)
-            .ifPresent(bytes -> outcome.complete(new PartLease(bytes, () -> {})));
+        local.mapping(part).ifPresent(bytes -> outcome.complete(new PartLease(bytes, () -> {})));
       } else {
         download = downloads.start(part, Download.Priority.DEMANDED, this);
       }

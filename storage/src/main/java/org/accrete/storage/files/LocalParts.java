@@ -20,10 +20,10 @@ import org.accrete.storage.message.StorageIo;
 /**
  * The state of each part's file on this node.
  *
- * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its bytes
- * match its name and fsynced it (but see {@link ManifestView#needsFsync}), and only such a part is
- * mapped for readers. That says nothing of rot since, which readers and the {@link Scrubber} find.
- * At most one disk call changes or checks a file at a time.
+ * <p>Invariant: a part is {@linkplain #isVerified verified} only if this process has both seen its
+ * bytes match its name and fsynced it (but see {@link ManifestView#needsFsync}), and only such a
+ * part is mapped for readers. That says nothing of rot since, which readers and the {@link
+ * Scrubber} find. At most one disk call changes or checks a file at a time.
  */
 public final class LocalParts {
   private static final System.Logger LOG = System.getLogger(LocalParts.class.getName());
@@ -35,7 +35,10 @@ public final class LocalParts {
   private enum State {
     /** Being written or deleted. */
     CLAIMED,
-    /** Left by an earlier process, or under suspicion. Peers may read it, since they check what they get. */
+    /**
+     * Left by an earlier process, or under suspicion. Peers may read it, since they check what they
+     * get.
+     */
     FOUND,
     VERIFIED
   }
@@ -172,7 +175,9 @@ public final class LocalParts {
         });
   }
 
-  /** Starts to make a {@link #mapping}, after checking the file if it is unverified or has changed. */
+  /**
+   * Starts to make a {@link #mapping}, after checking the file if it is unverified or has changed.
+   */
   public void map(Part part) {
     boolean verified = isVerified(part) && !mappingOrder.contains(part);
     if (!mappings.containsKey(part)) {

@@ -14,8 +14,8 @@ import org.accrete.storage.message.StorageIo;
 
 /**
  * Compares the disk with what the node believes, so that a copy that vanished or rotted is replaced
- * before the other one is needed. It lists the folder often and reads the files again slowly;
- * but damage seldom comes alone, so after any it reads them all without pausing.
+ * before the other one is needed. It lists the folder often and reads the files again slowly; but
+ * damage seldom comes alone, so after any it reads them all without pausing.
  */
 public final class Scrubber {
   private static final long LISTING_NANOS = 5 * SECOND;

@@ -90,7 +90,9 @@ final class FaultScheduler {
 
   /** Takes one host's data at once, to test the cluster's word that it has two of everything. */
   void emptyOneDisk() {
-    injector.inject(FaultType.EMPTY_DISK, rotten == null ? random.pick(cluster.alive()) : rotten).run();
+    injector
+        .inject(FaultType.EMPTY_DISK, rotten == null ? random.pick(cluster.alive()) : rotten)
+        .run();
   }
 
   private void arm() {
@@ -182,7 +184,8 @@ final class FaultScheduler {
   private boolean isSurvivable(FaultType faultType) {
     int hosts = cluster.shape.hosts();
     return !faultType.destroysData()
-        || (!awaitingRepair && rotten == null
+        || (!awaitingRepair
+            && rotten == null
             && hosts >= 2
             && (faultType != FaultType.DESTRUCTION || (hosts >= 3 && !hostDestroyed)));
   }

@@ -20,8 +20,8 @@ public enum FaultType {
   /** Bits flip under a running node, in any file but those that a running stage is reading. */
   ROT(5, FaultSeverity.CRASH),
   /**
-   * Bits flip in those too. It is only for drills, since it must come alone: a node that dies before
-   * it has rechecked its blocks takes the evidence with it.
+   * Bits flip in those too. It is only for drills, since it must come alone: a node that dies
+   * before it has rechecked its blocks takes the evidence with it.
    */
   ROT_IN_EVERY_FILE(0, FaultSeverity.DISTURBANCE),
   /** A host goes silent for good. */
@@ -75,6 +75,10 @@ public enum FaultType {
 
   /** Whether synced data is lost. */
   boolean destroysData() {
-    return this == EMPTY_DISK || this == OLD_DISK || this == CORRUPT_DISK || this == ROT || this == DESTRUCTION;
+    return this == EMPTY_DISK
+        || this == OLD_DISK
+        || this == CORRUPT_DISK
+        || this == ROT
+        || this == DESTRUCTION;
   }
 }
