@@ -3,7 +3,6 @@ package org.accrete.benchmarks;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
@@ -25,9 +24,7 @@ import org.accrete.client.api.QuerySubmission;
 import org.accrete.core.query.QueryState;
 import org.accrete.workloads.direct.OutputDigest;
 
-/**
- * Accrete's runs of one question: a load, a first query, then some without a loss and some with.
- */
+/** Accrete's runs of one workload. Every first run gets data that has just been loaded. */
 final class AccreteTrial {
   private static final double EARLIEST_LOSS = 0.2;
   private static final double LATEST_LOSS = 0.9;
@@ -61,24 +58,21 @@ final class AccreteTrial {
   }
 
   void run() throws IOException, InterruptedException {
-    load();
-    if (report.add(faultFree(Phase.FIRST)).verdict() == Verdict.EXACT) {
-      List<TimedRun> kept = new ArrayList<>();
-      while (kept.size() < options.repeats) {
-        reloadIfAsked();
-        kept.add(report.add(faultFree(options.fresh ? Phase.FIRST : Phase.KEPT)));
-      }
-      if (options.loss != NodeLoss.NONE) {
-        loseMachines(RunSummary.median(kept));
-      }
-    }
-    client.drop(dataset);
-  }
-
-  private void reloadIfAsked() throws InterruptedException {
-    if (options.fresh) {
-      client.drop(dataset);
+    for (int repeat = 0; repeat < options.repeats; repeat++) {
       load();
+      TimedRun first = report.add(faultFree(Phase.FIRST));
+      boolean answered = first.verdict() == Verdict.EXACT || first.verdict() == Verdict.CONSISTENT;
+      if (answered && (options.times(Phase.KEPT) || options.times(Phase.KEPT_LOST))) {
+        TimedRun kept = report.add(faultFree(Phase.KEPT));
+        repeatUntilHit(Phase.KEPT_LOST, kept.seconds());
+      }
+      if (answered) {
+        repeatUntilHit(Phase.LOST, first.seconds());
+      }
+      client.drop(dataset);
+      if (!answered) {
+        return;
+      }
     }
   }
 
@@ -111,36 +105,53 @@ final class AccreteTrial {
             : "unprovoked:" + recoveries(status));
   }
 
-  private void loseMachines(double faultFreeSeconds) throws IOException, InterruptedException {
-    for (int hits = 0, misses = 0; hits < options.repeats; ) {
-      reloadIfAsked();
-      TimedRun run = report.add(withLoss(faultFreeSeconds));
-      if (run.phase() == Phase.LOST) {
-        hits++;
-      } else if (++misses <= MOST_MISSES + hits) {
-        // Runs get faster as the nodes warm up, and a miss is the newest fault-free time.
-        faultFreeSeconds = Math.min(faultFreeSeconds, run.seconds());
-      } else {
+  /** Runs the query, if the options ask for this phase, until a loss falls within it. */
+  private void repeatUntilHit(Phase phase, double faultFreeSeconds)
+      throws IOException, InterruptedException {
+    double expectedSeconds = faultFreeSeconds;
+    for (int misses = 0; options.times(phase); misses++) {
+      if (misses > MOST_MISSES) {
         throw CommandFailure.badInput(
             "the query keeps ending before a loss can touch it. Use more --rows.");
+      } else if (phase == Phase.LOST) {
+        client.drop(dataset);
+        load();
       }
+      TimedRun run = report.add(withLoss(phase, expectedSeconds));
+      if (run.phase() == phase) {
+        return;
+      }
+      // Runs get faster as the nodes warm up, and a miss is the newest fault-free time.
+      expectedSeconds = Math.min(expectedSeconds, run.seconds());
     }
   }
 
-  private TimedRun withLoss(double faultFreeSeconds) throws IOException, InterruptedException {
-    List<Member> nodes = testbed.awaitHealth();
-    Member victim = nodes.get(random.nextInt(nodes.size()));
-    double atSeconds = faultFreeSeconds * random.nextDouble(EARLIEST_LOSS, LATEST_LOSS);
+  private Member chooseVictim(List<Member> nodes) {
+    if (options.victim == null) {
+      return nodes.get(random.nextInt(nodes.size()));
+    }
+    return nodes.stream()
+        .filter(node -> node.id().equals(options.victim))
+        .findFirst()
+        .orElseThrow(() -> CommandFailure.badInput("no node " + options.victim + " is up."));
+  }
+
+  private TimedRun withLoss(Phase phase, double faultFreeSeconds)
+      throws IOException, InterruptedException {
+    Member victim = chooseVictim(testbed.awaitHealth());
+    double fraction =
+        options.loseAt == null ? random.nextDouble(EARLIEST_LOSS, LATEST_LOSS) : options.loseAt;
+    double atSeconds = faultFreeSeconds * fraction;
     long start = System.nanoTime();
     String query = submit();
     Thread.sleep(Duration.ofNanos((long) (atSeconds * 1e9) - (System.nanoTime() - start)));
-    testbed.lose(victim, options.loss);
+    testbed.lose(victim);
     double struck = TimedRun.secondsSince(start);
     QueryStatus status;
     try {
       status = await(query);
     } finally {
-      testbed.bringBack(victim, options.loss);
+      testbed.restore(victim);
     }
     client.forget(query);
     // The cluster's clock started after ours, so this errs towards calling a hit a miss.
@@ -148,7 +159,7 @@ final class AccreteTrial {
     String role =
         victim.leader() ? "the leader" : victim.coordinator() ? "a coordinator" : "a worker";
     String note = role + " lost at " + BenchmarkReport.seconds(struck) + " s;" + recoveries(status);
-    return judge(status, hit ? Phase.LOST : Phase.MISSED, note);
+    return judge(status, hit ? phase : Phase.MISSED, note);
   }
 
   private String submit() throws IOException {

@@ -3,12 +3,12 @@ package org.accrete.benchmarks;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.Callable;
+import org.accrete.benchmarks.BenchmarkOptions.PeerSystem;
 import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.contention.ContentionScenario;
 import org.accrete.benchmarks.contention.ScenarioContext;
@@ -37,6 +37,8 @@ import picocli.CommandLine.Mixin;
 
         Examples:
           bin/benchmark
+          bin/benchmark --cluster rack1-1:7400 --rows 1200M \\
+              --lose-command 'ssh $HOST kill -STOP $PID' --restore-command 'ssh $HOST kill -CONT $PID'
           bin/benchmark --rows 268M --memory 8G --loss none --peers duckdb,spark
           bin/benchmark --workloads shortest-paths --rows 268M --hub 50M --nodes 16 --threads 1
         """)
@@ -72,7 +74,7 @@ public final class Benchmark implements Callable<Integer> {
     checkGeneratorOptions();
     Terminal terminal = terminal();
     BenchmarkReport report = new BenchmarkReport(terminal);
-    boolean losing = options.loss != NodeLoss.NONE;
+    boolean losing = options.times(Phase.LOST) || options.times(Phase.KEPT_LOST);
     try (TemporaryCluster temporary = new TemporaryCluster()) {
       BenchmarkCluster testbed = BenchmarkCluster.open(options, temporary, terminal);
       if (losing) {
@@ -87,10 +89,12 @@ public final class Benchmark implements Callable<Integer> {
       report.begin(describe(testbed.client().cluster()));
       Random losses = new Random(options.seed);
       for (Workload workload : options.workloads) {
-        WorkloadInstance instance = WorkloadInstance.of(workload, spec(workload));
-        report.add(instance.direct());
+        WorkloadInstance instance =
+            new WorkloadInstance(
+                workload, spec(workload), options.peers.contains(PeerSystem.DIRECT));
+        instance.direct().ifPresent(report::add);
         Path input = temporary.scratch();
-        if (options.text || !options.peers.isEmpty()) {
+        if (options.text || !peers(workload).isEmpty()) {
           WorkloadFiles.write(input, instance.sources(), options.text ? ".facts" : ".parquet");
         }
         new AccreteTrial(instance, input, testbed, options, report, losses).run();
@@ -102,10 +106,7 @@ public final class Benchmark implements Callable<Integer> {
         Folders.delete(input);
       }
     }
-    List<Phase> phases = new ArrayList<>(List.of(Phase.FIRST, Phase.KEPT, Phase.LOST));
-    phases.removeIf(
-        phase -> (phase == Phase.KEPT && options.fresh) || (phase == Phase.LOST && !losing));
-    report.finish(phases);
+    report.finish(List.of(Phase.KEPT, Phase.KEPT_LOST, Phase.FIRST, Phase.LOST));
     return 0;
   }
 
@@ -129,10 +130,9 @@ public final class Benchmark implements Callable<Integer> {
 
   private List<PeerEngine> peers(Workload workload) {
     return options.peers.stream()
+        .filter(peerSystem -> peerSystem != PeerSystem.DIRECT)
         .<PeerEngine>map(peerSystem ->
-            peerSystem == BenchmarkOptions.PeerSystem.DUCKDB
-                ? new DuckDb(options)
-                : new Spark(options))
+            peerSystem == PeerSystem.DUCKDB ? new DuckDb(options) : new Spark(options))
         .filter(peer -> peer.canAnswer(workload))
         .toList();
   }

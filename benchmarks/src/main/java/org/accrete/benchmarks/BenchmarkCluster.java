@@ -19,14 +19,34 @@ import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.ClusterStatus.Member;
 import org.accrete.client.api.QueryStatus;
 
-/**
- * The cluster being timed.
- *
- * @param processes present if its nodes are on this machine, and so can be lost and brought back
- */
-public record BenchmarkCluster(Client client, Optional<LocalCluster> processes, Terminal terminal) {
+/** The cluster being timed. */
+public final class BenchmarkCluster {
   private static final Duration BETWEEN_LOOKS = Duration.ofMillis(100);
   private static final Duration TIME_TO_HEAL = Duration.ofMinutes(10);
+
+  private final Client client;
+  private final Optional<LocalCluster> processes;
+  private final Terminal terminal;
+  private final Optional<NodeControl> control;
+  private int lostForGood;
+
+  private BenchmarkCluster(
+      Client client,
+      Optional<LocalCluster> processes,
+      BenchmarkOptions options,
+      Terminal terminal) {
+    this.client = client;
+    this.processes = processes;
+    this.terminal = terminal;
+    if (options.loseCommand != null) {
+      Optional<String> restoring = Optional.ofNullable(options.restoreCommand);
+      control = Optional.of(new NodeControl.ShellCommands(options.loseCommand, restoring));
+    } else if (options.loss == NodeLoss.ANNOUNCED) {
+      control = Optional.of(new NodeControl.Announcement(terminal));
+    } else {
+      control = processes.map(local -> new NodeControl.Signals(local, options.loss, terminal));
+    }
+  }
 
   static BenchmarkCluster open(
       BenchmarkOptions options, TemporaryCluster temporary, Terminal terminal) throws IOException {
@@ -35,50 +55,64 @@ public record BenchmarkCluster(Client client, Optional<LocalCluster> processes, 
           new LocalClusterConfig.Settings(
               options.threads, options.memoryBytes, 1, options.partitions, options.tls, List.of());
       Client client = temporary.startProcesses(options.nodes, size, terminal);
-      return new BenchmarkCluster(client, Optional.of(temporary.processes()), terminal);
+      return new BenchmarkCluster(client, Optional.of(temporary.processes()), options, terminal);
     }
     ClusterLocation where = ClusterLocation.of(options.cluster);
     Optional<LocalCluster> processes =
         where.folder().isEmpty()
             ? Optional.empty()
             : Optional.of(new LocalCluster(where.folder().get().path()));
-    return new BenchmarkCluster(where.connect(), processes, terminal);
+    return new BenchmarkCluster(where.connect(), processes, options, terminal);
+  }
+
+  public Client client() {
+    return client;
+  }
+
+  /** Present if the nodes are on this machine. */
+  public Optional<LocalCluster> processes() {
+    return processes;
+  }
+
+  public Terminal terminal() {
+    return terminal;
   }
 
   void requireLosable() {
-    if (processes.isEmpty() || client.cluster().nodes().size() < 3) {
+    if (control.isEmpty()) {
       throw CommandFailure.badInput(
-          "losing a machine takes three or more nodes on this machine. Add nodes, or say --loss"
-              + " none.");
+          "the nodes are on other machines. Say how to lose one, with --lose-command or --loss"
+              + " announced, or say --loss none.");
+    } else if (client.cluster().nodes().size() < 3) {
+      throw CommandFailure.badInput(
+          "losing a machine takes three or more nodes. Add nodes, or say --loss none.");
     }
   }
 
-  public void lose(Member victim, NodeLoss how) throws IOException, InterruptedException {
-    signal(how == NodeLoss.SILENT ? "STOP" : "KILL", victim);
+  public void lose(Member victim) throws IOException, InterruptedException {
+    control.orElseThrow().lose(victim);
   }
 
-  public void bringBack(Member victim, NodeLoss how) throws IOException, InterruptedException {
-    if (how == NodeLoss.SILENT) {
-      signal("CONT", victim);
-    }
-    processes.orElseThrow().start(terminal);
+  public void restore(Member victim) throws IOException, InterruptedException {
+    lostForGood += control.orElseThrow().restore(victim) ? 0 : 1;
   }
 
-  /** Waits until every node is up, every copy is made, and partitions are shared out evenly. */
+  /**
+   * Waits until every node that can be is up, every copy is made, and no partition is moving.
+   * Returns the nodes that are up.
+   */
   public List<Member> awaitHealth() throws InterruptedException {
     Instant deadline = Instant.now().plus(TIME_TO_HEAL);
     while (true) {
       ClusterStatus status = client.cluster();
-      IntSummaryStatistics shares =
-          status.nodes().stream()
-              .filter(node -> !hasMinimalLoad(node))
-              .mapToInt(Member::partitions)
-              .summaryStatistics();
+      List<Member> up =
+          status.nodes().stream().filter(node -> node.state() == ClusterStatus.State.UP).toList();
       if (status.ready()
           && (status.underReplicated() == 0 || !status.redundant())
-          && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP)
-          && shares.getMax() - shares.getMin() <= 1) {
-        return status.nodes();
+          && status.moving() == 0
+          && up.size() + lostForGood >= status.nodes().size()
+          && isBalanced(up)) {
+        return up;
       }
       if (Instant.now().isAfter(deadline)) {
         throw new CommandFailure(
@@ -87,6 +121,16 @@ public record BenchmarkCluster(Client client, Optional<LocalCluster> processes, 
       terminal.progress("Waiting for the cluster to return to health");
       Thread.sleep(BETWEEN_LOOKS);
     }
+  }
+
+  /** Real machines differ in speed, so there it is enough that each has some partitions. */
+  private boolean isBalanced(List<Member> up) {
+    IntSummaryStatistics owned =
+        up.stream()
+            .filter(node -> !hasMinimalLoad(node))
+            .mapToInt(Member::partitions)
+            .summaryStatistics();
+    return owned.getMax() - owned.getMin() <= 1 || (processes.isEmpty() && owned.getMin() > 0);
   }
 
   /** How unevenly the query's stages loaded the workers, and the most memory that one held. */
@@ -108,12 +152,5 @@ public record BenchmarkCluster(Client client, Optional<LocalCluster> processes, 
   /** Among many nodes, that is all that a coordinator with one thread is given. */
   private static boolean hasMinimalLoad(Member node) {
     return node.coordinator() && node.threads() == 1 && node.partitions() == 1;
-  }
-
-  private static void signal(String name, Member node) throws IOException, InterruptedException {
-    String command = "kill -" + name + " " + node.pid();
-    if (new ProcessBuilder("sh", "-c", command).start().waitFor() != 0) {
-      throw new IOException("`" + command + "` failed: " + node.id() + " has died by itself");
-    }
   }
 }

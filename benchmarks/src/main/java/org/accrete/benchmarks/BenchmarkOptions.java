@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
+import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.contention.ContentionScenario;
 import org.accrete.cli.command.OptionConverters;
 import org.jspecify.annotations.Nullable;
@@ -11,8 +12,9 @@ import picocli.CommandLine.Option;
 
 /** What the command line asks for. */
 final class BenchmarkOptions {
-  /** What else answers the same questions. The one-thread program always does. */
+  /** What else answers the same questions. */
   enum PeerSystem {
+    DIRECT,
     DUCKDB,
     SPARK
   }
@@ -23,7 +25,7 @@ final class BenchmarkOptions {
       paramLabel = "NAME",
       description = "From ${COMPLETION-CANDIDATES}. Default: the first three, the main job.")
   List<Workload> workloads =
-      List.of(Workload.LINEAGE, Workload.COMPONENTS, Workload.SHORTEST_PATHS);
+      List.of(Workload.LINEAGE, Workload.DEEP_COMPONENTS, Workload.DEEP_PATHS);
 
   @Option(
       names = "--scenarios",
@@ -85,27 +87,59 @@ final class BenchmarkOptions {
   @Option(
       names = "--cluster",
       paramLabel = "DIR-or-ADDRESSES",
-      description = "Use a running cluster. One that is not on this machine needs --loss none.")
+      description = "Use a running cluster, on any machines, instead of starting one.")
   @Nullable String cluster;
 
   @Option(
       names = "--loss",
       paramLabel = "HOW",
-      description = "silent (SIGSTOP), crash (SIGKILL) or none. Default: silent.")
+      description =
+          "silent (SIGSTOP), crash (SIGKILL), announced (for you to do) or none. Default: silent.")
   NodeLoss loss = NodeLoss.SILENT;
+
+  @Option(
+      names = "--lose-command",
+      paramLabel = "SHELL",
+      description = "Loses a machine instead. The victim is in $NODE, $HOST and $PID.")
+  @Nullable String loseCommand;
+
+  @Option(
+      names = "--restore-command",
+      paramLabel = "SHELL",
+      description = "Brings it back after the query. Otherwise later runs go on without it.")
+  @Nullable String restoreCommand;
+
+  @Option(
+      names = "--victim",
+      paramLabel = "HOST:PORT",
+      description = "Default: any node, at random.")
+  @Nullable String victim;
+
+  @Option(
+      names = "--lose-at",
+      paramLabel = "FRACTION",
+      description = "Of the fault-free time. Default: at random, from 0.2 to 0.9.")
+  @Nullable Double loseAt;
+
+  @Option(
+      names = "--runs",
+      split = ",",
+      paramLabel = "NAME",
+      description = "What to time beside first runs: lost, kept or kept-lost. Default: lost,kept.")
+  List<Phase> runs = List.of(Phase.LOST, Phase.KEPT);
 
   @Option(
       names = "--repeats",
       paramLabel = "N",
       converter = OptionConverters.Positive.class,
-      description = "Runs of each sort, after the first, which builds the indexes. Default: 3.")
+      description = "Runs of each sort. Default: 3.")
   int repeats = 3;
 
   @Option(
       names = "--peers",
       split = ",",
       paramLabel = "NAME",
-      description = "Also time duckdb, spark or both, and compare their answers.")
+      description = "Also time duckdb, spark or direct (one thread), and compare their answers.")
   List<PeerSystem> peers = List.of();
 
   @Option(
@@ -114,19 +148,19 @@ final class BenchmarkOptions {
   boolean text;
 
   @Option(
-      names = "--fresh",
-      description = "Load the data anew for each run, so that all build their indexes.")
-  boolean fresh;
-
-  @Option(
       names = "--time-limit",
       paramLabel = "SECONDS",
       converter = OptionConverters.Positive.class,
-      description = "For any one run. Default: 600.")
-  int timeLimitSeconds = 600;
+      description = "For any one run. Default: 1800.")
+  int timeLimitSeconds = 1800;
 
   @Option(names = "--json", description = "Print one JSON object a line.")
   boolean json;
+
+  boolean times(Phase phase) {
+    boolean needsLoss = phase == Phase.LOST || phase == Phase.KEPT_LOST;
+    return runs.contains(phase) && !(needsLoss && loss == NodeLoss.NONE);
+  }
 
   int cores() {
     return nodes * threads;

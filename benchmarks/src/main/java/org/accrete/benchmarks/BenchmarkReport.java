@@ -12,7 +12,7 @@ import org.accrete.cli.terminal.Units;
 
 /** Prints every run as it ends, and the geometric mean last, if every answer has earned it. */
 final class BenchmarkReport {
-  private static final String COLUMNS = "%-18s %-10s %-6s %8s %8s %10s  %-10s %s";
+  private static final String COLUMNS = "%-18s %-10s %-9s %8s %8s %10s  %-10s %s";
 
   private final Terminal terminal;
   private final List<TimedRun> runs = new ArrayList<>();
@@ -42,7 +42,7 @@ final class BenchmarkReport {
             .formatted(
                 run.workload(),
                 run.system(),
-                run.phase().label(),
+                run.phase(),
                 seconds(run.seconds()),
                 run.tuplesJoined() == null ? "" : Units.count(run.tuplesJoined()),
                 run.bytesSent() == null ? "" : Units.bytes(run.bytesSent()),
@@ -68,13 +68,18 @@ final class BenchmarkReport {
           CommandFailure.FAILED,
           Units.plural(bad, "run") + " gave a wrong answer or none, so there is no mean.");
     }
-    for (Phase phase : phases) {
+    for (Phase phase : phases.stream().filter(this::wasTimed).toList()) {
       RunSummary summary = RunSummary.of(phase, runs);
       StringBuilder text = new StringBuilder("\n" + title(phase) + "\n");
       summary.medians().forEach((name, median) -> text.append(line("median of " + name, median)));
       text.append(line("worst run", summary.worst()));
       terminal.result(summary, text + line("geometric mean", summary.geometricMean()));
     }
+  }
+
+  private boolean wasTimed(Phase phase) {
+    return runs.stream()
+        .anyMatch(run -> run.system().equals(TimedRun.ACCRETE) && run.phase() == phase);
   }
 
   static String seconds(double seconds) {
@@ -88,7 +93,8 @@ final class BenchmarkReport {
   private static String title(Phase phase) {
     return switch (phase) {
       case FIRST -> "First runs, building indexes";
-      case LOST -> "With one machine lost mid-query";
+      case LOST -> "First runs with one machine lost mid-query";
+      case KEPT_LOST -> "With indexes kept and one machine lost";
       default -> "With indexes kept and no fault";
     };
   }

@@ -47,7 +47,7 @@ record DuckDb(BenchmarkOptions options) implements PeerEngine {
         }
         seconds.add(TimedRun.secondsSince(start));
       }
-      for (String relation : instance.solution().outputs().keySet()) {
+      for (String relation : instance.expected().keySet()) {
         Path file = Files.createDirectory(output.resolve(relation)).resolve("rows.parquet");
         execute(connection, "COPY " + relation + " TO '" + file + "'");
       }

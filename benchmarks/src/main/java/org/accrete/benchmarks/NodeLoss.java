@@ -6,5 +6,7 @@ public enum NodeLoss {
   SILENT,
   /** SIGKILL. */
   CRASH,
+  /** A line on standard error asks somebody else to do it. */
+  ANNOUNCED,
   NONE
 }

@@ -28,23 +28,28 @@ record TimedRun(
     FIRST,
     /** A later one, with no fault. */
     KEPT,
-    /** A later one, with a machine lost while it ran. */
+    /** A first query, with a machine lost while it ran: the number that matters. */
     LOST,
+    /** A later one, with a machine lost while it ran. */
+    KEPT_LOST,
     /** One that was over before the loss could touch it. It counts for nothing. */
     MISSED;
 
-    String label() {
-      return name().toLowerCase(Locale.ROOT);
+    @Override
+    public String toString() {
+      return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
   }
 
-  /** How the answer compares with the direct algorithm's. */
+  /** How the answer compares with the expected one. */
   enum Verdict {
     EXACT,
+    /** Equal to the first run's, where the data is too large for any independent answer. */
+    CONSISTENT,
     WRONG,
     /** There is no answer: the run failed, or reached the time limit. */
     UNFINISHED,
-    /** There is nothing to compare: a load, or the direct algorithm itself. */
+    /** There is nothing to compare: a load. */
     UNCHECKED
   }
 

@@ -19,6 +19,9 @@ import org.accrete.workloads.direct.DirectSolver;
 /** A program, and the kind of data that it is timed on. */
 enum Workload {
   LINEAGE(DirectSolver.LINEAGE, GeneratorKind.UNIVERSE, 1),
+  DEEP_COMPONENTS(DirectSolver.COMPONENTS, GeneratorKind.DEEP_FOREST, 1),
+  DEEP_PATHS(DirectSolver.SHORTEST_PATHS, GeneratorKind.DEEP_FOREST, 1),
+  DEEP_HEIGHT(DirectSolver.HEIGHT, GeneratorKind.DEEP_FOREST, 1),
   COMPONENTS(DirectSolver.COMPONENTS, GeneratorKind.GRAPH, 1),
   SHORTEST_PATHS(DirectSolver.SHORTEST_PATHS, GeneratorKind.GRAPH, 1),
   HALO_COMPONENTS(DirectSolver.COMPONENTS, GeneratorKind.HALO_GRAPH, 1),

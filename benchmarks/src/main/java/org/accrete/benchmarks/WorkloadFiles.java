@@ -40,7 +40,7 @@ final class WorkloadFiles {
       throws IOException {
     Program program = Compiler.compile("", instance.workload().program().text());
     Map<String, OutputDigest> answers = new TreeMap<>();
-    for (String output : instance.solution().outputs().keySet()) {
+    for (String output : instance.expected().keySet()) {
       String[] positions =
           IntStream.range(0, program.relation(output).arity())
               .mapToObj(Integer::toString)

@@ -11,6 +11,7 @@ import java.io.PrintStream;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.stream.Stream;
 import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.TimedRun.Verdict;
 import org.accrete.cli.terminal.CommandFailure;
@@ -57,8 +58,9 @@ class BenchmarkReportTest {
   @Test
   void anAnswerMustMatchInRowsDigestAndRelations() {
     WorkloadInstance instance =
-        WorkloadInstance.of(Workload.COMPONENTS, Workload.COMPONENTS.spec(1, 100, Map.of()));
-    OutputDigest right = Objects.requireNonNull(instance.solution().outputs().get("component"));
+        new WorkloadInstance(
+            Workload.COMPONENTS, Workload.COMPONENTS.spec(1, 100, Map.of()), false);
+    OutputDigest right = Objects.requireNonNull(instance.expected().get("component"));
     List<Map<String, OutputDigest>> answers =
         List.of(
             Map.of("component", right),
@@ -69,6 +71,19 @@ class BenchmarkReportTest {
         List.of(Verdict.EXACT, Verdict.WRONG, Verdict.WRONG, Verdict.WRONG),
         answers.stream()
             .map(answer -> instance.judge("x", Phase.KEPT, 1, null, null, answer, "").verdict())
+            .toList());
+  }
+
+  @Test
+  void dataTooLargeToSolveHereIsHeldToItsFirstRun() {
+    WorkloadInstance instance =
+        new WorkloadInstance(
+            Workload.COMPONENTS, Workload.COMPONENTS.spec(1, 30_000_000_000L, Map.of()), false);
+    assertEquals(
+        List.of(Verdict.CONSISTENT, Verdict.CONSISTENT, Verdict.WRONG),
+        Stream.of(7, 7, 8)
+            .map(digest -> Map.of("component", new OutputDigest(1, digest)))
+            .map(answer -> instance.judge("x", Phase.FIRST, 1, null, null, answer, "").verdict())
             .toList());
   }
 }

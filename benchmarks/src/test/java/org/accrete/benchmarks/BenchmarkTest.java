@@ -33,7 +33,7 @@ class BenchmarkTest {
     benchmark(
         0,
         "--seed 1 --rows 4k --set snapshots=10 --nodes 2 --threads 1 --memory 512M --loss none"
-            + " --repeats 1 --peers duckdb --text --json --workloads "
+            + " --repeats 1 --peers duckdb,direct --text --json --workloads "
             + all);
     List<TimedRun> exact =
         out.toString(UTF_8)
@@ -42,7 +42,7 @@ class BenchmarkTest {
             .map(line -> Json.decode(TimedRun.class, line.getBytes(UTF_8)))
             .filter(run -> run.verdict() == TimedRun.Verdict.EXACT)
             .toList();
-    assertEquals(4 * Workload.values().length, exact.size(), "two runs each of two systems");
+    assertEquals(5 * Workload.values().length, exact.size(), "two each of two systems, one direct");
   }
 
   /** A scenario stops the command at its first wrong answer. */

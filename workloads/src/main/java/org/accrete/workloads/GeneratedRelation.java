@@ -10,6 +10,11 @@ import org.accrete.core.rows.RowSource;
 final class GeneratedRelation implements RowSource {
   private static final int FEWEST_ROWS_PER_SPLIT = 4096;
 
+  /** Beyond this a split grows instead, since each leaves at least one file. */
+  private static final int MOST_SPLITS = 1 << 16;
+
+  private static final int STEPS_PER_BLOCK = 8;
+
   /** Adds the rows of positions {@code from} up to, but not including, {@code to}. */
   interface RangeGenerator {
     void make(long from, long to, RowAppender rows);
@@ -47,6 +52,7 @@ final class GeneratedRelation implements RowSource {
   private final Heading heading;
   private final long positions;
   private final int mostRowsPerPosition;
+  private final long positionsPerBlock;
   private final long positionsPerSplit;
   private final RangeGenerator range;
 
@@ -61,7 +67,8 @@ final class GeneratedRelation implements RowSource {
             positions * mostRowsPerPosition,
             FEWEST_ROWS_PER_SPLIT,
             RowSource.blockRows(heading.arity()));
-    positionsPerSplit = rowsPerSplit / mostRowsPerPosition;
+    positionsPerBlock = rowsPerSplit / mostRowsPerPosition;
+    positionsPerSplit = Math.max(positionsPerBlock, Math.ceilDiv(positions, MOST_SPLITS));
   }
 
   static GeneratedRelation rowByRow(Heading heading, long count, RowGenerator row) {
@@ -90,11 +97,20 @@ final class GeneratedRelation implements RowSource {
   public void read(int split, Consumer<RowBlock> blocks) {
     long from = split * positionsPerSplit;
     long to = Math.min(positions, from + positionsPerSplit);
-    RowAppender rows = new RowAppender(heading.arity(), (int) (to - from) * mostRowsPerPosition);
-    range.make(from, to, rows);
-    if (rows.count > 0) {
-      blocks.accept(
-          new RowBlock(heading.types(), rows.columns, rows.count, new SymbolDictionary()));
+    long step =
+        to - from <= positionsPerBlock
+            ? to - from
+            : Math.ceilDiv(positionsPerBlock, STEPS_PER_BLOCK);
+    int capacity = (int) Math.min(to - from, positionsPerBlock) * mostRowsPerPosition;
+    while (from < to) {
+      RowAppender rows = new RowAppender(heading.arity(), capacity);
+      for (; from < to && rows.count + step * mostRowsPerPosition <= capacity; from += step) {
+        range.make(from, Math.min(to, from + step), rows);
+      }
+      if (rows.count > 0) {
+        blocks.accept(
+            new RowBlock(heading.types(), rows.columns, rows.count, new SymbolDictionary()));
+      }
     }
   }
 }

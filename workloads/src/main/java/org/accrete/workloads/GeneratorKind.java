@@ -10,6 +10,7 @@ import org.accrete.core.rows.RowSource;
 public enum GeneratorKind {
   UNIVERSE("particles in merging haloes: member, galaxy"),
   HALO_GRAPH("a universe's haloes, linked to progenitors and satellites: edge, source"),
+  DEEP_FOREST("merger trees as a deep graph, in shuffled order: edge, source"),
   GRAPH("a weighted power-law graph, with a giant hub if you like: edge, source"),
   PATH("one long path: edge, source"),
   FAMILIES("family trees, for same generation: parent"),
@@ -34,7 +35,8 @@ public enum GeneratorKind {
 
   public List<GeneratorOption> options() {
     return switch (this) {
-      case UNIVERSE, HALO_GRAPH -> List.of(MergerHistory.SNAPSHOTS, MergerHistory.GALAXIES);
+      case UNIVERSE, HALO_GRAPH, DEEP_FOREST ->
+          List.of(MergerHistory.SNAPSHOTS, MergerHistory.GALAXIES);
       case GRAPH -> List.of(PowerLawGraph.HUB, PowerLawGraph.HUB_DIRECTION);
       case PATH -> List.of(LongPath.ORDER);
       case FAMILIES, CITATIONS, POINTERS -> List.of(ClusteredLinks.CLUSTER);
@@ -45,6 +47,7 @@ public enum GeneratorKind {
     return switch (this) {
       case UNIVERSE -> new ParticleMembership(spec).sources();
       case HALO_GRAPH -> new HaloGraph(spec).sources();
+      case DEEP_FOREST -> new DeepForest(spec).sources();
       case GRAPH -> new PowerLawGraph(spec).sources();
       case PATH -> new LongPath(spec).sources();
       case FAMILIES -> new ClusteredLinks(spec).families();

@@ -17,11 +17,11 @@ final class HaloGraph {
     // How long haloes live depends on how large they grow, so measure a first try.
     MergerHistory trial = new MergerHistory(spec, 0.5);
     double edges = 0;
-    for (int cell = 0; cell < trial.cells; cell++) {
+    for (int cell = 0; cell < trial.period(); cell++) {
       int life = trial.mergesAt(cell);
       edges += life + (life < trial.snapshots ? Math.min(life, SNAPSHOTS_AS_SATELLITE) : -1);
     }
-    history = new MergerHistory(spec, 0.98 * edges / trial.cells / trial.snapshots);
+    history = new MergerHistory(spec, 0.98 * edges / trial.period() / trial.snapshots);
   }
 
   List<RowSource> sources() {
@@ -34,24 +34,27 @@ final class HaloGraph {
     if (snapshot == history.snapshots - 1) {
       return;
     }
-    int[] now = history.haloes(snapshot);
-    int[] next = history.haloes(snapshot + 1);
-    int[] afterNext = snapshot + 2 < history.snapshots ? history.haloes(snapshot + 2) : next;
+    // A satellite's edge comes from the halo on its left.
+    int left = Math.max(0, fromCell - 1);
+    int[] now = history.haloes(snapshot, left, toCell);
+    int[] next = history.haloes(snapshot + 1, left, toCell);
+    int[] afterNext =
+        snapshot + 2 < history.snapshots ? history.haloes(snapshot + 2, left, toCell) : next;
     for (int halo = fromCell; halo < toCell; halo++) {
-      if (now[halo] != halo || history.lost(snapshot, halo)) {
+      if (now[halo - left] != halo || history.lost(snapshot, halo)) {
         continue;
       }
       long id = history.id(snapshot, halo);
-      if (history.lost(snapshot + 1, next[halo])) {
-        rows.add(history.id(snapshot + 2, afterNext[halo]), id, 2);
+      if (history.lost(snapshot + 1, next[halo - left])) {
+        rows.add(history.id(snapshot + 2, afterNext[halo - left]), id, 2);
       } else {
-        rows.add(history.id(snapshot + 1, next[halo]), id, 1);
+        rows.add(history.id(snapshot + 1, next[halo - left]), id, 1);
       }
       int merger = history.mergesAt(halo);
       if (merger < history.snapshots
           && merger - snapshot <= SNAPSHOTS_AS_SATELLITE
-          && !history.lost(snapshot, now[halo - 1])) {
-        rows.add(history.id(snapshot, now[halo - 1]), id, 1);
+          && !history.lost(snapshot, now[halo - left - 1])) {
+        rows.add(history.id(snapshot, now[halo - left - 1]), id, 1);
       }
     }
   }

@@ -11,7 +11,8 @@ import org.accrete.core.rows.RowSource;
  * <p>Matter is a line of equal <i>cells</i>, and a halo is a run of them, known by its first. Each
  * cell starts as a halo of its own, and at some snapshot its halo merges into the one on its left,
  * or never does. That one number a cell is the whole history, and is cheap enough (thousands of
- * times smaller than the data) for every machine to work out for itself.
+ * times smaller than the data) for every machine to work out for itself. A very long line repeats
+ * one <i>period</i> of those numbers, with different ids.
  */
 final class MergerHistory {
   static final GeneratorOption SNAPSHOTS =
@@ -25,6 +26,7 @@ final class MergerHistory {
 
   private static final int LARGEST_HALO_SHARE = 20;
   private static final int FEWEST_CELLS = 4;
+  private static final int LONGEST_PERIOD = 1 << 23;
   private static final int LOST_ONE_IN = 25;
 
   /** Adds the rows of some cells in one snapshot. */
@@ -45,16 +47,18 @@ final class MergerHistory {
   MergerHistory(GeneratorSpec spec, double rowsPerCell) {
     snapshots = (int) spec.number(SNAPSHOTS, Math.max(2, spec.rows() / 100_000_000), 100_000);
     galaxyPercent = spec.number(GALAXIES, 1, 100);
-    cells = (int) Math.max(FEWEST_CELLS, spec.rows() / rowsPerCell / snapshots);
+    int wanted = (int) Math.max(FEWEST_CELLS, spec.rows() / rowsPerCell / snapshots);
+    int period = wanted / Math.ceilDiv(wanted, LONGEST_PERIOD);
+    cells = wanted / period * period;
     sizes = spec.random("sizes");
     times = spec.random("times");
     losses = spec.random("losses");
     ids = spec.random("haloes");
-    mergesAt = new int[cells];
-    int largest = Math.max(FEWEST_CELLS, cells / LARGEST_HALO_SHARE);
-    for (int first = 0; first < cells; ) {
+    mergesAt = new int[period];
+    int largest = Math.max(FEWEST_CELLS, period / LARGEST_HALO_SHARE);
+    for (int first = 0; first < period; ) {
       double size = StrictMath.pow(sizes.fraction(-1L - first), -1 / MASS_SLOPE);
-      int end = Math.min(cells, first + (int) Math.min(size, largest));
+      int end = Math.min(period, first + (int) Math.min(size, largest));
       mergesAt[first] = snapshots;
       assemble(first, end, snapshots - 1);
       first = end;
@@ -63,14 +67,25 @@ final class MergerHistory {
 
   /** The first snapshot in which this cell no longer begins a halo; {@link #snapshots} if none. */
   int mergesAt(int cell) {
-    return mergesAt[cell];
+    return mergesAt[cell % period()];
   }
 
-  /** For each cell, the first cell of its halo. */
-  int[] haloes(int snapshot) {
-    int[] firsts = new int[cells];
-    for (int cell = 1; cell < cells; cell++) {
-      firsts[cell] = mergesAt[cell] > snapshot ? cell : firsts[cell - 1];
+  /** After this many cells the mergers repeat. */
+  int period() {
+    return mergesAt.length;
+  }
+
+  /** For each cell of a range, the first cell of its halo. */
+  int[] haloes(int snapshot, int fromCell, int toCell) {
+    int first = fromCell;
+    while (mergesAt(first) <= snapshot) {
+      first--;
+    }
+    int[] firsts = new int[toCell - fromCell];
+    for (int cell = fromCell, inPeriod = fromCell % period(); cell < toCell; cell++) {
+      first = mergesAt[inPeriod] > snapshot ? cell : first;
+      firsts[cell - fromCell] = first;
+      inPeriod = inPeriod + 1 == period() ? 0 : inPeriod + 1;
     }
     return firsts;
   }
@@ -92,21 +107,35 @@ final class MergerHistory {
     return (long) snapshot * cells + cell;
   }
 
-  /** Every so-manyth halo of the last snapshot by size, so that each seed gives a like sample. */
+  /** The ids of the {@link #galaxyCells} of every period. */
   RowSource galaxies(Heading heading) {
-    int[] firsts = IntStream.range(0, cells).filter(cell -> mergesAt[cell] == snapshots).toArray();
+    int[] chosen = galaxyCells();
+    return GeneratedRelation.rowByRow(
+        heading,
+        (long) chosen.length * (cells / period()),
+        (index, rows) -> {
+          int start = (int) (index / chosen.length) * period();
+          rows.add(id(snapshots - 1, start + chosen[(int) (index % chosen.length)]));
+        });
+  }
+
+  /**
+   * Every so-manyth halo of the last snapshot by size, so that each seed gives a like sample. Only
+   * those of the first period, which is all of any universe of particles.
+   */
+  int[] galaxyCells() {
+    int[] firsts =
+        IntStream.range(0, period()).filter(cell -> mergesAt[cell] == snapshots).toArray();
     long[] bySize = new long[firsts.length];
     for (int i = 0; i < firsts.length; i++) {
-      long end = i + 1 < firsts.length ? firsts[i + 1] : cells;
+      long end = i + 1 < firsts.length ? firsts[i + 1] : period();
       long size = end - firsts[i];
       bySize[i] = -size << Integer.SIZE | firsts[i];
     }
     Arrays.sort(bySize);
-    return GeneratedRelation.rowByRow(
-        heading,
-        Math.ceilDiv(firsts.length * galaxyPercent, 100),
-        (index, rows) ->
-            rows.add(id(snapshots - 1, (int) bySize[(int) (index * 100 / galaxyPercent)])));
+    int[] chosen = new int[(int) Math.ceilDiv(firsts.length * galaxyPercent, 100)];
+    Arrays.setAll(chosen, index -> (int) bySize[(int) (index * 100L / galaxyPercent)]);
+    return chosen;
   }
 
   /** A relation that runs through the snapshots in order, as a simulation's files do. */
@@ -131,7 +160,7 @@ final class MergerHistory {
   private void assemble(int first, int end, double time) {
     while (end - first > 1) {
       int size = end - first;
-      long draw = (long) first * cells + end;
+      long draw = (long) first * period() + end;
       int piece = (int) StrictMath.pow((size + 1) / 2.0, sizes.fraction(draw));
       time *= StrictMath.pow(times.fraction(draw), (double) piece / size);
       int boundary = end - piece;

@@ -1,14 +1,19 @@
 package org.accrete.workloads;
 
+import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.RowSource;
+import org.accrete.workloads.direct.OutputDigest;
 
 /**
  * Raw particle membership for a {@link MergerHistory}. A third of the particles fall in late, and
  * at any time a few are visiting another halo, so that descent cannot be read off single particles.
  */
 final class ParticleMembership {
+  static final int NO_HALO = -1;
+
   private static final int PARTICLES_PER_CELL = 24;
   private static final int FOUNDERS_PER_CELL = 16;
   private static final int VISITORS_ONE_IN = 50;
@@ -35,19 +40,41 @@ final class ParticleMembership {
         history.galaxies(Heading.ofNumbers("galaxy", "halo")));
   }
 
+  Map<String, OutputDigest> lineage() {
+    return new LineageSweep(this, history).outputs();
+  }
+
+  long id(long particle) {
+    return ids.bits(particle);
+  }
+
+  /** For each particle, the first cell of its halo, or {@link #NO_HALO}. */
+  int[] haloesOfParticles(int snapshot) {
+    int[] found = new int[history.cells * PARTICLES_PER_CELL];
+    int[] haloes = history.haloes(snapshot, 0, history.cells);
+    Arrays.parallelSetAll(
+        found, particle -> snapshot < 0 ? NO_HALO : haloOf(particle, snapshot, haloes));
+    return found;
+  }
+
   private void members(int snapshot, int fromCell, int toCell, GeneratedRelation.RowAppender rows) {
-    int[] haloes = history.haloes(snapshot);
-    for (int cell = fromCell; cell < toCell; cell++) {
-      for (int rank = 0; rank < PARTICLES_PER_CELL; rank++) {
-        long particle = (long) cell * PARTICLES_PER_CELL + rank;
-        if (rank < FOUNDERS_PER_CELL || infalls.below(particle, history.snapshots) <= snapshot) {
-          int halo = haloes[cellOf(particle, cell, snapshot)];
-          if (!history.lost(snapshot, halo)) {
-            rows.add(ids.bits(particle), snapshot, history.id(snapshot, halo));
-          }
-        }
+    int[] haloes = history.haloes(snapshot, 0, history.cells);
+    long end = (long) toCell * PARTICLES_PER_CELL;
+    for (long particle = (long) fromCell * PARTICLES_PER_CELL; particle < end; particle++) {
+      int halo = haloOf(particle, snapshot, haloes);
+      if (halo != NO_HALO) {
+        rows.add(id(particle), snapshot, history.id(snapshot, halo));
       }
     }
+  }
+
+  private int haloOf(long particle, int snapshot, int[] haloes) {
+    if (particle % PARTICLES_PER_CELL >= FOUNDERS_PER_CELL
+        && infalls.below(particle, history.snapshots) > snapshot) {
+      return NO_HALO;
+    }
+    int halo = haloes[cellOf(particle, (int) (particle / PARTICLES_PER_CELL), snapshot)];
+    return history.lost(snapshot, halo) ? NO_HALO : halo;
   }
 
   /** The particle's own cell, or one up to 256 away, near ones more often. */

@@ -3,19 +3,25 @@ package org.accrete.workloads;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
+import org.accrete.workloads.direct.DirectSolver;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class GeneratorTest {
@@ -25,17 +31,16 @@ class GeneratorTest {
 
   @ParameterizedTest
   @EnumSource(GeneratorKind.class)
-  void anyMachineMakesTheSameSplitOfTwoBillionRows(GeneratorKind kind) {
+  void anyMachineMakesTheSameSplitOfThirtyBillionRows(GeneratorKind kind) {
     RowSource here =
-        GeneratedSample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
+        GeneratedSample.of(kind.label(), 1, 30_000_000_000L, Map.of()).sources().getFirst();
     RowSource there =
-        GeneratedSample.of(kind.label(), 1, 2_000_000_000, Map.of()).sources().getFirst();
+        GeneratedSample.of(kind.label(), 1, 30_000_000_000L, Map.of()).sources().getFirst();
     int split = here.splits() / 2;
-    assertTrue(here.splits() > 900);
+    assertTrue(here.splits() > 900 && here.splits() <= 1 << 16);
     here.read(0, _ -> {});
-    here.read(
-        split,
-        mine -> there.read(split, theirs -> assertEquals(Digest.of(mine), Digest.of(theirs))));
+    assertFalse(digests(here, split).isEmpty());
+    assertEquals(digests(here, split), digests(there, split));
   }
 
   @ParameterizedTest
@@ -110,5 +115,41 @@ class GeneratorTest {
         InputError.class, () -> GeneratedSample.of("graph", 1, 10, Map.of("order", "rising")));
     assertThrows(
         InputError.class, () -> GeneratedSample.of("path", 1, 10, Map.of("order", "sideways")));
+  }
+
+  @Test
+  void aDeepForestHasNoUsefulOrder() {
+    List<List<Long>> edges = GeneratedSample.of("deep-forest", 1, 100_000, Map.of()).rows("edge");
+    assertEquals(edges.size(), counts(edges, 1).size(), "each halo has one descendant");
+    long touching =
+        IntStream.range(1, edges.size())
+            .filter(row ->
+                !Collections.disjoint(
+                    edges.get(row).subList(0, 2), edges.get(row - 1).subList(0, 2)))
+            .count();
+    assertTrue(touching < 20, touching + " edges touch the one before");
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "LINEAGE, universe, 2000000, 30, 25",
+    "LINEAGE, universe, 300000, 2, 100",
+    "COMPONENTS, deep-forest, 1200000, 900, 25",
+    "SHORTEST_PATHS, deep-forest, 1200000, 900, 30",
+    "HEIGHT, deep-forest, 1200000, 900, 25",
+    "SHORTEST_PATHS, deep-forest, 50, 2, 100"
+  })
+  void constructedAnswersAgreeWithTheDirectAlgorithms(
+      DirectSolver program, String kind, long rows, String snapshots, String galaxies) {
+    GeneratorSpec spec =
+        new GeneratorSpec(kind, 3, rows, Map.of("snapshots", snapshots, "galaxies", galaxies));
+    assertEquals(
+        Optional.of(program.solve(spec.sources()).outputs()), ConstructedAnswers.of(program, spec));
+  }
+
+  private static List<Long> digests(RowSource source, int split) {
+    List<Long> digests = new ArrayList<>();
+    source.read(split, block -> digests.add(Digest.of(block)));
+    return digests;
   }
 }

@@ -105,14 +105,16 @@ record TreeLookupScenario(ScenarioContext context) {
     if (loss != NodeLoss.NONE) {
       people.add(() -> {
         Thread.sleep(length.dividedBy(3));
-        context.testbed().lose(victim, loss);
+        context.testbed().lose(victim);
         return true;
       });
     }
     try {
       ScenarioContext.together(people);
     } finally {
-      context.testbed().bringBack(victim, loss);
+      if (loss != NodeLoss.NONE) {
+        context.testbed().restore(victim);
+      }
     }
     return times;
   }

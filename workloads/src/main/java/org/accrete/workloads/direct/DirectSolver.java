@@ -8,6 +8,7 @@ public enum DirectSolver {
   LINEAGE,
   COMPONENTS,
   SHORTEST_PATHS,
+  HEIGHT,
   SAME_GENERATION,
   TRANSITIVE_CLOSURE,
   POINTS_TO;
@@ -38,6 +39,7 @@ public enum DirectSolver {
       case LINEAGE -> new LineageTraversal(input.get("member"), input.get("galaxy"));
       case COMPONENTS -> new UnionFindComponents(input.get("edge"));
       case SHORTEST_PATHS -> new Dijkstra(input.get("edge"), input.get("source"));
+      case HEIGHT -> new LongestPaths(input.get("edge"));
       case SAME_GENERATION -> new SameGeneration(input.get("parent"));
       case TRANSITIVE_CLOSURE -> new TransitiveClosure(input.get("cites"));
       case POINTS_TO -> new PointsTo(input);

@@ -19,6 +19,11 @@ public record OutputDigest(long rows, long digest) {
     }
   }
 
+  /** Of these rows and others that are not among them. */
+  public OutputDigest plus(OutputDigest other) {
+    return new OutputDigest(rows + other.rows, digest + other.digest);
+  }
+
   @Override
   public String toString() {
     return rows + " rows with digest " + Digest.format(digest);
