@@ -76,7 +76,7 @@ module that does not depend on the server.
 | language/planner/components | `Components` → `ComponentsPlanner`, `Drawing` → `PhysicalPlanBuilder`, `Forests` → `UnionFindPlanner`, `Gates` → `VertexFilters`, `Giant` → `AfforestSampling`, `Labelling` → `ComponentsProblem`, `Mirroring` → `StoredSymmetryCheck`, `Propagation` → `LabelPropagation`, `Recognition` → `ComponentsMatcher`, `Strays` → `ResidualEdges`, `Symmetry` → `SymmetryProof` |
 | language/planner/extent | `Extent` → `RelationStats`, `Feed` → `RelationSource`, `Indexes` → `IndexCatalog`, `Skew` → `SkewEstimator` |
 | language/planner/lowering | `Aggregation` → `AggregateLowering`, `Audit` → `ErrorCheck`, `Lowering.TooIntricate` → `Lowering.TooManyCases`, `Reducing` → `ReductionPlanner`, `Scope` → `LoweringScope` |
-| language/planner/rewrite | `Bands` → `BandJoinExpansion`, `Bypass` → `InlineRelations`, `Closure` → `LinearizeClosures`, `Demand` → `ViewUsageStats`, `Filters` → `InlineFilters`, `Focus` → `MagicSets`, `Inversion` → `EqualitySolving`, `JoinIndex` → `MaterializedJoinView`, `KeptCounts` → `MaterializedCountView`, `KeptJoins` → `MaterializeViews`, `Optimism` → `SpeculativeTop1` |
+| language/planner/passes | `Bands` → `BandJoinExpansion`, `Bypass` → `InlineRelations`, `Closure` → `LinearizeClosures`, `Demand` → `ViewUsageStats`, `Filters` → `InlineFilters`, `Focus` → `MagicSets`, `Inversion` → `EqualitySolving`, `JoinIndex` → `MaterializedJoinView`, `KeptCounts` → `MaterializedCountView`, `KeptJoins` → `MaterializeViews`, `Optimism` → `SpeculativeTop1` |
 | language/planner/stage | `Draft` → `PartialPlan`, `Estimate` → `ClauseEstimate`, `Flow` → `CostEstimate`, `GroupPlan` → `RecursiveGroupPlanner`, `Moves` → `AccessPathEnumerator`, `Seeks` → `GroupLocalJoin`, `Slicing` → `SkewJoinRewrite`, `Splitting` → `BinaryJoinSplitter` |
 | language/planner/worklist | `Prefixes` → `PrefixMaterializer`, `Views` → `ProjectionInliner` |
 | language/program | `Directive` → `IoDirective`, `Operator` → `ScalarOperator`, `Patterns` → `MatchPatterns`, `Position` → `SourcePosition` |

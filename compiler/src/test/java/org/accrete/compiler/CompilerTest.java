@@ -13,7 +13,7 @@ import java.util.function.BinaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Term;

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;

@@ -4,6 +4,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.Lowering;
 import org.accrete.compiler.planner.stage.StageBuilder;

@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.LongFunction;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;

@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.Set;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlannerThresholds;
-import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlanningContext;
 
 /**
  * A process's first plan costs ten times a later one. A coordinator that does not lead pays that

@@ -1,6 +1,6 @@
 package org.accrete.control.port;
 
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.storage.message.Chunking;

@@ -5,7 +5,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.accrete.compiler.planner.NextAction;
-import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.LeaderContext;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.summingLong;
 
 import java.util.List;
 import java.util.Map;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.port.StageProgress;
 

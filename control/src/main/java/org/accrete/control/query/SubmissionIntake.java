@@ -7,7 +7,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;

@@ -12,7 +12,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.leadership.LeaderContext;

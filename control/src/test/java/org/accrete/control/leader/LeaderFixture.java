@@ -17,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;

@@ -1,7 +1,7 @@
 package org.accrete.core.plan;
 
 /**
- * A rule met a value that it could not compute. The engine drops that row, remembers the fault and
+ * A rule met a value that it could not compute. The engine drops that row, remembers the error and
  * goes on: only the planner can tell whether it happened on final values, and so fails the query.
  */
 public record EvaluationError(int rule, Kind kind) {
@@ -14,7 +14,7 @@ public record EvaluationError(int rule, Kind kind) {
     SYMBOL_TOO_LONG,
     STEP_TOO_SMALL;
 
-    /** How the kind is written in a column, where 0 means no fault. */
+    /** How the kind is written in a column, where 0 means no error. */
     public byte code() {
       return (byte) (ordinal() + 1);
     }

@@ -22,11 +22,11 @@ public sealed interface Expression {
     }
   }
 
-  /** Evaluates every operand, and faults if any of them does. */
+  /** Evaluates every operand, and fails if any of them does. */
   record Apply(ScalarOperator operator, List<Expression> operands, Type type)
       implements Expression {}
 
-  /** The operand's value, or the fallback's wherever the operand faults. */
+  /** The operand's value, or the fallback's wherever the operand fails. */
   record OrElse(Expression operand, Expression fallback) implements Expression {
     @Override
     public Type type() {
@@ -34,7 +34,7 @@ public sealed interface Expression {
     }
   }
 
-  /** The code of the fault that the operand meets, or 0 if none. Never faults itself. */
+  /** The code of the error that the operand meets, or 0 if none. Never fails itself. */
   record ErrorCode(Expression operand) implements Expression {
     @Override
     public Type type() {
@@ -42,7 +42,7 @@ public sealed interface Expression {
     }
   }
 
-  /** The operand's value where {@code code} is 0; elsewhere the fault with that code. */
+  /** The operand's value where {@code code} is 0; elsewhere the error with that code. */
   record Raise(Expression code, Expression operand) implements Expression {
     @Override
     public Type type() {

@@ -20,11 +20,11 @@ public record Reduction(Function function, Type type, Phase phase) {
 
   /** A group is reduced whole in one partition, or in parts and then in total. */
   public enum Phase {
-    /** (key, anything, value) to (key, result, fault code). {@code COUNT} needs no value. */
+    /** (key, anything, value) to (key, result, error code). {@code COUNT} needs no value. */
     WHOLE,
     /** (key, anything, value) to several rows of (key, partition, limb, amount), all numbers. */
     PARTIAL,
-    /** The rows of {@code PARTIAL} to (key, result, fault code). */
+    /** The rows of {@code PARTIAL} to (key, result, error code). */
     TOTAL
   }
 

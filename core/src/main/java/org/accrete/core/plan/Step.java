@@ -27,13 +27,13 @@ public sealed interface Step {
   /** Sets the register to the number 1 if the table has the key, and to 0 if not. */
   record Exists(long table, List<Integer> key, int register) implements Step {}
 
-  /** Sets the register. A row that faults is dropped, and the {@link EvaluationError} recorded. */
+  /** Sets the register. A row that fails is dropped, and the {@link EvaluationError} recorded. */
   record Compute(int register, Expression value) implements Step {}
 
   /** Sets the register to the number of the partition that the row is in. */
   record PartitionNumber(int register) implements Step {}
 
-  /** Keeps the rows where the test is not 0. Faults are treated as by {@link Compute}. */
+  /** Keeps the rows where the test is not 0. Errors are treated as by {@link Compute}. */
   record Filter(Expression test) implements Step {}
 
   /**

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Digest;
+import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.wire.Tag;
 
@@ -16,12 +17,15 @@ import org.accrete.core.wire.Tag;
  * @param digest the rows' {@link Digest}
  * @param sketches for each column, HyperLogLog registers; none if the rows were only counted
  * @param sample the rows that drew the lowest tickets, so a uniform sample however it was merged
+ * @param bounds for each column; none if they are not known. They are exact, and answers depend on
+ *     that: the planner proves with them that a rule cannot fail
  */
 public record Statistics(
     @Tag(1) long rows,
     @Tag(2) long digest,
     @Tag(3) List<byte[]> sketches,
-    @Tag(4) List<Sampled> sample) {
+    @Tag(4) List<Sampled> sample,
+    @Tag(5) List<ColumnBounds> bounds) {
   public static final Statistics EMPTY = counted(0);
   static final int SAMPLE_ROWS = 4096;
   static final int SKETCH_BITS = 8;
@@ -29,6 +33,37 @@ public record Statistics(
   /** A sampled row, with each value cut to its {@linkplain Type#portableBits portable bits}. */
   @SuppressWarnings("ArrayRecordComponent")
   public record Sampled(@Tag(1) long ticket, @Tag(2) long[] values) {}
+
+  /** The least and greatest of a column's values, each made {@linkplain Type#sortable sortable}. */
+  public record ColumnBounds(@Tag(1) long least, @Tag(2) long greatest) {
+    public static final ColumnBounds OF_NO_ROWS = new ColumnBounds(Long.MAX_VALUE, Long.MIN_VALUE);
+
+    /** Those of a symbol column admit every value. */
+    public static ColumnBounds of(RowBlock block, int column) {
+      Type type = block.types().get(column);
+      if (type == Type.SYMBOL) {
+        return new ColumnBounds(Long.MIN_VALUE, Long.MAX_VALUE);
+      }
+      long[] values = block.columns()[column];
+      long least = Long.MAX_VALUE;
+      long greatest = Long.MIN_VALUE;
+      for (int row = 0; row < block.rows(); row++) {
+        long value = type == Type.NUMBER ? values[row] : type.sortable(values[row]);
+        least = Math.min(least, value);
+        greatest = Math.max(greatest, value);
+      }
+      return new ColumnBounds(least, greatest);
+    }
+
+    ColumnBounds union(ColumnBounds other) {
+      return new ColumnBounds(Math.min(least, other.least), Math.max(greatest, other.greatest));
+    }
+  }
+
+  /** Statistics with no bounds. */
+  public Statistics(long rows, long digest, List<byte[]> sketches, List<Sampled> sample) {
+    this(rows, digest, sketches, sample, List.of());
+  }
 
   /** Statistics that know only how many rows there are. */
   public static Statistics counted(long rows) {
@@ -50,13 +85,27 @@ public record Statistics(
         rows + other.rows,
         digest + other.digest,
         merged,
-        List.copyOf(both.subList(0, Math.min(both.size(), SAMPLE_ROWS))));
+        List.copyOf(both.subList(0, Math.min(both.size(), SAMPLE_ROWS))),
+        boundsWith(other));
+  }
+
+  private List<ColumnBounds> boundsWith(Statistics other) {
+    if (rows == 0 || other.rows == 0) {
+      return rows == 0 ? other.bounds : bounds;
+    }
+    return IntStream.range(0, Math.min(bounds.size(), other.bounds.size()))
+        .mapToObj(column -> bounds.get(column).union(other.bounds.get(column)))
+        .toList();
   }
 
   /** The same, without the sampled rows that drew higher tickets. */
   public Statistics upTo(long ticket) {
     return new Statistics(
-        rows, digest, sketches, sample.stream().filter(row -> row.ticket() <= ticket).toList());
+        rows,
+        digest,
+        sketches,
+        sample.stream().filter(row -> row.ticket() <= ticket).toList(),
+        bounds);
   }
 
   /** The number of distinct values in a column, to about 7%. */

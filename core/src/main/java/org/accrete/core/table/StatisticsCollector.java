@@ -20,6 +20,7 @@ final class StatisticsCollector {
 
   private final List<byte[]> sketches;
   private final List<Statistics.Sampled> sample = new ArrayList<>();
+  private final Statistics.ColumnBounds[] bounds;
   private final long[] hashes;
   private final long[] places;
   private int rows;
@@ -27,6 +28,8 @@ final class StatisticsCollector {
 
   StatisticsCollector(int arity, int blockRows) {
     sketches = Stream.generate(() -> new byte[1 << Statistics.SKETCH_BITS]).limit(arity).toList();
+    bounds = new Statistics.ColumnBounds[arity];
+    Arrays.fill(bounds, Statistics.ColumnBounds.OF_NO_ROWS);
     hashes = new long[blockRows];
     places = LongStream.range(0, blockRows).toArray();
   }
@@ -38,6 +41,7 @@ final class StatisticsCollector {
       long portableBits = block.types().get(column).portableBits();
       Hashing.extendAll(hashes, block.columns()[column], portableBits, block.rows());
       sketch(block.rows(), sketches.get(column));
+      bounds[column] = bounds[column].union(Statistics.ColumnBounds.of(block, column));
     }
     digest += Digest.of(block, hashes);
     Arrays.fill(hashes, digest);
@@ -47,7 +51,7 @@ final class StatisticsCollector {
   }
 
   Statistics result() {
-    return new Statistics(rows, digest, sketches, sample).upTo(winningTicket());
+    return new Statistics(rows, digest, sketches, sample, List.of(bounds)).upTo(winningTicket());
   }
 
   /** It only falls as rows come. A lone row always wins, which lets the planner read it. */

@@ -1,6 +1,6 @@
 package org.accrete.verification.simulator;
 
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.port.Timings;
 import org.accrete.control.port.Tuning;
 import org.accrete.core.routing.RoutingPolicy;

@@ -53,9 +53,13 @@ final class Mutants {
     Mutator mutator = new Mutator(random);
     while (true) {
       String rules = pattern.rules;
-      for (int changes = random.between(1, 3); changes > 0; changes--) {
+      boolean withError = idType == Type.NUMBER && random.chance(0.5);
+      for (int changes = withError ? random.between(0, 1) : random.between(1, 3);
+          changes > 0;
+          changes--) {
         rules = mutator.mutate(rules);
       }
+      rules = withError ? mutator.addEvaluationError(rules) : rules;
       String text = reordered(ProgramPattern.program(rules, idType));
       try {
         Program program = Compiler.compile(Example.FILE, text);

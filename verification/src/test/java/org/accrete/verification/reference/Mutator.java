@@ -1,5 +1,7 @@
 package org.accrete.verification.reference;
 
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -33,6 +35,29 @@ final class Mutator {
       lines.set(at, rule(line, program));
     }
     return String.join("\n", lines);
+  }
+
+  /**
+   * Gives some rules one and the same test, which fails on a single value. A plan that skips the
+   * binding with that value in any of them completes where the language says that it must not.
+   */
+  String addEvaluationError(String program) {
+    String variable = any(VARIABLE, program.replaceAll("\\.decl.*", ""));
+    int value = random.between(0, 40);
+    String test =
+        random.pick(
+            List.of(
+                "6 / (%s - %d) != 7".formatted(variable, value),
+                "%s + %d != 7".formatted(variable, Long.MAX_VALUE - 20 - value),
+                "seed(%s, q), 6 / (q - %d) != 7".formatted(variable, value)));
+    double share = random.pick(List.of(0.5, 1.0));
+    return program
+        .lines()
+        .map(line ->
+            line.matches(".*:- .*\\b" + variable + "\\b.*\\.") && random.chance(share)
+                ? line.substring(0, line.length() - 1) + ", " + test + "."
+                : line)
+        .collect(joining("\n"));
   }
 
   private String declaration(String line) {

@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Example;

@@ -14,7 +14,7 @@ import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.plan.Store;
 import org.accrete.verification.programs.Example;

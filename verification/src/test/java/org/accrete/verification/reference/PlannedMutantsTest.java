@@ -8,7 +8,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.SeededRandom;
@@ -26,7 +26,7 @@ class PlannedMutantsTest {
   void agreeWithTheReference() {
     Set<String> titles = Collections.synchronizedSet(new TreeSet<>());
     int first = Integer.getInteger("plans.first", 0);
-    IntStream.range(first, first + Integer.getInteger("plans.count", 300))
+    IntStream.range(first, first + Integer.getInteger("plans.count", 600))
         .parallel()
         .forEach(seed -> check(seed, titles));
     for (String rewrite : List.of("tree_labels", "entered", "counts", "join", "passed", "faults")) {

@@ -8,7 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import org.accrete.compiler.planner.NextAction;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.verification.programs.Example;

@@ -15,7 +15,7 @@ import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.StagePlan;

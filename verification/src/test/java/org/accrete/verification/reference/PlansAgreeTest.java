@@ -11,7 +11,7 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.core.columns.Type;
 import org.accrete.verification.programs.Dialect;
 import org.accrete.verification.programs.Example;

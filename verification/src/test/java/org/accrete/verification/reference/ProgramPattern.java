@@ -79,6 +79,24 @@ enum ProgramPattern {
       step(x, y) :- reach(x), link(x, y).
       reach(y) :- step(_, y).
       """),
+  SHARED_PREFIX(
+      """
+      .decl found(z: ID) .output found
+      found(z) :- start(x), seed(x, y), edge(y, z).
+      found(z) :- start(x), seed(x, y), member(y, _, z).
+      """),
+  IDLE_RECURSION(
+      """
+      .decl none(x: ID)
+      .decl known(x: ID)
+      .decl next(x: ID)
+      .decl found(x: ID) .output found
+      none(x) :- start(x), !start(x).
+      known(x) :- edge(x, _).
+      known(x) :- next(x), none(x).
+      next(y) :- known(x), seed(x, y).
+      found(x) :- known(x).
+      """),
   DISTANCES(
       """
       .decl far(g: ID, x: ID, min d: number)

@@ -6,7 +6,7 @@ import org.accrete.cli.files.InputOptions;
 import org.accrete.cli.files.ProgramFile;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

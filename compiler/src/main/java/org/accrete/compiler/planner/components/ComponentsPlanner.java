@@ -2,7 +2,7 @@ package org.accrete.compiler.planner.components;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 

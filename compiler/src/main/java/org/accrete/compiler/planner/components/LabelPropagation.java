@@ -5,11 +5,11 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.worklist.Simplifier;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
@@ -86,6 +86,7 @@ record LabelPropagation(List<Clause> seeds, List<Clause> links, Set<Absorbed> ab
     List<Register> bound = Goal.boundBy(rest);
     boolean passesLabel =
         passed.equals(label) == (absorbed == Absorbed.NEITHER)
+            && rest.stream().noneMatch(Goal::canFail)
             && Goal.evaluable(rest).size() == rest.size()
             && rest.stream().anyMatch(Goal.Match.class::isInstance)
             && bound.containsAll(ends)

@@ -13,11 +13,11 @@ import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.unless
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Expressions;
-import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.plan.Binding;

@@ -13,7 +13,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.plan.Binding;

@@ -3,8 +3,8 @@ package org.accrete.compiler.planner.lowering;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.program.Literal;
 import org.accrete.core.plan.Expression.Register;
 

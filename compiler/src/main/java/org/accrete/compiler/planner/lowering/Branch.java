@@ -1,9 +1,9 @@
 package org.accrete.compiler.planner.lowering;
 
 import java.util.List;
-import org.accrete.compiler.planner.clause.Expressions;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.ScalarOperator;

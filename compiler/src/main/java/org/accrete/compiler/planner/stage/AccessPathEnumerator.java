@@ -6,10 +6,10 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalog;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -18,7 +18,9 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Table;
 
-/** The ways to start a draft and to take it one goal further, each with its estimated cost. */
+/**
+ * The ways to start a partial plan and to take it one goal further, each with its estimated cost.
+ */
 public final class AccessPathEnumerator {
   /** What it costs to put one row in an index, where reading a row costs 1. */
   private static final double BUILD = 8;
@@ -45,7 +47,7 @@ public final class AccessPathEnumerator {
 
   private static final double RANGE_LENGTH = 100;
 
-  private final Map<String, RelationStats> extents;
+  private final Map<String, RelationStats> relations;
   private final IndexCatalog indexes;
   private final int partitions;
 
@@ -53,12 +55,12 @@ public final class AccessPathEnumerator {
   private final double growingRows;
 
   public AccessPathEnumerator(
-      Map<String, RelationStats> extents, IndexCatalog indexes, int partitions) {
-    this.extents = extents;
+      Map<String, RelationStats> relations, IndexCatalog indexes, int partitions) {
+    this.relations = relations;
     this.indexes = indexes;
     this.partitions = partitions;
     growingRows =
-        (double) extents.values().stream().mapToLong(RelationStats::rows).reduce(100, Math::max);
+        (double) relations.values().stream().mapToLong(RelationStats::rows).reduce(100, Math::max);
   }
 
   double growingRows() {
@@ -108,7 +110,7 @@ public final class AccessPathEnumerator {
     List<PartialPlan> next = new ArrayList<>();
     for (Goal goal : partial.remaining()) {
       switch (goal) {
-        case Goal.Match match when !extents.containsKey(match.atom().relation()) ->
+        case Goal.Match match when !relations.containsKey(match.atom().relation()) ->
             next.add(joinGrowing(partial, match));
         case Goal.Match(Atom atom) -> next.addAll(probes(partial, goal, atom));
         case Goal.Absent(Atom atom) when partial.isReady(goal) ->
@@ -122,7 +124,7 @@ public final class AccessPathEnumerator {
 
   private List<PartialPlan> scans(Clause clause, Goal.Match match) {
     Atom atom = match.atom();
-    RelationStats stats = extentOf(atom);
+    RelationStats stats = statsOf(atom);
     List<PartialPlan> partials = new ArrayList<>();
     for (Index index : indexes.available(stats)) {
       if (index.columns().containsAll(atom.columns())
@@ -168,13 +170,13 @@ public final class AccessPathEnumerator {
   private CostEstimate start(Atom atom, double rows) {
     CostEstimate cost = CostEstimate.of(rows);
     for (int column : atom.columns()) {
-      cost = cost.reading(atom.at(column), extentOf(atom), column);
+      cost = cost.reading(atom.at(column), statsOf(atom), column);
     }
     return cost;
   }
 
   private List<PartialPlan> probes(PartialPlan partial, Goal goal, Atom atom) {
-    RelationStats stats = extentOf(atom);
+    RelationStats stats = statsOf(atom);
     List<Integer> bound = atom.only(partial::isBound).columns();
     if (bound.isEmpty() && partial.joinsDone() == 0) {
       return List.of();
@@ -213,7 +215,7 @@ public final class AccessPathEnumerator {
         goal instanceof Goal.Match
             && index.stats().isShared()
             && rows > indexes.largeRows()
-            && extents.keySet().containsAll(before.clause().relationsRead())
+            && relations.keySet().containsAll(before.clause().relationsRead())
             && (before.estimate().rows() * WIDE >= index.keys()
                 || indexes.derivedRows() * HEAVY >= rows);
     if (!wide) {
@@ -306,7 +308,7 @@ public final class AccessPathEnumerator {
     return index.stats().isShared() ? rows * BUILD_KEPT : rows * (BUILD + copies) + STAGE;
   }
 
-  private RelationStats extentOf(Atom atom) {
-    return Objects.requireNonNull(extents.get(atom.relation()));
+  private RelationStats statsOf(Atom atom) {
+    return Objects.requireNonNull(relations.get(atom.relation()));
   }
 }

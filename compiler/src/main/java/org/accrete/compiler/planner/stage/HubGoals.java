@@ -1,12 +1,12 @@
 package org.accrete.compiler.planner.stage;
 
-import static org.accrete.compiler.planner.clause.Expressions.numeric;
+import static org.accrete.compiler.planner.logical.Expressions.numeric;
 
 import java.util.Collections;
 import java.util.List;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;

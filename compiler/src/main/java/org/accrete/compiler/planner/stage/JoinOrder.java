@@ -6,19 +6,21 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.query.Cancellation;
 
 /**
  * Finds a cheap order for a clause's goals: dynamic programming over which goals are done and where
- * the rows are, keeping only the most promising drafts at each length so that long rules stay
- * quick.
+ * the rows are, keeping only the most promising partial plans at each length so that long rules
+ * stay quick.
  */
 final class JoinOrder {
-  private static final int MOST_DRAFTS = 24;
+  private static final int MOST_PARTIAL_PLANS = 24;
 
-  /** Trying every move from every draft is quadratic in the moves, so long rules keep fewer. */
+  /**
+   * Trying every move from every partial plan is quadratic in the moves, so long rules keep fewer.
+   */
   private static final long EFFORT = 1536;
 
   private JoinOrder() {}
@@ -30,7 +32,7 @@ final class JoinOrder {
         Comparator.comparingDouble(partial -> partial.estimate().totalCost());
     TreeMap<Long, Map<Progress, PartialPlan>> byMovesLeft = new TreeMap<>();
     long length = movesLeft(starts.getFirst()) + 1;
-    long kept = Math.clamp(EFFORT / (length * length), 1, MOST_DRAFTS);
+    long kept = Math.clamp(EFFORT / (length * length), 1, MOST_PARTIAL_PLANS);
     List<PartialPlan> made = starts;
     while (true) {
       Cancellation.check();

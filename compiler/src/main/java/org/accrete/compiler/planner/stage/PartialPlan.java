@@ -11,12 +11,12 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Expressions;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
-import org.accrete.compiler.planner.clause.Variables;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.Variables;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -295,7 +295,7 @@ final class PartialPlan {
         estimate.times(Math.min(CostEstimate.DEFAULT_SELECTIVITY, 1 / estimate.domain(variable)));
   }
 
-  /** Evaluates tests as early as possible, and what can fault after what cannot. */
+  /** Evaluates tests as early as possible, and what can fail after what cannot. */
   private void evaluateReadyGoals() {
     while (true) {
       Optional<Goal> next =

@@ -8,11 +8,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalog;
 import org.accrete.core.columns.Type;
@@ -56,7 +56,7 @@ public final class RecursiveGroupPlanner {
     // Recursive clauses choose their indexes first, and the others make do with those if they can.
     firings.stream()
         .sorted(Comparator.comparing(trigger -> trigger instanceof Trigger.Once))
-        .forEach(this::draft);
+        .forEach(this::planPipelines);
   }
 
   /**
@@ -79,7 +79,7 @@ public final class RecursiveGroupPlanner {
     }
   }
 
-  private void draft(Trigger trigger) {
+  private void planPipelines(Trigger trigger) {
     switch (trigger) {
       case Trigger.Once(Clause clause) -> keep(accessPaths.best(clause));
       case Trigger.Linear(Clause clause, Goal.Match match) ->

@@ -2,9 +2,9 @@ package org.accrete.compiler.planner.stage;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;

@@ -12,8 +12,8 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
@@ -80,7 +80,7 @@ public final class StageBuilder {
 
   public List<Source> scan(RelationStats stats, List<Binding> bindings) {
     stats.tables().forEach(table -> read(table, stats.name()));
-    return stats.rowSources().stream().map(feed -> feed.source(bindings)).toList();
+    return stats.rowSources().stream().map(source -> source.source(bindings)).toList();
   }
 
   /** Adds pipelines that emit some columns of their sources as they are. */

@@ -1,8 +1,8 @@
 package org.accrete.compiler.planner.stage;
 
 import java.util.List;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Goal;
 
 /** What sets a clause off. */
 sealed interface Trigger {

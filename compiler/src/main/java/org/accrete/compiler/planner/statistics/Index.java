@@ -5,7 +5,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Route;

@@ -7,9 +7,9 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import org.accrete.compiler.planner.PlannerThresholds;
-import org.accrete.compiler.planner.PlanningContext;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 
@@ -113,9 +113,9 @@ public final class IndexCatalog {
   private List<Index> find(RelationStats stats) {
     List<Index> found = new ArrayList<>();
     if (stats.rowSources().size() == 1
-        && stats.rowSources().getFirst() instanceof RelationSource.OfTable feed) {
-      Table table = feed.table();
-      List<Integer> columns = Lists.positions(feed.columns(), Lists.upTo(table.types().size()));
+        && stats.rowSources().getFirst() instanceof RelationSource.OfTable source) {
+      Table table = source.table();
+      List<Integer> columns = Lists.positions(source.columns(), Lists.upTo(table.types().size()));
       if (table.route() instanceof Route.Hashed || table.route() instanceof Route.Sliced) {
         found.add(new Index(stats, columns, table));
       }

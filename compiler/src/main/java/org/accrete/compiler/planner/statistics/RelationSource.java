@@ -6,7 +6,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
@@ -30,7 +30,7 @@ public sealed interface RelationSource {
   /** Up to so many rows, chosen fairly, as their columns' portable bits. */
   List<long[]> sample(int count);
 
-  /** Statistics with nothing but the count and the sketches, in the relation's column order. */
+  /** Statistics with nothing but the count, sketches and bounds, in the relation's column order. */
   Statistics sketches();
 
   /** The first row's value, if it can be written into a plan. */
@@ -89,8 +89,13 @@ public sealed interface RelationSource {
     @Override
     public Statistics sketches() {
       List<byte[]> sketches = table.statistics().sketches();
+      List<Statistics.ColumnBounds> bounds = table.statistics().bounds();
       return new Statistics(
-          rows(), 0, sketches.isEmpty() ? sketches : Lists.pick(sketches, columns), List.of());
+          rows(),
+          0,
+          sketches.isEmpty() ? sketches : Lists.pick(sketches, columns),
+          List.of(),
+          bounds.isEmpty() ? bounds : Lists.pick(bounds, columns));
     }
 
     @Override
@@ -139,7 +144,12 @@ public sealed interface RelationSource {
 
     @Override
     public Statistics sketches() {
-      return Statistics.counted(rows());
+      return new Statistics(
+          rows(),
+          0,
+          List.of(),
+          List.of(),
+          columns.stream().map(column -> Statistics.ColumnBounds.of(block, column)).toList());
     }
 
     @Override

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import org.accrete.compiler.planner.PlanningContext;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Table;
@@ -19,8 +19,9 @@ import org.accrete.core.table.Statistics;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The rows of a finished relation, and what is known about them. They are those of its feeds, where
- * they may repeat; so a relation that only selects and unites columns of others costs no stage.
+ * The rows of a finished relation, and what is known about them. They are those of its sources,
+ * where they may repeat; so a relation that only selects and unites columns of others costs no
+ * stage.
  */
 public final class RelationStats {
   public static final String CACHED_PREFIX = "kept:";
@@ -82,7 +83,14 @@ public final class RelationStats {
     return Math.max(1, Math.min((double) rows(), combinations));
   }
 
-  /** Of a symmetric relation of two columns: all but the feeds that only mirror others. */
+  /** Exact, if they are known. */
+  public Optional<Statistics.ColumnBounds> bounds(int column) {
+    return sketches.bounds().isEmpty()
+        ? Optional.empty()
+        : Optional.of(sketches.bounds().get(column));
+  }
+
+  /** Of a symmetric relation of two columns: all but the sources that only mirror others. */
   public RelationStats oneWay() {
     List<RelationSource> kept = new ArrayList<>();
     for (RelationSource source : rowSources) {
@@ -156,7 +164,7 @@ public final class RelationStats {
   /** The ids of the data set's tables that a shared relation is made of. */
   public List<Long> sources() {
     return Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
-        .flatMap(feed -> feed.shared().orElseThrow().sources().stream())
+        .flatMap(source -> source.shared().orElseThrow().sources().stream())
         .distinct()
         .sorted()
         .toList();
@@ -169,8 +177,11 @@ public final class RelationStats {
     }
     String structure =
         Lists.ofKind(RelationSource.OfTable.class, rowSources).stream()
-            .map(feed ->
-                feed.shared().orElseThrow().identity() + "(" + Lists.commas(feed.columns()) + ")")
+            .map(source ->
+                source.shared().orElseThrow().identity()
+                    + "("
+                    + Lists.commas(source.columns())
+                    + ")")
             .sorted()
             .collect(joining("+"));
     return cachedName(structure);

@@ -9,7 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import org.accrete.compiler.planner.PlanningContext;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
 

@@ -2,11 +2,11 @@ package org.accrete.compiler.planner.worklist;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.core.plan.Expression.Register;
@@ -29,7 +29,7 @@ final class PrefixMaterializer {
     List<Goal> done = Lists.without(clause.body(), later);
     List<Register> passed = clause.passed(done, later);
     // Another query's index can move the cut, so the name depends on what the table holds.
-    String version = StageBuilder.version("" + done + passed);
+    String version = StageBuilder.version("" + done + passed + clause.rule());
     Atom prefix = Atom.of(clause.head().relation() + version + ".prefix", passed);
     worklist.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
     return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));

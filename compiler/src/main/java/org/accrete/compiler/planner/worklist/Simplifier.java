@@ -9,10 +9,10 @@ import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Expression.Register;
@@ -22,11 +22,11 @@ public final class Simplifier {
   private Simplifier() {}
 
   /** Empty if the clause can derive nothing. Recursive relations have no extent. */
-  public static Optional<Clause> simplify(Clause clause, Map<String, RelationStats> extents) {
+  public static Optional<Clause> simplify(Clause clause, Map<String, RelationStats> relations) {
     Clause narrowed = withoutUnusedColumns(unify(clause));
     List<Goal> body = new ArrayList<>();
     for (Goal goal : narrowed.body()) {
-      RelationStats stats = goal.relation().map(extents::get).orElse(null);
+      RelationStats stats = goal.relation().map(relations::get).orElse(null);
       if (stats != null && (stats.rows() == 0 || goal.variables().isEmpty())) {
         if ((stats.rows() == 0) == (goal instanceof Goal.Match)) {
           return Optional.empty();

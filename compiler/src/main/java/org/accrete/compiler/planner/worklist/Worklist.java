@@ -14,9 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
-import org.accrete.compiler.planner.PlanningContext;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.stage.ClauseEstimate;
 import org.accrete.compiler.planner.stage.RecursiveGroupPlanner;
@@ -45,7 +45,7 @@ public final class Worklist {
   private final Map<String, Optional<RelationStats>> needed = new HashMap<>();
   private final Map<String, Job> jobs = new LinkedHashMap<>();
 
-  private final Map<String, Consumer<StageBuilder>> drawings = new LinkedHashMap<>();
+  private final Map<String, Consumer<StageBuilder>> handPlanned = new LinkedHashMap<>();
   private int depth;
 
   /** Unwinds a long chain of relations, which is then taken up from its far end. */
@@ -95,8 +95,8 @@ public final class Worklist {
    * Has the stage derive a relation by stores and pipelines that are laid out by hand. It is for a
    * definer to call, once all that those read is finished.
    */
-  public void defineByPlan(String name, Consumer<StageBuilder> drawing) {
-    drawings.put(name, drawing);
+  public void defineByPlan(String name, Consumer<StageBuilder> layout) {
+    handPlanned.put(name, layout);
   }
 
   public void give(RelationStats stats) {
@@ -192,7 +192,7 @@ public final class Worklist {
       RecursiveGroupPlanner.plan(
           job.group(), job.wanted(), context.hubs(), accessPaths, indexes, stage);
     }
-    drawings.values().forEach(drawing -> drawing.accept(stage));
+    handPlanned.values().forEach(layout -> layout.accept(stage));
     indexes.requested().forEach(stage::build);
     return stage;
   }
@@ -200,7 +200,7 @@ public final class Worklist {
   private Optional<RelationStats> find(String name) {
     Table table = context.sealed().get(name);
     if (table != null) {
-      return Optional.of(extentOf(name, table));
+      return Optional.of(statsOf(name, table));
     }
     for (Runnable done = null; !groups.containsKey(name) && !definerOf(name).equals(done); ) {
       done = definerOf(name);
@@ -230,8 +230,13 @@ public final class Worklist {
         return find(name);
       }
     }
+    // The whole group must run if any of it can fail, though this member may not need the others.
+    boolean canFail =
+        job.group().stream().flatMap(each -> each.clauses().stream()).anyMatch(Clause::canFail);
     Optional<RelationStats> view =
-        ProjectionInliner.of(job.group().get(members.indexOf(name)), job.inputs(), context);
+        canFail
+            ? Optional.empty()
+            : ProjectionInliner.of(job.group().get(members.indexOf(name)), job.inputs(), context);
     if (view.isEmpty()) {
       jobs.put(members.getFirst(), job);
       job.wanted().add(name);
@@ -270,7 +275,7 @@ public final class Worklist {
         .toList();
   }
 
-  private RelationStats extentOf(String name, Table table) {
+  private RelationStats statsOf(String name, Table table) {
     Optional<RelationSource.Shared> shared = Optional.empty();
     Table placed = table;
     for (Definition definition : groups.getOrDefault(name, List.of())) {

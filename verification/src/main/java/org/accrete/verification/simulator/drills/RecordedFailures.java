@@ -15,7 +15,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
-import org.accrete.compiler.planner.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
 import org.accrete.control.port.Timings;
 import org.accrete.control.port.Tuning;

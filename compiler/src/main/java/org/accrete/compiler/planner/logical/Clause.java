@@ -1,4 +1,4 @@
-package org.accrete.compiler.planner.clause;
+package org.accrete.compiler.planner.logical;
 
 import java.util.ArrayList;
 import java.util.Collection;
@@ -58,6 +58,11 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
 
   public List<Atom> atoms() {
     return Lists.ofKind(Goal.Match.class, body).stream().map(Goal.Match::atom).toList();
+  }
+
+  /** Whether some goal has an operation that fails on some values. */
+  public boolean canFail() {
+    return body.stream().anyMatch(Goal::canFail);
   }
 
   /** How many of its goals can make many rows of one. */

@@ -1,4 +1,4 @@
-package org.accrete.compiler.planner.clause;
+package org.accrete.compiler.planner.logical;
 
 import java.util.ArrayList;
 import java.util.List;

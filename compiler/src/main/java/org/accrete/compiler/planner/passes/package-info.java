@@ -5,4 +5,4 @@
  * <p>A table is found again by its name alone. So a relation that a rewrite makes up must have a
  * name that differs whenever its rows can.
  */
-package org.accrete.compiler.planner.rewrite;
+package org.accrete.compiler.planner.passes;

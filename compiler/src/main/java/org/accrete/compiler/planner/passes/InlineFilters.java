@@ -1,4 +1,4 @@
-package org.accrete.compiler.planner.rewrite;
+package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -7,10 +7,10 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.worklist.Worklist;
 
 /**

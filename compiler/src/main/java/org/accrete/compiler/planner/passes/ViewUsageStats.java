@@ -1,11 +1,11 @@
-package org.accrete.compiler.planner.rewrite;
+package org.accrete.compiler.planner.passes;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.PlanningContext;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Goal;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.core.plan.Expression.Register;
 
 /**

@@ -1,4 +1,4 @@
-package org.accrete.compiler.planner;
+package org.accrete.compiler.planner.context;
 
 /**
  * The sizes at which plans change shape. Any values give the same answers, so tests set them low to

@@ -1,12 +1,12 @@
-package org.accrete.compiler.planner.rewrite;
+package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.worklist.Simplifier;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.plan.Store.Merge;

@@ -1,4 +1,4 @@
-package org.accrete.compiler.planner.rewrite;
+package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -8,12 +8,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
-import org.accrete.compiler.planner.PlanningContext;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.statistics.IndexCatalog;
 import org.accrete.compiler.planner.statistics.RelationStats;

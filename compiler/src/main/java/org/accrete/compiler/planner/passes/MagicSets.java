@@ -1,14 +1,14 @@
-package org.accrete.compiler.planner.rewrite;
+package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.lowering.Translation.Translated;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Simplifier;

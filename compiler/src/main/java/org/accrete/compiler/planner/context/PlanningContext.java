@@ -1,4 +1,4 @@
-package org.accrete.compiler.planner;
+package org.accrete.compiler.planner.context;
 
 import java.util.List;
 import java.util.Map;

@@ -1,12 +1,12 @@
-package org.accrete.compiler.planner.rewrite;
+package org.accrete.compiler.planner.passes;
 
 import java.util.List;
 import java.util.Optional;
-import org.accrete.compiler.planner.clause.Atom;
-import org.accrete.compiler.planner.clause.Clause;
-import org.accrete.compiler.planner.clause.Definition;
-import org.accrete.compiler.planner.clause.Goal;
-import org.accrete.compiler.planner.clause.Lists;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.lowering.ReductionPlanner;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
@@ -58,6 +58,7 @@ final class MaterializedCountView {
     List<Register> head = join.clause().head().variables();
     List<Register> bound = Goal.boundBy(join.joined());
     return head.stream().distinct().count() == head.size()
+        && join.rest().stream().noneMatch(Goal::canFail)
         && bound.contains(head.getLast())
         && join.rest().stream()
             .flatMap(goal -> goal.variables().stream())
