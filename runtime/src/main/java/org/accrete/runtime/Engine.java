@@ -12,6 +12,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
@@ -50,6 +51,7 @@ public final class Engine implements Network.Receiver {
 
   private final NodeId self;
   private final Scheduler scheduler;
+  private final HeapBudget heapBudget;
   private final List<Worker> workers = new ArrayList<>();
   private final List<Runnable> workerWakers = new ArrayList<>();
   private final WaveAgent waves;
@@ -76,6 +78,7 @@ public final class Engine implements Network.Receiver {
       StageDecisions decisions) {
     this.self = self;
     this.scheduler = scheduler;
+    heapBudget = new HeapBudget(limits.symbolBytes());
     WorkerContext context =
         new WorkerContext(
             self,
@@ -125,9 +128,11 @@ public final class Engine implements Network.Receiver {
     if (orders.members().contains(self)) {
       for (StageOrder stage : orders.stages()) {
         StageAssignment before = assignments.get(stage.id());
-        next.put(stage.id(), new StageAssignment(self, orders, stage, workerWakers, before));
+        next.put(
+            stage.id(), new StageAssignment(self, orders, stage, workerWakers, heapBudget, before));
       }
     }
+    heapBudget.retain(next.values().stream().map(each -> each.heap).toList());
     workers.forEach(worker -> worker.update(next));
     waves.update(orders);
     checkpointReceiver.update(orders);

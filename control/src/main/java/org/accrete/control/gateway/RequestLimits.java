@@ -38,7 +38,7 @@ final class RequestLimits {
           "a query's program and facts may take %d MiB; load larger relations into a data set"
               .formatted(QueryRequest.MAX_BYTES >> 20));
     }
-    long multibyteExtra = query.program().getBytes(UTF_8).length - query.program().length();
+    int multibyteExtra = query.program().getBytes(UTF_8).length - query.program().length();
     return checkId(query.requestId()) + query.bytes() + multibyteExtra;
   }
 

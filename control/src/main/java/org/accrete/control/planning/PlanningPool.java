@@ -170,7 +170,7 @@ public final class PlanningPool {
       }
     }
 
-    private void fail(RuntimeException cause) {
+    void fail(RuntimeException cause) {
       controlThread.execute(() -> result.completeExceptionally(cause));
     }
   }
@@ -191,6 +191,16 @@ public final class PlanningPool {
       Optional<Task<?>> next = take(this);
       next.ifPresent(Task::run);
       return next.isPresent() ? 1 : 0;
+    }
+
+    /** The task in hand has not been checking. Its query fails, and is not planned again. */
+    @Override
+    public void onStuck() {
+      synchronized (PlanningPool.this) {
+        if (task != null) {
+          task.fail(tooComplex("too long"));
+        }
+      }
     }
 
     /** Every query waits for the planner between its stages. */

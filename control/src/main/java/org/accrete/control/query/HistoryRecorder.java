@@ -13,6 +13,7 @@ import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.runtime.port.LoadStats;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageProgress;
 
 /** Keeps each query's account of its stages, and of what faults cost it. */
@@ -105,10 +106,10 @@ final class HistoryRecorder {
     StagePlan plan = stage.plan();
     Map<String, Long> joined = new LinkedHashMap<>();
     Map<String, Long> rows = new LinkedHashMap<>();
-    List<Long> joinedByPipeline = progress.map(StageProgress::joinedByPipeline).orElse(List.of());
-    for (int i = 0; i < joinedByPipeline.size(); i++) {
+    List<PipelineStats> pipelines = progress.map(StageProgress::pipelines).orElse(List.of());
+    for (int i = 0; i < pipelines.size(); i++) {
       String rule = run.rule(plan.pipelines().get(i).rule()).orElse(plan.title());
-      joined.merge(rule, joinedByPipeline.get(i), Long::sum);
+      joined.merge(rule, pipelines.get(i).joined(), Long::sum);
     }
     List<Long> rowsByStore = progress.map(StageProgress::rowsByStore).orElse(List.of());
     for (int i = 0; i < rowsByStore.size(); i++) {

@@ -54,7 +54,7 @@ final class SubmissionBudget {
     if (excess > 0) {
       bytesByAnalyst.keySet().stream()
           .sorted()
-          .max(Comparator.comparing(this::held))
+          .max(Comparator.comparingLong(this::held))
           .ifPresent(analyst -> free.accept(analyst, excess));
     }
   }

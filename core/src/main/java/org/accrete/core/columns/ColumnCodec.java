@@ -4,16 +4,30 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.accrete.core.env.Network;
+import org.accrete.core.memory.LimitExceeded;
 
 /**
  * One column of values as bytes, for sockets and checkpoints. Everything is little-endian.
  *
  * <p>A numeric column is a width (one byte, 0 to 8), a base (eight bytes), and each value less the
  * base in that many bytes. A symbol column is each value's length (four bytes) and its bytes.
+ * Between nodes, a negative length -n stands for the column's nth value, so that a long symbol is
+ * not repeated.
  */
 public final class ColumnCodec {
   static final VarHandle LONGS =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
+
+  /** Only symbols that are longer than this are worth looking for among the earlier rows. */
+  public static final int LONG_SYMBOL_BYTES = 256;
+
+  /** What a frame or a checkpoint's chunk may grow to. It is on the heap up to three times. */
+  private static final long MOST_SINK_BYTES =
+      Math.clamp(Runtime.getRuntime().maxMemory() / 24, 4 << 20, Network.MAX_FRAME_BYTES * 3 / 4);
 
   private ColumnCodec() {}
 
@@ -27,8 +41,40 @@ public final class ColumnCodec {
     return width == Long.BYTES ? -1L : (1L << (width * 8)) - 1;
   }
 
-  /** Appends {@code values[0..rows)}. */
+  /**
+   * Appends {@code values[0..rows)}, for another node or a disk.
+   *
+   * @throws LimitExceeded if its symbols would make {@code out} too large to send
+   */
   public static void write(
+      ByteSink out, Type type, long[] values, int rows, SymbolDictionary symbols) {
+    if (type != Type.SYMBOL || symbols.longest() <= LONG_SYMBOL_BYTES) {
+      writeInFull(out, type, values, rows, symbols);
+      return;
+    }
+    Map<Long, Integer> firstRows = new HashMap<>();
+    for (int row = 0; row < rows; row++) {
+      int length = symbols.length(values[row]);
+      Integer first = length > LONG_SYMBOL_BYTES ? firstRows.putIfAbsent(values[row], row) : null;
+      if (first != null) {
+        out.putInt(-1 - first);
+      } else if (length > LONG_SYMBOL_BYTES && (long) out.size() + length > MOST_SINK_BYTES) {
+        throw tooWide(MOST_SINK_BYTES);
+      } else {
+        out.putInt(length).put(symbols.bytes(values[row]));
+      }
+    }
+  }
+
+  /** The failure of a query whose rows hold more text than may be on its way at once. */
+  public static LimitExceeded tooWide(long limitBytes) {
+    return new LimitExceeded(
+        "one batch of its rows holds more than %d MiB of long symbols; number them, and join on the numbers"
+            .formatted(limitBytes >> 20));
+  }
+
+  /** Appends {@code values[0..rows)} with every symbol written out, as clients read them. */
+  static void writeInFull(
       ByteSink out, Type type, long[] values, int rows, SymbolDictionary symbols) {
     if (type == Type.SYMBOL) {
       symbols.write(values, rows, out);
@@ -104,14 +150,18 @@ public final class ColumnCodec {
       ByteBuffer in, long[] values, int rows, SymbolDictionary symbols) {
     int first = in.position();
     for (int row = 0; row < rows; row++) {
-      int start = skip(in, in.getInt());
+      int start = skip(in, Math.max(0, in.getInt()));
       values[row] = Hashing.bytes(in.array(), start, in.position());
     }
     symbols.prepareFor(values, rows);
     in.position(first);
     for (int row = 0; row < rows; row++) {
-      int start = skip(in, in.getInt());
-      values[row] = symbols.intern(values[row], in.array(), start, in.position());
+      int length = in.getInt();
+      int start = skip(in, Math.max(0, length));
+      values[row] =
+          length < 0
+              ? values[Objects.checkIndex(-1 - length, row)]
+              : symbols.intern(values[row], in.array(), start, in.position());
     }
   }
 

@@ -22,11 +22,20 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
   /** The most values that an encoded block may hold, which bounds what decoding allocates. */
   public static final int MAX_VALUES = 1 << 23;
 
+  /** The bytes of all its symbols, each counted as often as it occurs. */
+  public long textBytes() {
+    long bytes = 0;
+    for (int column = 0; column < columns.length; column++) {
+      bytes += types.get(column) == Type.SYMBOL ? symbols.lengthOf(columns[column], rows) : 0;
+    }
+    return bytes;
+  }
+
   public byte[] encode() {
     ByteSink out = new ByteSink().putInt(rows).putInt(types.size());
     types.forEach(type -> out.putByte(type.ordinal()));
     for (int column = 0; column < columns.length; column++) {
-      ColumnCodec.write(out, types.get(column), columns[column], rows, symbols);
+      ColumnCodec.writeInFull(out, types.get(column), columns[column], rows, symbols);
     }
     return out.take();
   }
@@ -43,6 +52,9 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
   /** As {@link #decode}, and also refuses NaN, which no relation may hold. */
   public static RowBlock decodeInput(byte[] bytes, SymbolDictionary symbols) {
     RowBlock block = decode(bytes, symbols);
+    if (block.textBytes() > bytes.length) {
+      throw new IllegalArgumentException("a block must write out every symbol");
+    }
     for (int column = 0; column < block.columns.length; column++) {
       if (block.types.get(column) == Type.FLOAT
           && Arrays.stream(block.columns[column])

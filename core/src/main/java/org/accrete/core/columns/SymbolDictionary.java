@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.Arrays;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.LongConsumer;
 
 /**
  * A dictionary that lets symbols travel through primitive columns. Safe for any thread.
@@ -16,7 +17,9 @@ public final class SymbolDictionary {
   static final long CONTENT_BITS = 0xFFFFFFFF00000000L;
   private static final long NONE = 0;
 
-  private final SymbolPages pages = new SymbolPages();
+  private final SymbolPages pages;
+  private final LongConsumer beforeGrowth;
+  private volatile int longest;
 
   /** Open addressing, at most half full. Read without the lock: a slot is only ever filled. */
   private volatile AtomicLongArray ids = new AtomicLongArray(16);
@@ -26,6 +29,16 @@ public final class SymbolDictionary {
   /** Holds the result of reads that are made only to warm the cache. */
   @SuppressWarnings("unused")
   private long touched;
+
+  public SymbolDictionary() {
+    this(_ -> {});
+  }
+
+  /** {@code beforeGrowth} hears of each allocation, in bytes, and may refuse it by throwing. */
+  public SymbolDictionary(LongConsumer beforeGrowth) {
+    this.beforeGrowth = beforeGrowth;
+    pages = new SymbolPages(beforeGrowth);
+  }
 
   public long intern(byte[] bytes) {
     return intern(Hashing.bytes(bytes), bytes, 0, bytes.length);
@@ -93,7 +106,7 @@ public final class SymbolDictionary {
   }
 
   /** In bytes, together. It brings them all into the processor's cache at once, too. */
-  private long lengthOf(long[] symbols, int count) {
+  public long lengthOf(long[] symbols, int count) {
     long sum = 0;
     for (int i = 0; i < count; i++) {
       sum += length(symbols[i]);
@@ -131,9 +144,9 @@ public final class SymbolDictionary {
         pages.end(second));
   }
 
-  /** Roughly how much heap the dictionary holds. */
-  public synchronized long heapBytes() {
-    return pages.heapBytes() + (long) ids.length() * Long.BYTES;
+  /** The length of the longest symbol so far, in bytes. */
+  public int longest() {
+    return longest;
   }
 
   private long find(long hash, byte[] source, int from, int to) {
@@ -150,10 +163,12 @@ public final class SymbolDictionary {
   private synchronized long add(long hash, byte[] source, int from, int to) {
     long id = find(hash, source, from, to);
     if (id == NONE) {
-      id = (hash & CONTENT_BITS) | Integer.toUnsignedLong(pages.add(source, from, to));
-      if (++size > ids.length() / 2) {
+      if (size >= ids.length() / 2) {
         grow();
       }
+      id = (hash & CONTENT_BITS) | Integer.toUnsignedLong(pages.add(source, from, to));
+      size++;
+      longest = Math.max(longest, to - from);
       place(id, ids);
     }
     return id;
@@ -161,6 +176,7 @@ public final class SymbolDictionary {
 
   private void grow() {
     AtomicLongArray old = ids;
+    beforeGrowth.accept((long) old.length() * Long.BYTES);
     AtomicLongArray grown = new AtomicLongArray(old.length() * 2);
     for (int slot = 0; slot < old.length(); slot++) {
       if (old.getPlain(slot) != NONE) {

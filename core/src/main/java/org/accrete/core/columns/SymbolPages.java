@@ -4,6 +4,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.accrete.core.memory.MemoryExhausted;
 
 /**
@@ -26,6 +27,12 @@ final class SymbolPages {
   private int last;
   private int used = Integer.BYTES;
   private long heapBytes;
+
+  private final LongConsumer beforeGrowth;
+
+  SymbolPages(LongConsumer beforeGrowth) {
+    this.beforeGrowth = beforeGrowth;
+  }
 
   /** Copies {@code source[from..to)}, and returns its address. */
   int add(byte[] source, int from, int to) {
@@ -56,17 +63,15 @@ final class SymbolPages {
     return Arrays.equals(page(address), start(address), end(address), source, from, to);
   }
 
-  long heapBytes() {
-    return heapBytes;
-  }
-
   /** Pages start small, since most dictionaries are. A longer string has one to itself. */
   private void addPage(int needed) {
     if (last + 1 == MOST_PAGES) {
       throw new MemoryExhausted("its symbols take more than 4 GiB on one node");
     }
+    int pageBytes = Math.max(needed, Math.clamp(2 * heapBytes, 256, PAGE_BYTES));
+    beforeGrowth.accept(pageBytes);
     byte[][] grown = last + 1 < pages.length ? pages : Arrays.copyOf(pages, pages.length * 2);
-    grown[last + 1] = new byte[Math.max(needed, Math.clamp(2 * heapBytes, 256, PAGE_BYTES))];
+    grown[last + 1] = new byte[pageBytes];
     pages = grown;
     heapBytes += grown[++last].length;
     used = 0;

@@ -10,6 +10,12 @@ public interface Agent {
     return false;
   }
 
+  /**
+   * Says that the step in hand has been computing for far too long. It is called on another thread,
+   * so that the agent can have the work that it is stuck in given up.
+   */
+  default void onStuck() {}
+
   /** The longest that the agent may be left asleep when nobody wakes it. */
   default long maxSleepNanos() {
     return 20_000_000;

@@ -8,7 +8,7 @@ import com.google.re2j.PatternSyntaxException;
  * the automaton here bounds its memory and its stack, so no pattern can hang or kill a worker.
  */
 public final class MatchPatterns {
-  private static final int MOST_STATES = 2_000;
+  public static final int MOST_STATES = 2_000;
   private static final java.util.regex.Pattern REPEAT =
       java.util.regex.Pattern.compile("\\{(\\d{1,4})(?:,(\\d{1,4})?)?}");
 

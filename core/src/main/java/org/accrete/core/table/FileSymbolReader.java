@@ -2,6 +2,7 @@ package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
+import java.util.Arrays;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
@@ -14,6 +15,9 @@ import org.accrete.core.columns.Type;
  */
 final class FileSymbolReader {
   private static final int BATCH = 256;
+
+  /** A batch is copied, repeats and all, so longer symbols are read one by one. */
+  private static final int BATCH_BYTES = 256 << 10;
 
   private final MemorySegment file;
   private final BlockVerifier verifier;
@@ -75,6 +79,10 @@ final class FileSymbolReader {
     for (int i = 0; i < count; i++) {
       found[i] = starts.get(places[i]);
     }
+    if (bytesOf(places, found, count) > BATCH_BYTES) {
+      Arrays.stream(places, 0, count).forEach(this::id);
+      return;
+    }
     ByteSink texts = new ByteSink();
     for (int i = 0; i < count; i++) {
       int length = (int) (starts.get(places[i] + 1) - found[i]);
@@ -91,5 +99,13 @@ final class FileSymbolReader {
     if (ids.length == 0) {
       ids = new long[size];
     }
+  }
+
+  private long bytesOf(int[] places, long[] offsets, int count) {
+    long bytes = 0;
+    for (int i = 0; i < count; i++) {
+      bytes += starts.get(places[i] + 1) - offsets[i];
+    }
+    return bytes;
   }
 }

@@ -6,6 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +14,8 @@ class SymbolDictionaryTest {
   /** Enough for some to share the half of their ids that is a hash. */
   private static final int MANY = 300_000;
 
-  private final SymbolDictionary symbols = new SymbolDictionary();
+  private final AtomicLong heapBytes = new AtomicLong();
+  private final SymbolDictionary symbols = new SymbolDictionary(heapBytes::addAndGet);
 
   @Test
   void threadsThatRaceToAddTheSameSymbolsAgreeOnTheirIds() {
@@ -28,7 +30,7 @@ class SymbolDictionaryTest {
   @Test
   void aShortSymbolTakesLittleHeap() {
     internMany();
-    assertTrue(symbols.heapBytes() < 48L * MANY);
+    assertTrue(heapBytes.get() < 48L * MANY);
   }
 
   @Test
@@ -46,5 +48,23 @@ class SymbolDictionaryTest {
 
   private long[] internMany() {
     return IntStream.range(0, MANY).mapToLong(i -> symbols.intern("halo" + i)).toArray();
+  }
+
+  @Test
+  void aLongSymbolIsPackedOnceInAColumn() {
+    SymbolDictionary from = new SymbolDictionary();
+    List<String> texts =
+        IntStream.range(0, 1000)
+            .mapToObj(i -> i % 3 == 0 ? "short" + i : ("" + i % 2).repeat(100_000))
+            .toList();
+    ByteSink packed = new ByteSink();
+    ColumnCodec.write(
+        packed, Type.SYMBOL, texts.stream().mapToLong(from::intern).toArray(), 1000, from);
+    assertTrue(packed.size() < 220_000);
+
+    SymbolDictionary to = new SymbolDictionary();
+    long[] ids = new long[1000];
+    ColumnCodec.read(ColumnCodec.reader(packed.take()), Type.SYMBOL, ids, 1000, to);
+    assertEquals(texts, Arrays.stream(ids).mapToObj(to::text).toList());
   }
 }

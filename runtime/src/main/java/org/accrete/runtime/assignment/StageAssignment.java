@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.operator.FragmentedPlan;
@@ -27,6 +28,7 @@ public final class StageAssignment {
   public final ClusterOrders orders;
   public final StageOrder order;
   public final FragmentedPlan fragmentedPlan;
+  public final HeapBudget.Account heap;
   public final SymbolDictionary symbols;
   public final List<Inbox> inboxes;
   private final int[] workerOf;
@@ -42,12 +44,14 @@ public final class StageAssignment {
       ClusterOrders orders,
       StageOrder order,
       List<Runnable> wakers,
+      HeapBudget heapBudget,
       @Nullable StageAssignment before) {
     this.orders = orders;
     this.order = order;
     orders.members().forEach(member -> places.put(member, places.size()));
     fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
-    symbols = before == null ? new SymbolDictionary() : before.symbols;
+    heap = before == null ? heapBudget.open() : before.heap;
+    symbols = before == null ? new SymbolDictionary(heap::charge) : before.symbols;
 
     if (before != null && before.epoch() == orders.epoch()) {
       inboxes = before.inboxes;

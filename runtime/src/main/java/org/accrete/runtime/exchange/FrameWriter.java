@@ -5,11 +5,15 @@ import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.runtime.progress.termination.BatchCounter;
 
 /** Packs batches into one frame for each node, and accounts for each batch as it goes. */
 final class FrameWriter {
   private static final int FRAME_BYTES = 64 << 10;
+
+  /** Credit is checked between vectors, and one vector of long symbols can exceed it many times. */
+  private static final long MOST_TEXT_BYTES_PER_STEP = Runtime.getRuntime().maxMemory() / 8;
 
   private final RoutingTable routes;
   private final CreditWindows credits;
@@ -19,6 +23,7 @@ final class FrameWriter {
   private final BitSet started = new BitSet();
   private final long[] column;
   private long bytesSent;
+  private long textBytesInStep;
 
   FrameWriter(
       RoutingTable routes,
@@ -50,6 +55,13 @@ final class FrameWriter {
       SelectionVectors.gather(rows[c], chosen, count, column);
       ColumnCodec.write(frame, channel.types().get(c), column, count, symbols);
     }
+    if (symbols.longest() > ColumnCodec.LONG_SYMBOL_BYTES
+        && channel.types().contains(Type.SYMBOL)) {
+      textBytesInStep += frame.size() - start;
+      if (textBytesInStep > MOST_TEXT_BYTES_PER_STEP) {
+        throw ColumnCodec.tooWide(MOST_TEXT_BYTES_PER_STEP);
+      }
+    }
     credits.spend(member, channel.level(), FrameCodec.endBatch(frame, start));
     batchCounter.sent(generation);
     if (frame.size() >= FRAME_BYTES) {
@@ -72,10 +84,11 @@ final class FrameWriter {
     return posted;
   }
 
-  /** Bytes that have left this node since the last call. */
+  /** Bytes that have left this node since the last call, which ends a step. */
   long takeBytesSent() {
     long bytes = bytesSent;
     bytesSent = 0;
+    textBytesInStep = 0;
     return bytes;
   }
 

@@ -6,13 +6,18 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.MatchPatterns;
 
 /** The operators on symbols, which are strings of bytes. */
 final class SymbolKernels {
   /** A recursion can double a symbol at each step, and would fill any heap within forty. */
   private static final int LONGEST_SYMBOL_BYTES = 1 << 20;
+
+  /** A match cannot be suspended, and takes up to 20 ns for each byte and state. */
+  private static final long MOST_MATCH_STEPS = 1 << 24;
 
   /** When the cache is full it is emptied. */
   private static final int CACHED_PATTERNS = 64;
@@ -47,15 +52,42 @@ final class SymbolKernels {
     return symbols.intern(Arrays.copyOfRange(bytes, (int) start, (int) end));
   }
 
+  /** Knuth, Morris and Pratt's search, whose time is linear in the two lengths. */
   long contains(long partSymbol, long wholeSymbol) {
     byte[] part = symbols.bytes(partSymbol);
     byte[] whole = symbols.bytes(wholeSymbol);
-    for (int start = 0; start + part.length <= whole.length; start++) {
-      if (Arrays.equals(part, 0, part.length, whole, start, start + part.length)) {
-        return 1;
-      }
+    if (part.length > whole.length) {
+      return 0;
     }
-    return 0;
+    // For each length of a prefix of the part, the longest shorter prefix that ends it.
+    int[] border = new int[part.length + 1];
+    for (int length = 1; length < part.length; length++) {
+      border[length + 1] = extend(part, border, border[length], part[length]);
+    }
+    int matched = 0;
+    for (int at = 0; at < whole.length && matched < part.length; at++) {
+      matched = extend(part, border, matched, whole[at]);
+    }
+    return matched == part.length ? 1 : 0;
+  }
+
+  private static int extend(byte[] part, int[] border, int matched, byte next) {
+    int length = matched;
+    while (length > 0 && part[length] != next) {
+      length = border[length];
+    }
+    return part[length] == next ? length + 1 : 0;
+  }
+
+  /** At least as many as the automaton has of whatever pattern the expression gives. */
+  static int statesOf(Expression pattern) {
+    try {
+      return pattern instanceof Expression.Text(String text)
+          ? MatchPatterns.compile(text).programSize()
+          : MatchPatterns.MOST_STATES;
+    } catch (IllegalArgumentException _) {
+      return 0;
+    }
   }
 
   long match(long patternSymbol, long text, int row, RowErrors errors) {
@@ -65,6 +97,12 @@ final class SymbolKernels {
     Optional<Pattern> pattern = patterns.computeIfAbsent(patternSymbol, this::compile);
     if (pattern.isEmpty()) {
       return errors.raise(row, EvaluationError.Kind.BAD_ARGUMENT);
+    }
+    int states = pattern.get().programSize();
+    if ((long) states * symbols.length(text) > MOST_MATCH_STEPS) {
+      throw new LimitExceeded(
+          "a pattern of %d states may `match` symbols of up to %d bytes, not %d; simplify the pattern, or use `contains`"
+              .formatted(states, MOST_MATCH_STEPS / states, symbols.length(text)));
     }
     return pattern.get().matches(symbols.text(text)) ? 1 : 0;
   }

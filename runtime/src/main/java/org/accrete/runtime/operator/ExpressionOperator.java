@@ -10,6 +10,9 @@ import org.accrete.runtime.expression.ExpressionEvaluator;
  * false.
  */
 final class ExpressionOperator implements VectorOperator {
+  /** A slice of costly rows is about one step's work. */
+  private static final int SLICE_EFFORT = 16_384;
+
   private final RowVector vector;
   private final ExpressionEvaluator evaluator;
   private final long[] result;
@@ -18,6 +21,11 @@ final class ExpressionOperator implements VectorOperator {
   private final long[][] live;
   private final byte[] errors;
   private final int[] kept;
+
+  /** While a vector is evaluated a slice at a time, how many of its rows are done. */
+  private int done;
+
+  private boolean sliced;
 
   ExpressionOperator(
       RowVector vector,
@@ -37,10 +45,35 @@ final class ExpressionOperator implements VectorOperator {
   }
 
   @Override
+  public void open(PartitionContext partition) {
+    done = 0;
+  }
+
+  @Override
+  public boolean hasOutput() {
+    return done == 0;
+  }
+
+  @Override
+  public int effort() {
+    return sliced ? SLICE_EFFORT : 0;
+  }
+
+  @Override
   public boolean advance(PartitionContext partition, int generation) {
     int rows = vector.rows;
+    int fitting = evaluator.rowsPerCall();
+    sliced = done > 0 || fitting < rows || fitting == 1;
+    if (sliced) {
+      int end = done + Math.min(fitting, rows - done);
+      evaluator.evaluateSlice(vector.registers, done, end, result, errors);
+      done = end < rows ? end : 0;
+      if (end < rows) {
+        return true;
+      }
+    }
     int count = 0;
-    if (evaluator.evaluate(vector.registers, rows, result, errors)) {
+    if (sliced || evaluator.evaluate(vector.registers, rows, result, errors)) {
       for (int row = 0; row < rows; row++) {
         if (errors[row] != 0) {
           partition.record(new EvaluationError(rule, EvaluationError.Kind.ofCode(errors[row])));

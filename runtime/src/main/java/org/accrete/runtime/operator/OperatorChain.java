@@ -6,6 +6,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.LongConsumer;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
@@ -24,7 +25,7 @@ public final class OperatorChain {
   private final PlanFragment fragment;
   private final Outbox outbox;
   private final SymbolDictionary symbols;
-  private final long[] joinedByPipeline;
+  private final PipelineCounters counters;
   private final RowVector entry;
   private final VectorOperator[] operators;
   private final RowVector[] outputs;
@@ -36,17 +37,18 @@ public final class OperatorChain {
   /** The step before which rows are materialized, if they are; otherwise past the last. */
   private int materializeBefore;
 
-  /** The chain adds what its probes produce to its pipeline's entry in {@code joinedByPipeline}. */
+  /** {@code beforeGrowth} hears roughly how much heap each operator is about to take. */
   public OperatorChain(
       PlanFragment fragment,
       int vectorRows,
       Outbox outbox,
       SymbolDictionary symbols,
-      long[] joinedByPipeline) {
+      PipelineCounters counters,
+      LongConsumer beforeGrowth) {
     this.fragment = fragment;
     this.outbox = outbox;
     this.symbols = symbols;
-    this.joinedByPipeline = joinedByPipeline;
+    this.counters = counters;
     int length = fragment.steps().size();
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
     operators = new VectorOperator[length];
@@ -61,6 +63,8 @@ public final class OperatorChain {
               || step instanceof Step.ProbeStore
               || step instanceof Step.Seek;
       boolean expands = joins[at] || step instanceof Step.Range || step instanceof Step.AntiSeek;
+      int arrays = 2 + (expands || at == 0 ? fragment.liveAfter().get(at).size() : 0);
+      beforeGrowth.accept((long) arrays * vectorRows * Long.BYTES);
       outputs[at] = expands ? input.sibling() : input;
       operators[at] = operator(step, input, outputs[at], fragment.liveAfter().get(at));
     }
@@ -82,7 +86,7 @@ public final class OperatorChain {
 
   /** Counts rows that the source joined to make its own. */
   public void countJoined(int rows) {
-    joinedByPipeline[fragment.number()] += rows;
+    counters.joined[fragment.number()] += rows;
   }
 
   /** Gives up the rest of the batch. */
@@ -118,14 +122,17 @@ public final class OperatorChain {
   public int run(int generation, int budgetRows) {
     PartitionContext here = partition;
     int work = 0;
+    long startNanos = counters.clock.getAsLong();
     while (here != null
         && depth >= 0
         && work < budgetRows
         && outbox.hasCredit(fragment.exitLevel())) {
       unfinished[depth] = operators[depth].advance(here, generation);
-      int rows = outputs[depth].rows;
+      int rows = operators[depth].hasOutput() ? outputs[depth].rows : 0;
       if (joins[depth]) {
-        joinedByPipeline[fragment.number()] += rows;
+        counters.joined[fragment.number()] += rows;
+      } else if (fragment.steps().get(depth) instanceof Step.Emit) {
+        counters.derived[fragment.number()] += rows;
       }
       work += 1 + rows / 2 + operators[depth].effort();
       if (rows > 0 && depth + 1 < materializeBefore) {
@@ -137,6 +144,7 @@ public final class OperatorChain {
         backtrack();
       }
     }
+    counters.nanos[fragment.number()] += counters.clock.getAsLong() - startNanos;
     return work;
   }
 

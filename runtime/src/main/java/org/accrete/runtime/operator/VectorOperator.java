@@ -11,6 +11,11 @@ interface VectorOperator {
   /** Fills the output vector from the input, and says whether there may be more to come. */
   boolean advance(PartitionContext partition, int generation);
 
+  /** False if the last advance left its input half done, so that the output vector is not ready. */
+  default boolean hasOutput() {
+    return true;
+  }
+
   /** What the last advance cost beyond the rows that it gave, in rows. */
   default int effort() {
     return 0;

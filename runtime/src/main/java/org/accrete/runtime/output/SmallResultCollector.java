@@ -28,6 +28,9 @@ import org.accrete.runtime.port.StageOrder;
  * other moment of the stage.
  */
 public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows) {
+  /** Wider rows would swell the wave. They are left out, and the stage is sealed as usual. */
+  private static final int MOST_TEXT_BYTES_PER_ROW = 1024;
+
   /** Whether the stage seals nothing but such answers, and has few rows in them. */
   public boolean isSmallResult(List<Store> stores, List<Long> rowsByStore) {
     return sealed(stores).allMatch(store -> stores.get(store).mayBeGathered())
@@ -48,15 +51,19 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
         facts.read(0, facts.size(), columns);
         RowBlock block =
             new RowBlock(stores.get(store).readTypes(), columns, facts.size(), symbols);
-        inlineRows.add(new StageOutput.InlineRows(store, block.encode()));
+        boolean fits = block.textBytes() <= (long) MOST_TEXT_BYTES_PER_ROW * block.rows();
+        inlineRows.add(new StageOutput.InlineRows(store, fits ? block.encode() : new byte[0]));
       }
     }
     return new StageOutput(Map.of(), inlineRows, new LinkedHashSet<>(from.errors()));
   }
 
-  /** Completes once every table is durable. */
+  /** Completes once every table is durable. Fails if any rows were left out. */
   public CompletableFuture<StageOutput> publish(
       StageOrder order, int partitions, StageOutput picked) {
+    if (picked.inlineRows().stream().anyMatch(rows -> rows.block().length == 0)) {
+      return CompletableFuture.failedFuture(new IllegalArgumentException("the rows are too wide"));
+    }
     PartPublisher publisher = new PartPublisher(parts, Runnable::run, fewRows, () -> true);
     int partition = Math.floorMod(order.id(), partitions);
     Map<Integer, WrittenTable> written = new ConcurrentSkipListMap<>();

@@ -13,7 +13,7 @@ package org.accrete.runtime.port;
  * @param chunkBytes the size of a checkpoint chunk
  * @param generationNanos the shortest generation; they lengthen as a stage ages
  * @param firingNanos a heavy firing that has gone on for this long parks its half-joined rows
- * @param symbolBytes the most heap that one stage's symbols may take on one node
+ * @param symbolBytes the heap that the symbols and vectors of all stages may take on one node
  */
 public record RuntimeLimits(
     int vectorRows,

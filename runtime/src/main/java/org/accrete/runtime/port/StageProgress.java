@@ -10,7 +10,7 @@ import org.accrete.core.plan.Hub;
  *
  * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
  * @param effort rows that passed through any step, joined or not, as the workers budget them
- * @param joinedByPipeline rows that each pipeline's probes produced
+ * @param pipelines in the order of the plan
  * @param rowsByStore facts that each store holds
  * @param hubs the keys with most work that are not sliced, the heaviest first
  */
@@ -22,7 +22,7 @@ public record StageProgress(
     long effort,
     long bytesSent,
     long memoryBytes,
-    List<Long> joinedByPipeline,
+    List<PipelineStats> pipelines,
     List<Long> rowsByStore,
     List<NodeLoad> nodes,
     LoadStats loadStats,
@@ -45,6 +45,6 @@ public record StageProgress(
   }
 
   public long joined() {
-    return joinedByPipeline.stream().mapToLong(Long::longValue).sum();
+    return pipelines.stream().mapToLong(PipelineStats::joined).sum();
   }
 }

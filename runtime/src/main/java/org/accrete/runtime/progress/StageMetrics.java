@@ -57,7 +57,7 @@ final class StageMetrics {
         workload.effort(),
         total.bytesSent(),
         workload.memoryBytes(),
-        total.joinedByPipeline(),
+        total.pipelines(),
         workload.rowsByStore(),
         nodes,
         new LoadStats(total.joined() + total.merged(), total.busiestWork(), peakBytes),

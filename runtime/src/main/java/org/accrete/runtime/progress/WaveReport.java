@@ -7,11 +7,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.output.StageOutput;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.state.FrontierStats;
@@ -94,7 +96,7 @@ public record WaveReport(
           Math.min(redoneEpoch, other.redoneEpoch),
           pending + other.pending,
           memoryBytes + other.memoryBytes,
-          add(rowsByStore, other.rowsByStore),
+          add(rowsByStore, other.rowsByStore, Long::sum),
           frontier.plus(other.frontier));
     }
   }
@@ -106,7 +108,7 @@ public record WaveReport(
    * @param hubs the keys with most work that are not sliced
    */
   public record NodeUsage(
-      List<Long> joinedByPipeline,
+      List<PipelineStats> pipelines,
       long merged,
       long busiestWork,
       long busyNanos,
@@ -117,12 +119,12 @@ public record WaveReport(
     private static final int MOST_HUBS = 32;
 
     long joined() {
-      return joinedByPipeline.stream().mapToLong(Long::longValue).sum();
+      return pipelines.stream().mapToLong(PipelineStats::joined).sum();
     }
 
     NodeUsage plus(NodeUsage other) {
       return new NodeUsage(
-          add(joinedByPipeline, other.joinedByPipeline),
+          add(pipelines, other.pipelines, PipelineStats::plus),
           merged + other.merged,
           Math.max(busiestWork, other.busiestWork),
           busyNanos + other.busyNanos,
@@ -169,10 +171,12 @@ public record WaveReport(
         refusal.or(other::refusal));
   }
 
-  private static List<Long> add(List<Long> left, List<Long> right) {
+  private static <T> List<T> add(List<T> left, List<T> right, BinaryOperator<T> plus) {
     if (left.isEmpty() || right.isEmpty()) {
       return left.isEmpty() ? right : left;
     }
-    return IntStream.range(0, left.size()).mapToObj(i -> left.get(i) + right.get(i)).toList();
+    return IntStream.range(0, left.size())
+        .mapToObj(i -> plus.apply(left.get(i), right.get(i)))
+        .toList();
   }
 }

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.function.Function;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.runtime.assignment.OwnedPartition;
@@ -85,6 +86,8 @@ final class EpochEvaluation implements AutoCloseable {
   private long drainingSinceNanos;
   private boolean overdue;
   private long budgetSinceFlush;
+  private final HeapBudget.Account heap;
+  private long heapBytes;
   private long firedAndReported;
 
   /** The partitions have undergone the rewind, and the {@code arrears} include it. */
@@ -99,6 +102,7 @@ final class EpochEvaluation implements AutoCloseable {
       WorkCounters counters) {
     this.scratch = scratch;
     this.counters = counters;
+    heap = assignment.heap;
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     RuntimeLimits limits =
         assignment.fragmentedPlan.firesBestFirst()
@@ -127,7 +131,8 @@ final class EpochEvaluation implements AutoCloseable {
                 limits.vectorRows(),
                 outbox,
                 assignment.symbols,
-                counters.joinedByPipeline);
+                counters.pipelines,
+                this::chargeHeap);
     deltaScheduler =
         new DeltaScheduler(
             assignment.fragmentedPlan,
@@ -347,10 +352,16 @@ final class EpochEvaluation implements AutoCloseable {
     firedAndReported = deltaScheduler.fired();
   }
 
+  private void chargeHeap(long bytes) {
+    heapBytes += bytes;
+    heap.charge(bytes);
+  }
+
   @Override
   public void close() {
     updateReplayProgress();
     spillScheduler.close();
     outbox.close();
+    heap.release(heapBytes);
   }
 }

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.runtime.assignment.InputPart;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
@@ -64,7 +63,8 @@ final class StageTask implements AutoCloseable {
     assigned = assignment.partitionsOf(worker);
     memory = new MemoryAccount(context.memory());
     scratch = new ScratchBuffers(memory, assignment.symbols, context.limits().vectorRows());
-    counters = new WorkCounters(assignment.order.plan().pipelines().size());
+    counters =
+        new WorkCounters(assignment.order.plan().pipelines().size(), context.scheduler()::nanos);
     recovery = new OutOfCoreRecovery(memory.pager(), partitions.values());
     waveHandler = new WaveHandler(context, partitions.values(), counters, memory);
   }
@@ -174,9 +174,7 @@ final class StageTask implements AutoCloseable {
       counters.effort += owned.reopenForWaitingRows() ? 1 : 0;
     }
     work += current.step(budgetRows, !lagging);
-    if (work > 0 && assignment.symbols.heapBytes() > context.limits().symbolBytes()) {
-      throw new MemoryExhausted("its symbols no longer fit in the node's heap");
-    }
+    assignment.heap.check();
     return work;
   }
 
@@ -186,7 +184,7 @@ final class StageTask implements AutoCloseable {
     }
     try {
       return action.get();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
       StageFailure cause = waveHandler.diagnose(e, assignment);
       try {
         // A block that changed under a probe can cause any failure at all.

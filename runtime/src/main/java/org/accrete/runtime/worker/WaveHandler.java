@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
+import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.table.CorruptBlock;
@@ -209,6 +210,13 @@ final class WaveHandler {
       return "on node " + context.self() + ", " + error.getMessage();
     } else if (error instanceof IOException) {
       return "node " + context.self() + " could not save its work: " + error.getMessage();
+    } else if (error instanceof LimitExceeded || error instanceof OutOfMemoryError) {
+      String reason =
+          error instanceof LimitExceeded
+              ? error.getMessage()
+              : "it ran out of heap; use fewer or shorter symbols, or smaller rules";
+      return "%s is too much for node %s: %s"
+          .formatted(assignment.order.plan().title(), context.self(), reason);
     } else if (error instanceof MemoryExhausted) {
       List<Long> rows = rowsByStore(assignment);
       String largest =

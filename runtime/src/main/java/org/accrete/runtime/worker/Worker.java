@@ -13,6 +13,7 @@ import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.progress.WaveMessage.Echo;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
@@ -31,6 +32,8 @@ public final class Worker implements Agent {
 
   /** A longer step was probably a pause of the whole process, which is not the stage's doing. */
   private static final long LONGEST_CHARGE_NANOS = 20_000_000;
+
+  private static final long NO_STAGE = -1;
 
   private static final class ScheduledTask {
     final StageTask task;
@@ -55,6 +58,8 @@ public final class Worker implements Agent {
   private final List<ScheduledTask> tasks = new ArrayList<>();
   private volatile Map<Long, StageAssignment> latest = Map.of();
   private Map<Long, StageAssignment> applied = Map.of();
+  private volatile long stageInHand = NO_STAGE;
+  private volatile long stuckStage = NO_STAGE;
   private long served;
   private boolean resting;
 
@@ -70,8 +75,24 @@ public final class Worker implements Agent {
     latest = assignments;
   }
 
+  @Override
+  public void onStuck() {
+    stuckStage = stageInHand;
+  }
+
   public void offer(Wave wave) {
+    if (wave.id().stage() == stuckStage) {
+      String reason =
+          "a worker of node " + context.self() + " is stuck in it; the node's log says where";
+      echoes.accept(
+          new Echo(
+              wave.id(),
+              WaveReport.failed(
+                  new StageFailure(StageFailure.Kind.FATAL, context.self(), reason))));
+      return;
+    }
     mailbox.add(() -> {
+      stageInHand = wave.id().stage();
       ScheduledTask scheduled = byStage.get(wave.id().stage());
       echoes.accept(
           new Echo(wave.id(), scheduled == null ? WaveReport.NONE : scheduled.task.answer(wave)));
@@ -89,6 +110,7 @@ public final class Worker implements Agent {
 
   @Override
   public int step() {
+    stageInHand = NO_STAGE;
     int work = 0;
     for (Runnable message; (message = mailbox.poll()) != null; work++) {
       adoptLatest();
@@ -127,6 +149,7 @@ public final class Worker implements Agent {
         continue;
       }
       long fromNanos = context.scheduler().nanos();
+      stageInHand = scheduled.task.assignment().order.id();
       int work = scheduled.task.step(yields ? throttle.stepRows() : context.limits().stepRows());
       if (work > 0) {
         long toNanos = context.scheduler().nanos();

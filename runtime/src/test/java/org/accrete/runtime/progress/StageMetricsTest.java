@@ -9,6 +9,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.Replicas;
 import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.progress.WaveReport.NodeUsage;
 import org.accrete.runtime.progress.termination.WorkerActivity;
@@ -45,7 +46,7 @@ class StageMetricsTest {
   }
 
   private static NodeUsage did(long joins) {
-    return new NodeUsage(List.of(joins), 0, joins, joins, 0, 0, List.of());
+    return new NodeUsage(List.of(new PipelineStats(joins, 0, 0)), 0, joins, joins, 0, 0, List.of());
   }
 
   private static long joined(StageMetrics metrics, Map<NodeId, NodeUsage> usage) {

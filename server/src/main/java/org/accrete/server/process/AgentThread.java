@@ -1,6 +1,7 @@
 package org.accrete.server.process;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiConsumer;
 import org.accrete.core.env.Agent;
@@ -11,7 +12,7 @@ import org.accrete.core.env.Agent;
  * <p>No wake-up is lost: a waker sets {@code woken} before it reads {@code asleep}, and the thread
  * sets {@code asleep} before it reads {@code woken}, so at least one sees the other.
  */
-final class AgentThread {
+final class AgentThread implements StuckThreadWatchdog.Watched {
   /**
    * About what it costs to sleep and be woken: spinning longer wastes a shared core. On the only
    * core it would just keep out the thread that has work to give.
@@ -22,6 +23,7 @@ final class AgentThread {
   private final Agent agent;
   private final Thread thread;
   private final AtomicBoolean woken = new AtomicBoolean();
+  private final AtomicLong stepInHand = new AtomicLong();
   private volatile boolean asleep;
   private volatile boolean stopped;
 
@@ -33,6 +35,21 @@ final class AgentThread {
             .daemon()
             .uncaughtExceptionHandler((_, failure) -> onDefect.accept(name, failure))
             .unstarted(this::run);
+  }
+
+  @Override
+  public Thread thread() {
+    return thread;
+  }
+
+  @Override
+  public Agent agent() {
+    return agent;
+  }
+
+  @Override
+  public long step() {
+    return stepInHand.get();
   }
 
   void start() {
@@ -58,9 +75,12 @@ final class AgentThread {
     if (!agent.isUrgent()) {
       ThreadPriority.lower();
     }
-    while (!stopped) {
+    for (long step = 1; !stopped; step++) {
       woken.set(false);
-      if (agent.step() == 0) {
+      stepInHand.lazySet(step);
+      int work = agent.step();
+      stepInHand.lazySet(0);
+      if (work == 0) {
         idle();
       }
     }

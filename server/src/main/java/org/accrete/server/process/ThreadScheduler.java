@@ -1,9 +1,13 @@
 package org.accrete.server.process;
 
+import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
@@ -19,6 +23,10 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final BiConsumer<String, Throwable> onDefect;
   private final ExecutorService computing;
   private final ExecutorService waiting;
+  private final StuckThreadWatchdog watchdog;
+  private final ScheduledExecutorService timer =
+      Executors.newSingleThreadScheduledExecutor(
+          Thread.ofPlatform().name("watchdog").daemon().factory());
   private boolean running;
   private volatile boolean closed;
 
@@ -30,6 +38,10 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
             onDefect.accept(where, failure);
           }
         };
+    watchdog =
+        new StuckThreadWatchdog(
+            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()),
+            this.onDefect);
     computing = pool("compute-", workers);
     waiting = pool("disk-", DISK_THREADS);
   }
@@ -48,6 +60,15 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   public synchronized void startAgents() {
     running = true;
     agents.forEach(AgentThread::start);
+    long millis = StuckThreadWatchdog.BETWEEN_LOOKS.toMillis();
+    var _ =
+        timer.scheduleWithFixedDelay(
+            () -> watchdog.look(agents), millis, millis, TimeUnit.MILLISECONDS);
+  }
+
+  /** For how long the oldest step that an agent has in hand has run, to the second. */
+  public Duration longestStep() {
+    return watchdog.longestStep();
   }
 
   @Override
@@ -68,6 +89,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   @Override
   public void close() {
     closed = true;
+    timer.shutdownNow();
     agents.forEach(AgentThread::stop);
     try {
       for (AgentThread agent : agents) {

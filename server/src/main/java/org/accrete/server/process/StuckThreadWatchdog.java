@@ -1,0 +1,95 @@
+package org.accrete.server.process;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiConsumer;
+import java.util.function.ToLongFunction;
+import java.util.logging.Level;
+import java.util.logging.Logger;
+import org.accrete.core.env.Agent;
+
+/**
+ * Notices an agent whose step does not end. Steps are meant to be bounded, so that is a defect, and
+ * the node would go on answering heartbeats while every query waited for it.
+ *
+ * <p>First the thread's stack is logged. Then the agent is told, and a worker fails the query that
+ * it is stuck in, so that the next step cannot pass the defect on to other nodes. Last, the process
+ * ends. Time is counted in looks and in processor time, so a pause of the process counts for
+ * nothing.
+ */
+final class StuckThreadWatchdog {
+  static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);
+
+  private static final Logger LOG = Logger.getLogger(StuckThreadWatchdog.class.getName());
+  private static final int LOG_AFTER_LOOKS = 10;
+  private static final Duration TELL_AFTER_COMPUTING = Duration.ofSeconds(60);
+  private static final Duration END_AFTER_COMPUTING = Duration.ofSeconds(90);
+
+  /** For a thread that waits, for a lock or a disk, and uses no processor time. */
+  private static final int END_AFTER_LOOKS = 600;
+
+  /** An agent's thread, as the watchdog sees it. */
+  interface Watched {
+    Thread thread();
+
+    Agent agent();
+
+    /** Different for each step, and 0 between steps. */
+    long step();
+  }
+
+  private record Sighting(long step, long cpuNanos, int looks) {}
+
+  private final Map<Watched, Sighting> sightings = new HashMap<>();
+  private final ToLongFunction<Thread> cpuNanos;
+  private final BiConsumer<String, Throwable> onDefect;
+  private volatile int longestStepLooks;
+
+  StuckThreadWatchdog(ToLongFunction<Thread> cpuNanos, BiConsumer<String, Throwable> onDefect) {
+    this.cpuNanos = cpuNanos;
+    this.onDefect = onDefect;
+  }
+
+  /** For how long the oldest step now in hand has run. Safe for any thread. */
+  Duration longestStep() {
+    return BETWEEN_LOOKS.multipliedBy(longestStepLooks);
+  }
+
+  void look(List<? extends Watched> threads) {
+    longestStepLooks = threads.stream().mapToInt(this::lookAt).max().orElse(0);
+  }
+
+  private int lookAt(Watched watched) {
+    long step = watched.step();
+    Sighting first = sightings.get(watched);
+    if (step == 0 || first == null || first.step != step) {
+      sightings.put(
+          watched, new Sighting(step, step == 0 ? 0 : cpuNanos.applyAsLong(watched.thread()), 0));
+      return 0;
+    }
+    int looks = first.looks + 1;
+    sightings.put(watched, new Sighting(step, first.cpuNanos, looks));
+    Duration computing = Duration.ofNanos(cpuNanos.applyAsLong(watched.thread()) - first.cpuNanos);
+    if (computing.compareTo(END_AFTER_COMPUTING) >= 0 || looks >= END_AFTER_LOOKS) {
+      onDefect.accept(watched.thread().getName(), stackOf(watched, looks));
+    } else if (computing.compareTo(TELL_AFTER_COMPUTING) >= 0) {
+      watched.agent().onStuck();
+    } else if (looks == LOG_AFTER_LOOKS) {
+      LOG.log(
+          Level.WARNING,
+          "thread " + watched.thread().getName() + " may be stuck",
+          stackOf(watched, looks));
+    }
+    return looks;
+  }
+
+  private static Throwable stackOf(Watched watched, int looks) {
+    Throwable stack =
+        new IllegalStateException(
+            "one step has taken " + BETWEEN_LOOKS.multipliedBy(looks).toSeconds() + " s so far");
+    stack.setStackTrace(watched.thread().getStackTrace());
+    return stack;
+  }
+}
