@@ -16,4 +16,16 @@
       <version>${project.version}</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>../rules</directory>
+        <targetPath>org/accrete/rules</targetPath>
+        <includes>
+          <include>**/*.dl</include>
+        </includes>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -70,13 +70,6 @@
       <resource>
         <directory>src/main/resources</directory>
       </resource>
-      <resource>
-        <directory>../rules</directory>
-        <targetPath>org/accrete/rules</targetPath>
-        <includes>
-          <include>*.dl</include>
-        </includes>
-      </resource>
     </resources>
   </build>
 </project>

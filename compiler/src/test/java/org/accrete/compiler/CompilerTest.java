@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.program.Diagnostic;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Term;
@@ -40,6 +41,29 @@ final class CompilerTest {
   @TestFactory
   Stream<DynamicTest> acceptedProgramsGetTheirCheckedForm() {
     return expect("accepted", (name, text) -> ProgramListing.of(Compiler.compile(name, text)));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> probableMistakesGetTheirWarnings() {
+    return expect(
+        "warned",
+        (name, text) ->
+            Compiler.compile(name, text).warnings().stream()
+                .map(Diagnostic::render)
+                .collect(Collectors.joining("\n")));
+  }
+
+  @Test
+  void theLibraryGetsNoWarnings() throws IOException {
+    List<Path> files;
+    try (Stream<Path> all = Files.list(Path.of("../rules"))) {
+      files = all.filter(file -> file.toString().endsWith(".dl")).toList();
+    }
+    for (Path file : files) {
+      List<Diagnostic> warnings =
+          Compiler.compile(file.toString(), Files.readString(file)).warnings();
+      assertEquals(List.of(), warnings.stream().map(Diagnostic::render).toList());
+    }
   }
 
   @TestFactory

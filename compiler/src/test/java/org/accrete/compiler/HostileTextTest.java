@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Random;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
@@ -23,7 +24,7 @@ final class HostileTextTest {
   @Test
   void mutatedSamplesNeverCrashTheCompiler() {
     List<List<String>> samples =
-        Stream.of("accepted", "refused")
+        Stream.of("accepted", "refused", "warned")
             .flatMap(folder -> SamplePrograms.files(folder).stream())
             .flatMap(file -> SamplePrograms.programs(file).stream())
             .map(text -> PIECE.matcher(text.strip()).results().map(MatchResult::group).toList())
@@ -87,6 +88,18 @@ final class HostileTextTest {
   }
 
   @Test
+  void componentsThatMultiplyAreRefusedBeforeMemoryRunsOut() {
+    for (String level :
+        List.of(".comp C%d { .init a = C%d .init b = C%<d }", ".comp C%d : C%d, C%<d { }")) {
+      StringBuilder text = new StringBuilder(".comp C0 { } .init top = C45");
+      IntStream.range(0, 45)
+          .forEach(below -> text.append('\n').append(level.formatted(below + 1, below)));
+      assertFalse(survives(text.toString()), level);
+    }
+    assertFalse(survives(".comp C { ".repeat(50_000)));
+  }
+
+  @Test
   void longProgramsAreAccepted() {
     StringBuilder text = new StringBuilder(".decl r0(x: number)\n");
     for (int link = 0; link < 20_000; link++) {
@@ -104,7 +117,9 @@ final class HostileTextTest {
       Compiler.compile("hostile.dl", text);
       return true;
     } catch (ProgramError error) {
-      assertTrue(error.getMessage().startsWith("hostile.dl:"));
+      assertTrue(
+          error.getMessage().matches("(?s)(hostile|<library>/[\\w/-]+)\\.dl:.*"),
+          error.getMessage());
       return false;
     } catch (RuntimeException e) {
       throw new AssertionError("the compiler crashed on:\n" + text, e);

@@ -127,7 +127,7 @@ final class BodyFlattener {
   }
 
   /** Soufflé adds up a join over the distinct values of its named variables alone. */
-  private static boolean ignoresWildcards(Function function, List<Conjunct> conjuncts) {
+  static boolean ignoresWildcards(Function function, List<Conjunct> conjuncts) {
     long atoms =
         conjuncts.stream()
             .filter(each -> each instanceof Conjunct.Atom atom && !atom.negated())

@@ -12,7 +12,9 @@ import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Term;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.Formula;
+import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.Statement;
+import org.accrete.core.columns.Type;
 
 /** Runs the checks in order. A phase reports an error for each statement at fault, then stops. */
 public final class Checker {
@@ -21,6 +23,8 @@ public final class Checker {
   private final ExpansionBudget budget = new ExpansionBudget();
   private final List<Rule> rules = new ArrayList<>();
   private final List<Fact> facts = new ArrayList<>();
+  private final List<Statement.Clause> clauses = new ArrayList<>();
+  private final List<Program.Parameter> parameters = new ArrayList<>();
   private final Declarations declarations;
 
   private Checker(List<Statement> statements) {
@@ -39,6 +43,10 @@ public final class Checker {
             .find(atom.relation().text())
             .orElseThrow(
                 () -> NameSuggestions.unknown("relation", atom.relation(), names, ".decl"));
+    if (!atom.columnNames().isEmpty()) {
+      throw atom.span()
+          .error("this fact names its columns", "give the values in the declared order");
+    }
     Declarations.checkArity(relation, atom);
     List<Term.Value> values = new ArrayList<>();
     for (Argument argument : atom.arguments()) {
@@ -55,10 +63,17 @@ public final class Checker {
   }
 
   private Program program(List<Statement> statements) {
+    HeadInference heads = new HeadInference(declarations, budget);
     for (Statement statement : statements) {
-      if (statement instanceof Statement.Clause clause) {
-        errors.collect(() -> add(clause));
-      }
+      errors.collect(() -> {
+        switch (statement) {
+          case Statement.Clause clause -> add(clause);
+          case Statement.Query query -> add(heads.of(query));
+          case Statement.Assertion assertion -> add(heads.of(assertion));
+          case Statement.Parameter parameter -> add(parameter);
+          default -> {}
+        }
+      });
     }
     errors.stopIfAny();
 
@@ -71,10 +86,25 @@ public final class Checker {
       errors.collect(() -> Monotonicity.check(rule, declarations, dependencies, sourceMap));
     }
     errors.stopIfAny();
-    return new Program(relations, List.copyOf(rules), List.copyOf(facts), dependencies.strata());
+    Program checked =
+        new Program(
+            relations,
+            List.copyOf(rules),
+            List.copyOf(facts),
+            dependencies.strata(),
+            List.copyOf(parameters),
+            List.of());
+    return checked.withWarnings(Warnings.of(statements, clauses, checked, declarations, sourceMap));
+  }
+
+  private void add(Statement.Parameter parameter) {
+    Type type = declarations.declaredType(parameter.type().orElseThrow()).primitive();
+    ConstantTyping.value(parameter.value(), type);
+    parameters.add(new Program.Parameter(parameter.name().text(), type, parameter.value().text()));
   }
 
   private void add(Statement.Clause clause) {
+    clauses.add(clause);
     List<List<Conjunct>> alternatives =
         clause.body().map(DisjunctiveNormalForm::of).orElse(List.of(List.of()));
     for (Formula.Atom head : clause.heads()) {

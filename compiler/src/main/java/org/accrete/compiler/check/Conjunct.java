@@ -10,6 +10,8 @@ import org.accrete.core.plan.ScalarOperator;
 sealed interface Conjunct {
   SourceSpan span();
 
+  List<Argument> arguments();
+
   record Atom(Formula.Atom atom, boolean negated) implements Conjunct, UntypedLiteral {
     @Override
     public SourceSpan span() {

@@ -7,11 +7,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.accrete.compiler.program.Assertion;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Relation.Mark;
 import org.accrete.compiler.syntax.Formula;
+import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
@@ -23,6 +26,9 @@ final class Declarations {
   private final Map<String, List<Statement.IoStatement>> ioStatements = new HashMap<>();
   private final Map<String, Relation> relations = new LinkedHashMap<>();
 
+  /** The relations that {@code .only} names. */
+  private final Set<String> only = new HashSet<>();
+
   Declarations(List<Statement> statements, ErrorCollector errors) {
     types = new TypeDeclarations(statements, errors);
     for (Statement statement : statements) {
@@ -33,10 +39,29 @@ final class Declarations {
     for (Statement statement : statements) {
       if (statement instanceof Statement.IoStatement io) {
         errors.collect(() -> ioStatementsOf(declaration(io.relation()).name()).add(io));
+      } else if (statement instanceof Statement.Only(Token name)) {
+        errors.collect(() -> only.add(declaration(name).name().text()));
       }
     }
-    written.forEach((name, each) -> errors.collect(() -> relations.put(name, resolve(each))));
+    written.forEach(
+        (name, each) -> errors.collect(() -> relations.put(name, resolve(each, Optional.empty()))));
     errors.stopIfAny();
+  }
+
+  /** Declares the relation behind a query, which is an output, or behind an assertion. */
+  void declareInferred(Statement.Declaration declaration, Optional<Assertion> assertion) {
+    Token name = declaration.name();
+    declare(declaration);
+    if (assertion.isEmpty()) {
+      ioStatementsOf(name)
+          .add(new Statement.IoStatement(Statement.Direction.OUTPUT, name, List.of()));
+    }
+    relations.put(name.text(), resolve(declaration, assertion));
+  }
+
+  /** Where a relation's name stands in its declaration. */
+  SourceSpan placeOf(String relation) {
+    return Objects.requireNonNull(written.get(relation)).name().span();
   }
 
   List<Relation> relations() {
@@ -88,8 +113,8 @@ final class Declarations {
     if (earlier != null) {
       throw name.span()
           .error(
-              "relation " + name.span().quoted() + " is declared twice",
-              "rename this one, or the one on line " + earlier.name().span().position().line());
+              "relation `" + name.text() + "` is declared twice",
+              "rename this one, or the one at " + earlier.name().span().position());
     }
   }
 
@@ -97,14 +122,15 @@ final class Declarations {
     return ioStatements.computeIfAbsent(name.text(), _ -> new ArrayList<>());
   }
 
-  private Relation resolve(Statement.Declaration declaration) {
+  private Relation resolve(Statement.Declaration declaration, Optional<Assertion> assertion) {
     List<Relation.Column> columns = new ArrayList<>();
     Set<String> names = new HashSet<>();
     Mark mark = Mark.NONE;
     for (Statement.Column column : declaration.columns()) {
-      SourceSpan name = column.name().span();
+      Token name = column.name();
       if (!names.add(name.text())) {
-        throw name.error("two columns are called " + name.quoted(), "rename one of them");
+        throw name.span()
+            .error("two columns are called " + name.span().quoted(), "rename one of them");
       }
       mark = column.mark();
       if (mark != Mark.NONE && names.size() < declaration.columns().size()) {
@@ -116,13 +142,20 @@ final class Declarations {
       }
       columns.add(new Relation.Column(name.text(), declaredType(column.type()).primitive()));
     }
-    List<Statement.IoStatement> own = ioStatementsOf(declaration.name());
+    List<Statement.IoStatement> own = new ArrayList<>(ioStatementsOf(declaration.name()));
+    if (!only.isEmpty() && !only.contains(declaration.name().text())) {
+      own.removeIf(each -> each.direction() != Statement.Direction.INPUT);
+    } else if (!only.isEmpty()
+        && own.stream().noneMatch(each -> each.direction() == Statement.Direction.OUTPUT)) {
+      own.add(new Statement.IoStatement(Statement.Direction.OUTPUT, declaration.name(), List.of()));
+    }
     return new Relation(
         declaration.name().text(),
         List.copyOf(columns),
         mark,
         IoDirectiveChecker.of(own, Statement.Direction.INPUT, ".facts"),
         IoDirectiveChecker.of(own, Statement.Direction.OUTPUT, ".csv"),
-        own.stream().anyMatch(each -> each.direction() == Statement.Direction.PRINTSIZE));
+        own.stream().anyMatch(each -> each.direction() == Statement.Direction.PRINTSIZE),
+        assertion);
   }
 }

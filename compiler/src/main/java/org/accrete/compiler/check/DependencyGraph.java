@@ -11,7 +11,6 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.stream.Stream;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
@@ -29,7 +28,7 @@ final class DependencyGraph {
     relations.forEach(relation -> reads.put(relation.name(), new LinkedHashSet<>()));
     for (Rule rule : rules) {
       rule.body().stream()
-          .flatMap(DependencyGraph::relations)
+          .flatMap(Literal::relations)
           .forEach(readsOf(rule.head().relation())::add);
     }
     components = StronglyConnectedComponents.of(List.copyOf(reads.keySet()), this::readsOf);
@@ -67,7 +66,7 @@ final class DependencyGraph {
   void checkStratified(Rule rule, SourceMap sourceMap) {
     for (Literal literal : rule.body()) {
       Optional<String> read =
-          relations(literal).filter(each -> isRecursive(rule, each)).findFirst();
+          literal.relations().filter(each -> isRecursive(rule, each)).findFirst();
       if (read.isEmpty() || literal instanceof Literal.Atom) {
         continue;
       }
@@ -108,15 +107,5 @@ final class DependencyGraph {
 
   private Set<String> readsOf(String relation) {
     return Objects.requireNonNull(reads.get(relation));
-  }
-
-  private static Stream<String> relations(Literal literal) {
-    return switch (literal) {
-      case Literal.Atom atom -> Stream.of(atom.relation());
-      case Literal.Negation negation -> Stream.of(negation.relation());
-      case Literal.Aggregate aggregate ->
-          aggregate.body().stream().flatMap(DependencyGraph::relations);
-      case Literal.Equality _, Literal.Test _, Literal.Range _ -> Stream.empty();
-    };
   }
 }

@@ -1,6 +1,5 @@
 package org.accrete.compiler.check;
 
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import org.accrete.compiler.program.Diagnostic;
@@ -26,8 +25,7 @@ final class ErrorCollector {
   /** Ends a phase: the next one would only echo its errors. */
   void stopIfAny() {
     if (!diagnostics.isEmpty()) {
-      Comparator<Diagnostic> byLine = Comparator.comparingInt(each -> each.position().line());
-      throw new ProgramError(diagnostics.stream().sorted(byLine).toList());
+      throw new ProgramError(diagnostics.stream().sorted(Diagnostic.IN_TEXT_ORDER).toList());
     }
   }
 }

@@ -37,6 +37,14 @@ final class RuleTyping {
     return () -> new Literal.Atom(relation.name(), TermTyping.all(arguments));
   }
 
+  /** The types that a body gives its results, which must be variables. */
+  List<Type> typesOfResults(BodyFlattener.FlatBody flat) {
+    body(flat.literals());
+    return flat.results().stream()
+        .map(result -> terms.resolved((Argument.Variable) result).type())
+        .toList();
+  }
+
   Supplier<List<Literal>> body(List<UntypedLiteral> untyped) {
     // Atoms go first, so that a mismatch is blamed on a calculation rather than on a declaration.
     Map<Integer, Supplier<Literal>> literals = new TreeMap<>();

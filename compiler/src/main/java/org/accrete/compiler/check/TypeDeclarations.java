@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
 import org.accrete.core.columns.Type;

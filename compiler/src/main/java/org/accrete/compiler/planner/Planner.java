@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner;
 
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -39,11 +40,17 @@ public final class Planner {
     if (auditing.isPresent()) {
       return auditing.get();
     }
+    Optional<String> violation = violation(program, context);
+    if (violation.isPresent()) {
+      return new NextAction.Fail(violation.get());
+    }
     if (!worklist.needAll(answers(program))) {
       return new NextAction.Run(worklist.stage().plan(), worklist.unneededTables());
     }
     Map<String, Table> tables = new LinkedHashMap<>();
-    answers(program).forEach(name -> tables.put(name, context.table(name)));
+    program.relations().stream()
+        .filter(each -> each.isRequired() && each.assertion().isEmpty())
+        .forEach(each -> tables.put(each.name(), context.table(each.name())));
     return audit(ErrorCheck.alwaysSuspect(program, answers(program)), worklist)
         .orElse(new NextAction.Done(tables));
   }
@@ -100,6 +107,23 @@ public final class Planner {
   }
 
   private static List<String> answers(Program program) {
-    return program.relations().stream().filter(Strata::isAnswer).map(Relation::name).toList();
+    return program.relations().stream()
+        .filter(Relation::isRequired)
+        .sorted(Comparator.comparing(relation -> relation.assertion().isEmpty()))
+        .map(Relation::name)
+        .toList();
+  }
+
+  /** Why the query fails, if the relation of one of its assertions is finished and has rows. */
+  private static Optional<String> violation(Program program, PlanningContext context) {
+    return program.relations().stream()
+        .filter(relation -> context.sealed().containsKey(relation.name()))
+        .flatMap(relation ->
+            relation
+                .assertion()
+                .flatMap(assertion ->
+                    assertion.violation(relation, context.table(relation.name()).statistics()))
+                .stream())
+        .findFirst();
   }
 }

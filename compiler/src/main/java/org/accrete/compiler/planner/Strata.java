@@ -81,10 +81,6 @@ final class Strata {
     }
   }
 
-  static boolean isAnswer(Relation relation) {
-    return relation.isOutput() || relation.printSize();
-  }
-
   private void define(Stratum stratum) {
     List<Body> bodies =
         stratum.rules().stream().map(rule -> Translation.of(rule, name -> name).body()).toList();
@@ -309,7 +305,7 @@ final class Strata {
   }
 
   private Definition.Form form(Relation relation) {
-    if (!isAnswer(relation)) {
+    if (!relation.isRequired()) {
       return new Definition.Free();
     }
     boolean isLast = !readLater.contains(relation.name());

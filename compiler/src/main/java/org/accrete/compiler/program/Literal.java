@@ -82,4 +82,14 @@ public sealed interface Literal {
   default List<Variable> variables() {
     return Term.variablesOf(terms());
   }
+
+  /** The relations that the literal reads, even by negating or aggregating over them. */
+  default Stream<String> relations() {
+    return switch (this) {
+      case Atom atom -> Stream.of(atom.relation());
+      case Negation negation -> Stream.of(negation.relation());
+      case Aggregate aggregate -> aggregate.body().stream().flatMap(Literal::relations);
+      case Equality _, Test _, Range _ -> Stream.empty();
+    };
+  }
 }

@@ -2,6 +2,7 @@ package org.accrete.compiler.program;
 
 import java.util.List;
 import java.util.Optional;
+import org.accrete.core.columns.Type;
 
 /**
  * A program that passed every check.
@@ -9,9 +10,17 @@ import java.util.Optional;
  * @param relations in order of declaration
  * @param rules in order of {@link Rule#number}, which is the index here
  * @param strata every relation once, each stratum after those that it reads
+ * @param warnings probable mistakes, in the order of the text
  */
 public record Program(
-    List<Relation> relations, List<Rule> rules, List<Fact> facts, List<Stratum> strata) {
+    List<Relation> relations,
+    List<Rule> rules,
+    List<Fact> facts,
+    List<Stratum> strata,
+    List<Parameter> parameters,
+    List<Diagnostic> warnings) {
+  /** A parameter, with the value that it has in this program. */
+  public record Parameter(String name, Type type, String value) {}
 
   public Optional<Relation> find(String name) {
     return relations.stream().filter(relation -> relation.name().equals(name)).findFirst();
@@ -32,5 +41,9 @@ public record Program(
 
   public List<Fact> factsOf(String relation) {
     return facts.stream().filter(fact -> fact.relation().equals(relation)).toList();
+  }
+
+  public Program withWarnings(List<Diagnostic> found) {
+    return new Program(relations, rules, facts, strata, parameters, found);
   }
 }

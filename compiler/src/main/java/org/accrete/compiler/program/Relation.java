@@ -2,6 +2,7 @@ package org.accrete.compiler.program;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.IoDirective;
 
@@ -11,6 +12,7 @@ import org.accrete.core.rows.IoDirective;
  *
  * @param inputs its {@code .input} directives
  * @param outputs its {@code .output} directives
+ * @param assertion present if any row of this relation fails the query
  */
 public record Relation(
     String name,
@@ -18,7 +20,8 @@ public record Relation(
     Mark mark,
     List<IoDirective> inputs,
     List<IoDirective> outputs,
-    boolean printSize) {
+    boolean printSize,
+    Optional<Assertion> assertion) {
 
   /** A column, with the primitive type under whatever it was declared as. */
   public record Column(String name, Type type) {}
@@ -47,6 +50,13 @@ public record Relation(
 
   public boolean isOutput() {
     return !outputs.isEmpty();
+  }
+
+  /**
+   * Whether a query must derive all of it: to write it, to count it, or to see that it is empty.
+   */
+  public boolean isRequired() {
+    return isOutput() || printSize || assertion.isPresent();
   }
 
   /** The types that heads, facts and input files write. */

@@ -9,6 +9,7 @@ import org.accrete.core.plan.ScalarOperator;
 public sealed interface Argument {
   SourceSpan span();
 
+  /** Until parameters are substituted, a name that starts with {@code $} is one of them. */
   record Variable(String name, SourceSpan span) implements Argument {}
 
   record Wildcard(SourceSpan span) implements Argument {}

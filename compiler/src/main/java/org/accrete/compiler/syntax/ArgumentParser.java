@@ -3,12 +3,15 @@ package org.accrete.compiler.syntax;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.compiler.program.Literal.Aggregate.Function;
 import org.accrete.compiler.syntax.Token.Kind;
 import org.accrete.core.plan.ScalarOperator;
 
 /** Parses expressions, by precedence climbing. */
 final class ArgumentParser {
+  static final Set<String> AGGREGATES = Set.of("count", "sum", "min", "max", "mean");
+  static final String LIST_FORM = "arguments go in round brackets, with commas between";
   private static final String AGGREGATE_FORM =
       "write `count : { a(x, _) }`, or `sum y : { a(x, y) }` and likewise min, max and mean";
 
@@ -22,10 +25,6 @@ final class ArgumentParser {
 
   Argument argument() {
     return argument(0);
-  }
-
-  List<Argument> arguments() {
-    return tokens.bracketed(this::argument, "arguments go in round brackets, with commas between");
   }
 
   private Argument argument(int leastPrecedence) {
@@ -70,6 +69,10 @@ final class ArgumentParser {
       tokens.expect(")", "close the bracket opened at " + token.span().position());
       return inner;
     }
+    if (token.is("$") && tokens.peek(1).kind() == Kind.WORD && !tokens.peek(2).is("(")) {
+      return new Argument.Variable(
+          tokens.take().text() + tokens.take().text(), tokens.spanSince(token));
+    }
     throw switch (token.text()) {
       case "[" -> UnsupportedFeature.RECORDS.at(token.span());
       case "@" -> UnsupportedFeature.FUNCTORS.at(token.span());
@@ -106,7 +109,8 @@ final class ArgumentParser {
 
   private boolean startsValue() {
     return switch (tokens.peek().kind()) {
-      case PUNCTUATION -> tokens.at("(") || tokens.at("-") || tokens.at(":") || tokens.at("@");
+      case PUNCTUATION ->
+          tokens.at("(") || tokens.at("-") || tokens.at(":") || tokens.at("@") || tokens.at("$");
       case WORD -> !OperatorSyntax.continuesExpression(tokens.peek());
       case DIRECTIVE, END -> false;
       case INTEGER, UNSIGNED, FLOAT, STRING -> true;
@@ -165,7 +169,7 @@ final class ArgumentParser {
 
   /** The arguments of a call, of which there must be between {@code least} and {@code most}. */
   List<Argument> callArguments(Token name, int least, int most) {
-    List<Argument> arguments = arguments();
+    List<Argument> arguments = tokens.bracketed(this::argument, LIST_FORM);
     if (arguments.size() < least || arguments.size() > most) {
       String wanted = least + (most == least ? "" : most == least + 1 ? " or " + most : " or more");
       throw tokens

@@ -5,7 +5,17 @@ import org.accrete.core.plan.ScalarOperator;
 
 /** A rule's body, or part of one, as written. */
 public sealed interface Formula {
-  record Atom(Token relation, List<Argument> arguments, SourceSpan span) implements Formula {}
+  /**
+   * A relation and its arguments.
+   *
+   * @param columnNames those of the last arguments, if they were written {@code column: value}
+   */
+  record Atom(Token relation, List<Argument> arguments, List<Token> columnNames, SourceSpan span)
+      implements Formula {
+    public Atom(Token relation, List<Argument> arguments, SourceSpan span) {
+      this(relation, arguments, List.of(), span);
+    }
+  }
 
   /** One of the six comparisons, {@code match} or {@code contains}. */
   record Comparison(ScalarOperator operator, Argument left, Argument right, SourceSpan span)

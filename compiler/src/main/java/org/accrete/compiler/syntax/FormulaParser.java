@@ -1,5 +1,6 @@
 package org.accrete.compiler.syntax;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.syntax.Token.Kind;
@@ -34,10 +35,41 @@ final class FormulaParser {
     return new Statement.Clause(heads, body, tokens.textSince(mark), tokens.spanSince(first));
   }
 
+  /** The body of a query or an assertion, which starts at the token {@code first}. */
+  Statement.Clause headless(Token first, int mark) {
+    Formula body = disjunction();
+    tokens.expect(".", "put commas between conditions, and `.` after the last");
+    return new Statement.Clause(
+        List.of(), Optional.of(body), tokens.textSince(mark), tokens.spanSince(first));
+  }
+
   Formula.Atom atom() {
     Token relation =
         tokens.name("a relation's name", "write a relation and its arguments: `a(x, y)`");
-    return new Formula.Atom(relation, arguments.arguments(), tokens.spanSince(relation));
+    List<Token> columnNames = new ArrayList<>();
+    List<Argument> values = tokens.bracketed(() -> column(columnNames), ArgumentParser.LIST_FORM);
+    return new Formula.Atom(relation, values, List.copyOf(columnNames), tokens.spanSince(relation));
+  }
+
+  private Argument column(List<Token> namesSoFar) {
+    if (atColumnName()) {
+      namesSoFar.add(tokens.take());
+      tokens.take();
+    } else if (!namesSoFar.isEmpty()) {
+      throw tokens.unexpected(
+          "a column's name and `:`", "put the arguments that go by position first");
+    }
+    return arguments.argument();
+  }
+
+  /** {@code count : a(x)} is an aggregate, but {@code count: n} names a column. */
+  private boolean atColumnName() {
+    if (!tokens.at(Kind.WORD) || !tokens.peek(1).is(":") || tokens.peek(2).is("{")) {
+      return false;
+    }
+    boolean atomFollows =
+        tokens.peek(2).kind() == Kind.WORD && (tokens.peek(3).is("(") || tokens.peek(3).is("."));
+    return !atomFollows || !ArgumentParser.AGGREGATES.contains(tokens.peek().text());
   }
 
   Formula disjunction() {
@@ -62,8 +94,8 @@ final class FormulaParser {
       tokens.expect(")", "close the bracket opened at " + first.span().position());
       return inner;
     }
-    if (first.kind() == Kind.WORD && tokens.peek(1).is("(")) {
-      Token after = tokens.afterBrackets(1);
+    if (first.kind() == Kind.WORD && tokens.peek(tokens.nameLength()).is("(")) {
+      Token after = tokens.afterBrackets(tokens.nameLength());
       if (!OperatorSyntax.continuesExpression(after) && !after.is(":")) {
         return predicate();
       }
@@ -76,7 +108,7 @@ final class FormulaParser {
 
   private Formula predicate() {
     ScalarOperator operator = OperatorSyntax.find(OperatorSyntax.PREDICATES, tokens.peek());
-    if (operator == null) {
+    if (operator == null || tokens.nameLength() > 1) {
       return atom();
     }
     Token name = tokens.take();
@@ -87,7 +119,7 @@ final class FormulaParser {
 
   private Formula comparison() {
     Token first = tokens.peek();
-    tokens.refuseQualifiedName();
+
     Argument left = arguments.argument();
     ScalarOperator operator = OperatorSyntax.find(OperatorSyntax.COMPARISONS, tokens.peek());
     if (operator == null) {

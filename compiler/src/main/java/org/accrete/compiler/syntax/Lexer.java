@@ -8,7 +8,7 @@ import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.syntax.Token.Kind;
 
 /** Cuts text into tokens, and drops spaces and comments. */
-final class Lexer {
+public final class Lexer {
   private static final Pattern BLANK = Pattern.compile("\\s++|//[^\\n]*+");
   private static final Pattern WORD = Pattern.compile("choice-domain\\b|[A-Za-z_?][\\w?]*+");
   private static final Pattern NUMERAL =
@@ -20,7 +20,7 @@ final class Lexer {
   private static final Pattern DIRECTIVE =
       Pattern.compile(
           "\\.(?:decl|input|output|printsize|type|number_type|symbol_type|plan|pragma"
-              + "|comp|init|override|functor|lattice|limitsize|include|once)(?![\\w?(])");
+              + "|comp|init|override|functor|lattice|limitsize|include|once|param|error|only)(?![\\w?(])");
 
   private static final String ESCAPES = "\"'\\abfnrtv";
   private static final String ESCAPED = "\"'\\\007\b\f\n\r\t\013";
@@ -38,7 +38,7 @@ final class Lexer {
   }
 
   /** The last token is always {@link Kind#END}. */
-  static List<Token> tokens(SourceText source) {
+  public static List<Token> tokens(SourceText source) {
     Lexer lexer = new Lexer(source);
     while (lexer.offset < lexer.text.length()) {
       lexer.step();
@@ -49,7 +49,9 @@ final class Lexer {
   }
 
   private void step() {
-    if (lookingAt(BLANK)) {
+    if (lookingAt(BLANK)
+        || ((offset == 0 || text.charAt(offset - 1) == '\n')
+            && lookingAt(SourceText.LINE_MARKER))) {
       offset = matcher.end();
     } else if (text.startsWith("/*", offset)) {
       skipComment();

@@ -3,6 +3,7 @@ package org.accrete.compiler.syntax;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.accrete.compiler.program.Relation.Mark;
 import org.accrete.compiler.syntax.Statement.Direction;
 import org.accrete.compiler.syntax.Token.Kind;
@@ -11,12 +12,18 @@ import org.accrete.compiler.syntax.Token.Kind;
 public final class Parser {
   private static final String DECLARATION_FORM = "write `.decl edge(from: number, to: number)`";
   private static final String TYPE_FORM = "write `.type Id <: number` or `.type Either = A | B`";
-  private static final String PARAMETER_FORM = "write `.input a(filename=\"a.csv\", headers=true)`";
+  private static final String OPTION_FORM = "write `.input a(filename=\"a.csv\", headers=true)`";
+  private static final String PARAM_FORM = "write `.param min_shared: number = 10`";
+  private static final String ERROR_FORM = "write `.error \"halo {h} has no mass\" :- halo(h, 0).`";
+  private static final String COMPONENT_FORM =
+      "write `.comp Graph<T> { ... }` and `.init g = Graph<number>`";
   private static final String PLAN_FORM = "write `.plan 0:(2,1)`, or remove it: it changes nothing";
 
   private final TokenStream tokens;
   private final FormulaParser formulas;
-  private final List<Statement> statements = new ArrayList<>();
+
+  /** Those of the program, or of the component that is being parsed. */
+  private List<Statement> statements = new ArrayList<>();
 
   private Parser(SourceText source) {
     tokens = new TokenStream(source);
@@ -41,7 +48,12 @@ public final class Parser {
   }
 
   private void statement() {
-    if (tokens.at(Kind.WORD)) {
+    if (tokens.at("?") && tokens.peek(1).is("-")) {
+      int mark = tokens.mark();
+      Token first = tokens.take();
+      tokens.take();
+      statements.add(new Statement.Query(formulas.headless(first, mark)));
+    } else if (tokens.at(Kind.WORD)) {
       statements.add(formulas.clause());
     } else if (tokens.at(Kind.DIRECTIVE)) {
       directive(tokens.take());
@@ -49,7 +61,8 @@ public final class Parser {
       SourceSpan span = tokens.peek().span().to(tokens.peek(1).span());
       throw span.error(
           "syntax error: unknown directive " + span.quoted(),
-          "the directives are .decl, .input, .output, .printsize, .type, .plan and .pragma");
+          "the directives are .decl, .input, .output, .printsize, .only, .type, .param, .error,"
+              + " .include, .comp, .init, .plan and .pragma");
     } else {
       throw tokens.unexpected(
           "a directive, a fact or a rule",
@@ -71,14 +84,91 @@ public final class Parser {
       case ".functor" -> throw UnsupportedFeature.FUNCTORS.at(span);
       case ".lattice" -> throw UnsupportedFeature.LATTICES.at(span);
       case ".limitsize" -> throw UnsupportedFeature.LIMIT_SIZE.at(span);
-      case ".include", ".once" -> throw UnsupportedFeature.INCLUDE.at(span);
-      default -> throw UnsupportedFeature.COMPONENTS.at(span);
+      case ".comp" -> statements.add(tokens.nested(this::component));
+      case ".init" -> instance();
+      case ".param" -> parameter();
+      case ".error" -> assertion(directive);
+      case ".only" ->
+          relationNames("name a relation, as in `.only path`")
+              .forEach(name -> statements.add(new Statement.Only(name)));
+      case ".once" -> {}
+      case ".override" ->
+          throw span.error("`.override` belongs inside a component", COMPONENT_FORM);
+      default ->
+          throw tokens.missing("a file's name in double quotes", "write `.include \"tree.dl\"`");
     }
+  }
+
+  private Statement component() {
+    Statement.ComponentType type = componentType();
+    List<Statement.ComponentType> bases =
+        tokens.accept(":") ? tokens.separated(",", this::componentType) : List.of();
+    tokens.expect("{", COMPONENT_FORM);
+    List<Statement> enclosing = statements;
+    List<Statement> body = new ArrayList<>();
+    List<Token> overrides = new ArrayList<>();
+    statements = body;
+    while (!tokens.at("}") && !tokens.at(Kind.END)) {
+      if (tokens.accept(".override")) {
+        overrides.addAll(relationNames("name a relation of a base component"));
+      } else {
+        statement();
+      }
+    }
+    tokens.expect("}", "close the component opened at " + type.name().span().position());
+    statements = enclosing;
+    return new Statement.Component(type, bases, overrides, body);
+  }
+
+  private void instance() {
+    Token name = tokens.expect(Kind.WORD, "the instance's name", COMPONENT_FORM);
+    tokens.expect("=", COMPONENT_FORM);
+    statements.add(new Statement.Instance(name, componentType()));
+  }
+
+  private Statement.ComponentType componentType() {
+    Token name = tokens.expect(Kind.WORD, "a component's name", COMPONENT_FORM);
+    List<Token> arguments = List.of();
+    if (tokens.accept("<")) {
+      arguments = tokens.separated(",", this::typeName);
+      tokens.expect(">", COMPONENT_FORM);
+    }
+    return new Statement.ComponentType(name, arguments);
+  }
+
+  private void parameter() {
+    Token name = tokens.expect(Kind.WORD, "the parameter's name", PARAM_FORM);
+    Optional<Token> type = tokens.accept(":") ? Optional.of(typeName()) : Optional.empty();
+    tokens.expect("=", PARAM_FORM);
+    Token first = tokens.peek();
+    String sign = tokens.accept("-") ? "-" : "";
+    if (!tokens.peek().isNumeral() && !(sign.isEmpty() && tokens.at(Kind.STRING))) {
+      throw tokens.missing("a constant", PARAM_FORM);
+    }
+    Token value = tokens.take();
+    statements.add(
+        new Statement.Parameter(
+            name,
+            type,
+            new Argument.Constant(value.kind(), sign + value.text(), tokens.spanSince(first))));
+  }
+
+  private void assertion(Token directive) {
+    int mark = tokens.mark() - 1;
+    Token message = tokens.expect(Kind.STRING, "a message in double quotes", ERROR_FORM);
+    tokens.expect(":-", ERROR_FORM);
+    statements.add(new Statement.Assertion(message, formulas.headless(directive, mark)));
   }
 
   private void declaration() {
     List<Token> names = relationNames(DECLARATION_FORM);
     List<Statement.Column> columns = tokens.bracketed(this::column, DECLARATION_FORM);
+    boolean overridable = false;
+    while (tokens.at("choice-domain")
+        || (tokens.at(Kind.WORD) && !tokens.at("?") && !tokens.peek(tokens.nameLength()).is("("))) {
+      overridable |= tokens.at("overridable");
+      qualifier(tokens.take(), names);
+    }
     for (Token name : names) {
       if (OperatorSyntax.PREDICATES.containsKey(name.text())
           || name.is("true")
@@ -86,10 +176,7 @@ public final class Parser {
         throw name.span()
             .error(name.describe() + " is a built-in condition", "choose another name");
       }
-      statements.add(new Statement.Declaration(name, columns));
-    }
-    while (tokens.at("choice-domain") || (tokens.at(Kind.WORD) && !tokens.peek(1).is("("))) {
-      qualifier(tokens.take(), names);
+      statements.add(new Statement.Declaration(name, columns, overridable));
     }
   }
 
@@ -127,7 +214,7 @@ public final class Parser {
           ioStatement(direction(word.text()), relations, List.of());
       case "eqrel" -> throw UnsupportedFeature.EQUIVALENCE.at(word.span());
       case "choice-domain" -> throw UnsupportedFeature.CHOICE.at(word.span());
-      case "overridable" -> throw UnsupportedFeature.COMPONENTS.at(word.span());
+      case "overridable" -> {}
       default ->
           throw word.span()
               .error(
@@ -141,7 +228,7 @@ public final class Parser {
     ioStatement(
         direction,
         relations,
-        tokens.at("(") ? tokens.bracketed(this::ioOption, PARAMETER_FORM) : List.of());
+        tokens.at("(") ? tokens.bracketed(this::ioOption, OPTION_FORM) : List.of());
   }
 
   private void ioStatement(
@@ -150,8 +237,8 @@ public final class Parser {
   }
 
   private Statement.IoOption ioOption() {
-    Token key = tokens.expect(Kind.WORD, "a parameter's name", PARAMETER_FORM);
-    tokens.expect("=", PARAMETER_FORM);
+    Token key = tokens.expect(Kind.WORD, "a parameter's name", OPTION_FORM);
+    tokens.expect("=", OPTION_FORM);
     if (!tokens.at(Kind.STRING) && !tokens.at(Kind.WORD) && !tokens.at(Kind.INTEGER)) {
       throw tokens.missing("a value", "put the value in double quotes");
     }
@@ -193,10 +280,9 @@ public final class Parser {
   }
 
   private void pragma() {
-    tokens.expect(Kind.STRING, "a string", "write `.pragma \"name\" \"value\"`");
-    if (tokens.at(Kind.STRING)) {
-      tokens.take();
-    }
+    Token key = tokens.expect(Kind.STRING, "a string", "write `.pragma \"name\" \"value\"`");
+    statements.add(
+        new Statement.Pragma(key.text(), tokens.at(Kind.STRING) ? tokens.take().text() : ""));
   }
 
   private List<Token> relationNames(String remedy) {

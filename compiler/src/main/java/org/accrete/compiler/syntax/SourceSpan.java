@@ -28,11 +28,21 @@ public record SourceSpan(SourceText source, int start, int end) {
     return "`" + (fits ? line : line.substring(0, QUOTED_CHARACTERS) + "...") + "`";
   }
 
+  public boolean isInMainFile() {
+    return position().file().equals(source.mainFile());
+  }
+
   /** An error that points here. */
   public ProgramError error(String message, String remedy) {
-    SourcePosition position = position();
-    String line = source.line(position.line());
-    return new ProgramError(
-        List.of(new Diagnostic(position, Math.max(1, end - start), line, message, remedy)));
+    return new ProgramError(List.of(diagnostic(Diagnostic.Severity.ERROR, message, remedy)));
+  }
+
+  public Diagnostic warning(String message, String remedy) {
+    return diagnostic(Diagnostic.Severity.WARNING, message, remedy);
+  }
+
+  private Diagnostic diagnostic(Diagnostic.Severity severity, String message, String remedy) {
+    return new Diagnostic(
+        severity, position(), Math.max(1, end - start), source.lineAt(start), message, remedy);
   }
 }

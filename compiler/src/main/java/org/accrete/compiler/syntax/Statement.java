@@ -2,9 +2,10 @@ package org.accrete.compiler.syntax;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
 import org.accrete.compiler.program.Relation.Mark;
 
-/** One top-level part of a program, as written. Tuning hints leave none. */
+/** One top-level part of a program, as written. Most tuning hints leave none. */
 public sealed interface Statement {
   /** A new type whose values are some of its parent's. */
   record Subtype(Token name, Token parent) implements Statement {}
@@ -12,7 +13,7 @@ public sealed interface Statement {
   /** With a single member, another name for it. */
   record Union(Token name, List<Token> members) implements Statement {}
 
-  record Declaration(Token name, List<Column> columns) implements Statement {}
+  record Declaration(Token name, List<Column> columns, boolean overridable) implements Statement {}
 
   record Column(Mark mark, Token name, Token type, SourceSpan span) {}
 
@@ -35,4 +36,41 @@ public sealed interface Statement {
    */
   record Clause(List<Formula.Atom> heads, Optional<Formula> body, String text, SourceSpan span)
       implements Statement {}
+
+  /** {@code ?- body.} The clause has no head: the answer has a column for each variable. */
+  record Query(Clause clause) implements Statement {}
+
+  /** {@code .error "message" :- body.} The clause has no head. */
+  record Assertion(Token message, Clause clause) implements Statement {
+    /** Where a message shows a variable, {@code {x}}, or a parameter, <code>{$x}</code>. */
+    public static final Pattern PLACEHOLDER = Pattern.compile("\\{(\\$?[A-Za-z_]\\w*+)}");
+  }
+
+  /** {@code .only a}: unless it has this too, no other relation is written or counted. */
+  record Only(Token relation) implements Statement {}
+
+  /**
+   * {@code .param name: type = value}.
+   *
+   * @param type absent if this sets a parameter that is declared elsewhere
+   */
+  record Parameter(Token name, Optional<Token> type, Argument.Constant value)
+      implements Statement {}
+
+  record Pragma(String key, String value) implements Statement {}
+
+  /** A component's name, with its type parameters or with arguments for them. */
+  record ComponentType(Token name, List<Token> arguments) {}
+
+  /**
+   * {@code .comp Name<T> : Base { ... }}.
+   *
+   * @param overrides the relations for which the bases' rules are left out
+   */
+  record Component(
+      ComponentType type, List<ComponentType> bases, List<Token> overrides, List<Statement> body)
+      implements Statement {}
+
+  /** {@code .init name = Component<T>}. */
+  record Instance(Token name, ComponentType type) implements Statement {}
 }

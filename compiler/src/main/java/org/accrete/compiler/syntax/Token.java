@@ -18,7 +18,12 @@ public record Token(Kind kind, String text, SourceSpan span) {
     END
   }
 
-  boolean is(String expected) {
+  /** The same place with another name, as when a component's relation gets its prefix. */
+  public Token renamed(String name) {
+    return new Token(kind, name, span);
+  }
+
+  public boolean is(String expected) {
     return kind != Kind.STRING && text.equals(expected);
   }
 

@@ -90,18 +90,33 @@ final class TokenStream {
     return take();
   }
 
-  /** The name of a relation or a type. */
+  /** The name of a relation, a type or a component, which may be dotted: {@code graph.edge}. */
   Token name(String what, String remedy) {
-    refuseQualifiedName();
-    return expect(Kind.WORD, what, remedy);
+    int length = nameLength();
+    Token first = expect(Kind.WORD, what, remedy);
+    next += length - 1;
+    return new Token(Kind.WORD, spanSince(first).text(), spanSince(first));
   }
 
-  /** Only a component's members have names like {@code graph.edge}. */
-  void refuseQualifiedName() {
-    boolean dotted = at(Kind.WORD) && peek(1).is(".") && peek(2).kind() == Kind.WORD;
-    if (dotted && peek(2).span().start() == peek().span().end() + 1) {
-      throw UnsupportedFeature.COMPONENTS.at(peek().span().to(peek(2).span()));
+  /** How many tokens the name that starts here has. A dot with a space beside it ends a rule. */
+  int nameLength() {
+    int length = 1;
+    while (true) {
+      if (adjoins(length) && peek(length).kind() == Kind.DIRECTIVE) {
+        length++;
+      } else if (adjoins(length)
+          && peek(length).is(".")
+          && adjoins(length + 1)
+          && peek(length + 1).kind() == Kind.WORD) {
+        length += 2;
+      } else {
+        return length;
+      }
     }
+  }
+
+  private boolean adjoins(int ahead) {
+    return peek(ahead).span().start() == peek(ahead - 1).span().end();
   }
 
   <T> List<T> separated(String separator, Supplier<T> item) {

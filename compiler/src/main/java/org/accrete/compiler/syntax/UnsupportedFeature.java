@@ -7,7 +7,6 @@ enum UnsupportedFeature {
   RECORDS("records are", "give each field a column of its own"),
   ALGEBRAIC_TYPES(
       "algebraic data types (ADTs) are", "use one relation for each branch, or a column as a tag"),
-  COMPONENTS("components are", "declare the relations and rules at the top level"),
   FUNCTORS(
       "user-defined functors are", "use the built-in operators, or load the values as a relation"),
   USER_AGGREGATES("user-defined aggregates are", "use count, sum, min, max or mean"),
@@ -21,8 +20,7 @@ enum UnsupportedFeature {
   LATTICES("lattices are", "mark the last column `min`, `max`, `union` or `count`"),
   PREPROCESSOR(
       "preprocessor lines are",
-      "run the C preprocessor first (`cpp -P`); comments start with `//`"),
-  INCLUDE("including files (.include, .once) is", "put the whole program in one file"),
+      "write `.include` or `.param`, or run the C preprocessor first; comments start with `//`"),
   LIMIT_SIZE(".limitsize is", "bound the recursion with a test, or give the query a time limit"),
   ORD("ord is", "compare symbols directly: they order by their bytes"),
   AUTOINC(

@@ -1,9 +1,6 @@
 package org.accrete.server.library;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
-import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.URI;
 import java.nio.file.FileSystem;
@@ -18,37 +15,36 @@ import java.util.stream.Stream;
 import org.accrete.client.api.LibraryEntry;
 import org.accrete.client.api.ProgramText;
 import org.accrete.compiler.Compiler;
+import org.accrete.compiler.link.LibrarySources;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 
 /** The programs of {@code rules/}, which travel inside the jar and go by their bare names. */
 public final class RuleLibrary {
-  private static final String FOLDER = "/org/accrete/rules";
-  private static final String ENDING = ".dl";
-
   private RuleLibrary() {}
 
   public static Optional<ProgramText> find(String name) {
-    if (!name.matches("[a-z0-9-]+")) {
-      return Optional.empty();
-    }
-    try (InputStream in = RuleLibrary.class.getResourceAsStream(FOLDER + "/" + name + ENDING)) {
-      return in == null
-          ? Optional.empty()
-          : Optional.of(new ProgramText(name + ENDING, new String(in.readAllBytes(), UTF_8)));
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
+    return LibrarySources.text(name).map(text -> new ProgramText(name + ".dl", text));
   }
 
-  /** Synchronized, because a jar can be open as a file system only once at a time. */
+  /**
+   * The programs, without the subfolders' files that they include. Synchronized, because a jar can
+   * be open as a file system only once at a time.
+   */
   public static synchronized List<String> names() {
     URI folder =
-        URI.create(Objects.requireNonNull(RuleLibrary.class.getResource(FOLDER)).toString());
+        URI.create(
+            Objects.requireNonNull(LibrarySources.class.getResource(LibrarySources.FOLDER))
+                .toString());
     try (FileSystem _ =
             folder.getScheme().equals("jar") ? FileSystems.newFileSystem(folder, Map.of()) : null;
         Stream<Path> files = Files.list(Path.of(folder))) {
-      return files.map(file -> file.getFileName().toString().replace(ENDING, "")).sorted().toList();
+      return files
+          .map(file -> file.getFileName().toString())
+          .filter(name -> name.endsWith(LibrarySources.ENDING))
+          .map(name -> name.replace(LibrarySources.ENDING, ""))
+          .sorted()
+          .toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

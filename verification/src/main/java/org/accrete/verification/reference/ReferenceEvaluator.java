@@ -51,6 +51,9 @@ public final class ReferenceEvaluator {
             .map(Relation::name)
             .toList();
     Set<String> needed = new HashSet<>(shown);
+    List<Relation> assertions =
+        program.relations().stream().filter(relation -> relation.assertion().isPresent()).toList();
+    assertions.forEach(relation -> needed.add(relation.name()));
     for (Stratum stratum : program.strata().reversed()) {
       if (stratum.relations().stream().anyMatch(needed::contains)) {
         reads(stratum).forEach(needed::add);
@@ -66,6 +69,10 @@ public final class ReferenceEvaluator {
         stratum.rules().forEach(rule -> blamed.add(rule.position().line()));
       }
     }
+    assertions.stream()
+        .filter(relation ->
+            !spoiled.contains(relation.name()) && !contents(relation.name()).rows().isEmpty())
+        .forEach(relation -> blamed.add(relation.assertion().orElseThrow().position().line()));
     Map<String, Set<List<Value>>> answers = new TreeMap<>();
     shown.forEach(name -> answers.put(name, contents(name).rows()));
     return blamed.isEmpty() ? new Outcome.Fixpoint(answers) : new Outcome.EvaluationFails(blamed);

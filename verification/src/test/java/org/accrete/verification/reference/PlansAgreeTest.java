@@ -46,6 +46,21 @@ class PlansAgreeTest {
   }
 
   @Test
+  void anAssertionFailsTheQueryExactlyIfItsBodyHolds() {
+    String text =
+        """
+        .decl reach(x: number) .output reach
+        reach(1). reach(x + 1) :- reach(x), x < 9.
+        .error "{x} is too far" :- reach(x), x > %d.
+        """;
+    Example violated = Example.of(text.formatted(6), Map.of());
+    Example upheld = Example.of(text.formatted(9), Map.of());
+    assertInstanceOf(Outcome.EvaluationFails.class, violated.expected());
+    assertInstanceOf(Outcome.Fixpoint.class, upheld.expected());
+    IntStream.range(0, 20).forEach(seed -> check(seed % 2 == 0 ? violated : upheld, seed));
+  }
+
+  @Test
   void whenAFaultPicksTheGroupOfAnEmptyAggregate() {
     Example example =
         Example.of(

@@ -1,28 +1,29 @@
-package org.accrete.compiler.check;
+package org.accrete.compiler.syntax;
 
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.compiler.program.ProgramError;
-import org.accrete.compiler.syntax.Token;
 
 /** Errors for names that were never declared, with the nearest one that was. */
-final class NameSuggestions {
+public final class NameSuggestions {
   private static final int LONGEST_COMPARED = 64;
 
   private NameSuggestions() {}
 
-  static ProgramError unknown(String noun, Token name, Collection<String> known, String directive) {
+  public static ProgramError unknown(
+      String noun, Token name, Collection<String> known, String directive) {
     String declare = "declare it with `" + directive + "`";
     String remedy =
         nearest(name.text(), known)
             .map(near -> "did you mean `" + near + "`? If not, " + declare)
             .orElse(declare);
-    return name.span().error(noun + " " + name.span().quoted() + " is not declared", remedy);
+    return name.span().error(noun + " `" + name.text() + "` is not declared", remedy);
   }
 
-  private static Optional<String> nearest(String name, Collection<String> known) {
+  /** The known name that this one is most probably a misspelling of. */
+  public static Optional<String> nearest(String name, Collection<String> known) {
     int tolerated = name.length() / 3;
     return known.stream()
         .filter(each -> each.length() <= LONGEST_COMPARED && name.length() <= LONGEST_COMPARED)

@@ -1,0 +1,120 @@
+package org.accrete.compiler.check;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Stratum;
+import org.accrete.compiler.program.Term;
+
+/**
+ * Warns of two atoms that no chain of shared variables connects, so that every row of one is paired
+ * with every row of the other. A relation that cannot have two rows is a constant, and is exempt.
+ */
+final class CrossProducts {
+  private final Program program;
+  private final SourceMap sourceMap;
+  private final Warnings warnings;
+  private final Set<String> singleRow = new HashSet<>();
+
+  CrossProducts(Program program, SourceMap sourceMap, Warnings warnings) {
+    this.program = program;
+    this.sourceMap = sourceMap;
+    this.warnings = warnings;
+  }
+
+  void check() {
+    Map<String, Integer> sources = new HashMap<>();
+    program.facts().forEach(fact -> sources.merge(fact.relation(), 1, Integer::sum));
+    program.inputs().forEach(input -> sources.merge(input.name(), 2, Integer::sum));
+    Map<String, Relation> relations = new HashMap<>();
+    program.relations().forEach(relation -> relations.put(relation.name(), relation));
+    for (Stratum stratum : program.strata()) {
+      for (Rule rule : stratum.rules()) {
+        sources.merge(
+            rule.head().relation(),
+            rule.body().stream().anyMatch(this::multiplies) ? 2 : 1,
+            Integer::sum);
+      }
+      for (String name : stratum.relations()) {
+        Relation relation = Objects.requireNonNull(relations.get(name));
+        if (sources.getOrDefault(name, 0) == 1
+            || relation.arity() == (relation.mark().improves() ? 1 : 0)) {
+          singleRow.add(name);
+        }
+      }
+      stratum.rules().forEach(rule -> check(rule.head().relation(), rule.body(), List.of()));
+    }
+  }
+
+  private boolean multiplies(Literal literal) {
+    return literal instanceof Literal.Range
+        || (literal instanceof Literal.Atom atom && !singleRow.contains(atom.relation()));
+  }
+
+  /** Inside an aggregate, the outer variables count as connected: they have one value at a time. */
+  private void check(String head, List<Literal> body, List<Term.Variable> outer) {
+    Map<String, String> parents = new HashMap<>();
+    unite(outer, parents);
+    List<Literal.Atom> atoms = new ArrayList<>();
+    for (Literal literal : body) {
+      unite(literal.variables(), parents);
+      if (literal instanceof Literal.Aggregate aggregate) {
+        check(head, aggregate.body(), aggregate.outer());
+      } else if (literal instanceof Literal.Atom atom
+          && multiplies(atom)
+          && hasNamedVariable(atom)) {
+        atoms.add(atom);
+      }
+    }
+    atoms.stream()
+        .filter(atom -> !group(atom, parents).equals(group(atoms.getFirst(), parents)))
+        .findFirst()
+        .ifPresent(atom ->
+            warnings.add(
+                head,
+                sourceMap.of(atom),
+                "cross product: nothing connects %s with %s, so every pair of their rows is tried"
+                    .formatted(
+                        sourceMap.of(atom).quoted(), sourceMap.of(atoms.getFirst()).quoted()),
+                "check the variables' spelling; if that is meant, add `.pragma \"suppress-warnings\" \"%s\"`"
+                    .formatted(head)));
+  }
+
+  /** An atom of constants and wildcards only asks whether there is such a row. */
+  private static boolean hasNamedVariable(Literal.Atom atom) {
+    return atom.variables().stream().anyMatch(variable -> !variable.name().startsWith("#"));
+  }
+
+  private static String group(Literal.Atom atom, Map<String, String> parents) {
+    return root(atom.variables().getFirst().name(), parents);
+  }
+
+  private static void unite(List<Term.Variable> variables, Map<String, String> parents) {
+    for (Term.Variable variable : variables) {
+      String first = root(variables.getFirst().name(), parents);
+      String other = root(variable.name(), parents);
+      if (!other.equals(first)) {
+        parents.put(other, first);
+      }
+    }
+  }
+
+  private static String root(String variable, Map<String, String> parents) {
+    String root = variable;
+    for (String parent = parents.get(root); parent != null; parent = parents.get(root)) {
+      root = parent;
+    }
+    if (!root.equals(variable)) {
+      parents.put(variable, root);
+    }
+    return root;
+  }
+}

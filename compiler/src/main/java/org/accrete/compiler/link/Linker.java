@@ -1,0 +1,100 @@
+package org.accrete.compiler.link;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.regex.Pattern;
+import org.accrete.compiler.expand.Expander;
+import org.accrete.compiler.syntax.Parser;
+import org.accrete.compiler.syntax.SourceSpan;
+import org.accrete.compiler.syntax.SourceText;
+import org.accrete.compiler.syntax.Statement;
+import org.accrete.core.rows.Heading;
+
+/** Writes what a program depends on into its text. The result needs no more linking. */
+public final class Linker {
+  private static final Pattern NUMERAL =
+      Pattern.compile(
+          "-?(?:0x\\p{XDigit}++u?|0b[01]++u?|\\d++(?:u|(?:\\.\\d++)?(?:[eE][+-]?\\d++)?))");
+
+  /** The name of a relation or a parameter. Nothing else may be pasted into a program. */
+  private static final Pattern NAME =
+      Pattern.compile("[A-Za-z_?][\\w?]*+(?:\\.[A-Za-z_?][\\w?]*+)*+");
+
+  private Linker() {}
+
+  /**
+   * The text with its included files in place.
+   *
+   * @throws ProgramError if one is missing
+   */
+  public static String include(String name, String text, IncludedFiles files) {
+    return IncludeExpansion.expand(name, text, files);
+  }
+
+  /**
+   * The text with its included files in place, and the options as statements after it.
+   *
+   * @param catalogue gives a data set's relations; it is asked only if they matter
+   * @throws ProgramError if the text cannot be parsed, or the options do not fit it
+   */
+  public static String link(
+      String name,
+      String text,
+      IncludedFiles files,
+      LinkOptions options,
+      Function<String, List<Heading>> catalogue) {
+    String whole = include(name, text, files);
+    if (options.equals(LinkOptions.NONE)) {
+      return whole;
+    }
+    List<Statement> statements = Expander.flatten(Parser.program(new SourceText(name, whole)));
+    List<String> parameters = new ArrayList<>();
+    new TreeMap<>(options.parameters())
+        .forEach((key, value) ->
+            parameters.add(
+                ".param %s = %s"
+                    .formatted(name("parameters", key), constant(key, value, statements))));
+    return whole
+        + section("<parameters>", parameters)
+        + section(
+            "<outputs>",
+            options.only().stream().map(relation -> ".only " + name("outputs", relation)).toList())
+        + section(
+            "<stored relations>", new StoredRelations(statements, options, catalogue).statements());
+  }
+
+  static String quoted(String text) {
+    return '"' + text.replace("\\", "\\\\").replace("\"", "\\\"").replace("\n", "\\n") + '"';
+  }
+
+  /** A place for errors in an option, which has none in the program. */
+  static SourceSpan option(String option, String given) {
+    return new SourceSpan(new SourceText("<" + option + ">", given), 0, given.length());
+  }
+
+  private static String name(String option, String name) {
+    if (!NAME.matcher(name).matches()) {
+      throw option(option, name).error("this is not a name", "write it as the program does");
+    }
+    return name;
+  }
+
+  /** What is no numeral is quoted, for the checker to refuse if the parameter is numeric. */
+  private static String constant(String name, String value, List<Statement> statements) {
+    boolean isSymbol =
+        statements.stream()
+            .anyMatch(each ->
+                each instanceof Statement.Parameter declared
+                    && declared.name().is(name)
+                    && declared.type().filter(type -> type.is("symbol")).isPresent());
+    return !isSymbol && NUMERAL.matcher(value).matches() ? value : quoted(value);
+  }
+
+  private static String section(String title, List<String> lines) {
+    return lines.isEmpty()
+        ? ""
+        : "\n" + SourceText.lineMarker(title, 1) + String.join("\n", lines) + "\n";
+  }
+}

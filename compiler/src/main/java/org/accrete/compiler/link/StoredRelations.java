@@ -1,0 +1,197 @@
+package org.accrete.compiler.link;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.accrete.compiler.syntax.ClauseRewriter;
+import org.accrete.compiler.syntax.Formula;
+import org.accrete.compiler.syntax.SourceSpan;
+import org.accrete.compiler.syntax.Statement;
+import org.accrete.compiler.syntax.Token;
+import org.accrete.core.rows.Heading;
+
+/**
+ * Writes the {@code .decl} and {@code .input} that a program may leave out for a stored relation,
+ * and says which data set each input comes from if there are several.
+ *
+ * <p>Only a relation that the program does not derive is taken to be stored. So saving a program's
+ * outputs beside its inputs never changes what it computes the next time.
+ */
+final class StoredRelations {
+  /** A relation of a data set, which may not exist. */
+  private record Location(String dataset, String relation) {}
+
+  private final LinkOptions options;
+  private final Function<String, List<Heading>> catalogue;
+  private final Map<String, List<Heading>> fetched = new HashMap<>();
+  private final Map<String, SourceSpan> mentioned = new LinkedHashMap<>();
+  private final Set<String> declared = new HashSet<>();
+  private final Set<String> derived = new HashSet<>();
+  private final Set<String> inputs = new HashSet<>();
+
+  /** The inputs for which the program itself names a data set. */
+  private final Map<String, Location> located = new HashMap<>();
+
+  StoredRelations(
+      List<Statement> program, LinkOptions options, Function<String, List<Heading>> catalogue) {
+    this.options = options;
+    this.catalogue = catalogue;
+    ClauseRewriter atoms =
+        new ClauseRewriter() {
+          @Override
+          protected Formula.Atom atom(Formula.Atom atom, boolean isHead) {
+            mention(atom.relation());
+            if (isHead) {
+              derived.add(atom.relation().text());
+            }
+            return atom;
+          }
+        };
+    for (Statement statement : program) {
+      switch (statement) {
+        case Statement.Declaration declaration -> declared.add(declaration.name().text());
+        case Statement.IoStatement io -> note(io);
+        case Statement.Only only -> mention(only.relation());
+        default -> atoms.rewrite(statement);
+      }
+    }
+    options.only().forEach(name -> mentioned.putIfAbsent(name, Linker.option("outputs", name)));
+  }
+
+  /** A relation that is found nowhere is left as it is, for the checker or the leader to report. */
+  List<String> statements() {
+    if (options.datasets().size() > 1) {
+      options.datasets().forEach(this::relationsOf);
+    }
+    options.use().forEach(this::requireUsable);
+    List<String> statements = new ArrayList<>();
+    mentioned.forEach((name, place) -> {
+      if (declared.contains(name) && options.supplied().contains(name)) {
+        statements.addAll(inputs.contains(name) ? List.of() : List.of(".input " + name));
+      } else if (needsLinking(name)) {
+        Optional<Location> found =
+            Optional.ofNullable(located.get(name)).or(() -> find(name, place));
+        found
+            .flatMap(this::heading)
+            .filter(_ -> !declared.contains(name))
+            .ifPresent(heading -> statements.add(declaration(name, heading)));
+        found
+            .filter(_ -> !located.containsKey(name))
+            .ifPresent(location -> statements.add(input(name, location)));
+      }
+    });
+    return statements;
+  }
+
+  private boolean needsLinking(String name) {
+    if (!inputs.contains(name)) {
+      return !derived.contains(name);
+    }
+    return !declared.contains(name)
+        || (options.datasets().size() > 1 && !located.containsKey(name));
+  }
+
+  private void mention(Token relation) {
+    mentioned.putIfAbsent(relation.text(), relation.span());
+  }
+
+  private void note(Statement.IoStatement io) {
+    String name = io.relation().text();
+    mention(io.relation());
+    if (io.direction() == Statement.Direction.INPUT) {
+      inputs.add(name);
+      Map<String, String> given = new HashMap<>();
+      io.options().forEach(option -> given.put(option.key().text(), option.value().text()));
+      String dataset = given.get("dataset");
+      if (dataset != null) {
+        located.putIfAbsent(name, new Location(dataset, given.getOrDefault("relation", name)));
+      }
+    }
+  }
+
+  /** A stored relation of that very name comes before reading {@code sky.halo} as sky's halo. */
+  private Optional<Location> find(String name, SourceSpan place) {
+    String chosen = options.use().get(name);
+    List<Location> found =
+        (chosen == null ? options.datasets() : List.of(chosen))
+            .stream()
+                .distinct()
+                .map(dataset -> new Location(dataset, name))
+                .filter(location -> heading(location).isPresent())
+                .toList();
+    if (found.size() > 1) {
+      String dataset = found.getFirst().dataset();
+      throw place.error(
+          "`%s` is ambiguous: it is in the data sets %s"
+              .formatted(
+                  name, found.stream().map(Location::dataset).collect(Collectors.joining(" and "))),
+          "choose one with `--use %1$s=%2$s`, or in the program write `%3$s.%1$s(...)` or `.input %1$s(dataset=\"%2$s\")`"
+              .formatted(name, dataset, identifier(dataset)));
+    }
+    return found.stream().findFirst().or(() -> findQualified(name));
+  }
+
+  private Optional<Location> findQualified(String name) {
+    int dot = name.indexOf('.');
+    return options.datasets().stream()
+        .filter(dataset -> dot > 0 && identifier(dataset).equals(name.substring(0, dot)))
+        .map(dataset -> new Location(dataset, name.substring(dot + 1)))
+        .filter(location -> heading(location).isPresent())
+        .findFirst();
+  }
+
+  private void requireUsable(String relation, String dataset) {
+    SourceSpan place = Linker.option("use", relation + "=" + dataset);
+    if (!mentioned.containsKey(relation)) {
+      throw place.error("the program does not read `" + relation + "`", "name one of its inputs");
+    }
+    if (!options.datasets().contains(dataset)
+        || heading(new Location(dataset, relation)).isEmpty()) {
+      throw place.error(
+          "the query has no data set %s with a relation `%s`".formatted(dataset, relation),
+          "name one of its data sets that has it");
+    }
+  }
+
+  private Optional<Heading> heading(Location location) {
+    return relationsOf(location.dataset()).stream()
+        .filter(heading -> heading.relation().equals(location.relation()))
+        .findFirst();
+  }
+
+  private List<Heading> relationsOf(String dataset) {
+    return fetched.computeIfAbsent(dataset, catalogue);
+  }
+
+  private static String declaration(String name, Heading heading) {
+    Set<String> names = new HashSet<>();
+    List<String> columns = new ArrayList<>();
+    for (int index = 0; index < heading.arity(); index++) {
+      String column = identifier(heading.columns().get(index));
+      while (!names.add(column)) {
+        column = column + "_" + index;
+      }
+      columns.add(column + ": " + heading.types().get(index).name().toLowerCase(Locale.ROOT));
+    }
+    return ".decl " + name + "(" + String.join(", ", columns) + ")";
+  }
+
+  private static String input(String name, Location location) {
+    return ".input %s(dataset=%s, relation=%s)"
+        .formatted(name, Linker.quoted(location.dataset()), Linker.quoted(location.relation()));
+  }
+
+  /** Data sets and loaded columns may have names that a program cannot spell, such as run-2. */
+  private static String identifier(String name) {
+    String word = name.replaceAll("[^\\w?]", "_");
+    return word.matches("[A-Za-z_?].*") ? word : "_" + word;
+  }
+}
