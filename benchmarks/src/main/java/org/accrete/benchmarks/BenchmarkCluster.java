@@ -53,7 +53,13 @@ public final class BenchmarkCluster {
     if (options.cluster == null) {
       LocalClusterConfig.Settings size =
           new LocalClusterConfig.Settings(
-              options.threads, options.memoryBytes, 1, options.partitions, options.tls, List.of());
+              options.threads,
+              options.memoryBytes,
+              0,
+              1,
+              options.partitions,
+              options.tls,
+              List.of());
       Client client = temporary.startProcesses(options.nodes, size, terminal);
       return new BenchmarkCluster(client, Optional.of(temporary.processes()), options, terminal);
     }

@@ -155,7 +155,7 @@ final class StateDispatcher {
             new TreeSet<>(holdings.incompleteTables()),
             unavailable,
             uncheckpointed,
-            holdings.diskFault());
+            holdings.disk());
     if (!report.equals(reported)) {
       reported = report.numbered(serial + 1);
       treeNode.report(reported);

@@ -35,7 +35,7 @@ record NodeRuntime(
       throws IOException {
     NodeId self = new NodeId(settings.advertise());
     ThreadScheduler threads = new ThreadScheduler(settings.threads(), Halt::because);
-    FileDisk disk = new FileDisk(folder.tables(), Halt::withoutDisk);
+    FileDisk disk = new FileDisk(folder.tables(), settings.diskBytes(), Halt::withoutDisk);
     BudgetedMemory memory =
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
     Node node =

@@ -12,6 +12,7 @@ import org.accrete.core.env.NodeId;
  * @param coordinators the advertised addresses of the coordinators, at most five
  * @param hostId nodes with the same one may be lost together
  * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
+ * @param diskBytes the most that its tables, checkpoints and spills may take; 0 for no limit
  * @param expectedNodes how many nodes the cluster waits for before it forms
  * @param partitions fixed when the cluster forms; 0 to derive it from the nodes and their threads
  * @param credentials the folder that {@code Credentials.create} made
@@ -25,6 +26,7 @@ public record ServerSettings(
     String hostId,
     int threads,
     long memoryBytes,
+    long diskBytes,
     int expectedNodes,
     int partitions,
     Path credentials,
@@ -53,6 +55,7 @@ public record ServerSettings(
         name,
         threads,
         memoryBytes,
+        0,
         1,
         threads,
         data,

@@ -75,6 +75,7 @@ final class InProcessCluster implements AutoCloseable {
         address,
         1,
         1L << 30,
+        0,
         count,
         6,
         root.resolve("credentials"),

@@ -39,7 +39,13 @@ final class DiskCheckpoints implements CheckpointStorage {
   private static final int FORMAT_VERSION = 1;
   private static final long CLOSED = -1;
 
+  /** As {@link Disk#write}. */
+  interface FileWriter {
+    void write(String name, long position, MemorySegment bytes) throws IOException;
+  }
+
   private final Disk disk;
+  private final FileWriter writer;
   private final BackgroundSync backgroundSync;
   private final byte[] build;
 
@@ -50,10 +56,11 @@ final class DiskCheckpoints implements CheckpointStorage {
               .thenComparingInt(Stream::partition)
               .thenComparingLong(Stream::id));
 
-  DiskCheckpoints(Disk disk, BackgroundSync backgroundSync, String build) {
+  DiskCheckpoints(Disk disk, FileWriter writer, BackgroundSync backgroundSync, String build) {
     this.build = build.getBytes(UTF_8);
     this.backgroundSync = backgroundSync;
     this.disk = disk;
+    this.writer = writer;
     try {
       disk.list(FOLDER).stream()
           .map(NAME::matcher)
@@ -74,8 +81,8 @@ final class DiskCheckpoints implements CheckpointStorage {
     ends.put(stream, CLOSED);
     ByteBuffer header =
         ByteBuffer.allocate(HEADER_BYTES).putInt(piece.length).putInt(checksum(end, piece));
-    disk.write(name(stream), end, MemorySegment.ofArray(header.array()));
-    disk.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(piece));
+    writer.write(name(stream), end, MemorySegment.ofArray(header.array()));
+    writer.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(piece));
     ends.put(stream, end + HEADER_BYTES + piece.length);
     backgroundSync.syncLater(name(stream));
   }

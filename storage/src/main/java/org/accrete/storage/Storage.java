@@ -21,7 +21,7 @@ import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.PartLease;
 import org.accrete.storage.files.BackgroundSync;
-import org.accrete.storage.files.DiskFullMonitor;
+import org.accrete.storage.files.DiskMonitor;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.manifest.Manifest;
@@ -40,7 +40,7 @@ public final class Storage implements PartStorage {
   private final StorageIo io;
   private final LocalParts local;
   private final PartFiles files;
-  private final DiskFullMonitor diskFull;
+  private final DiskMonitor monitor;
   private final CheckpointStorage checkpoints;
   private final StorageAgent agent;
   private final Set<Part> queuedDemands = ConcurrentHashMap.newKeySet();
@@ -58,12 +58,12 @@ public final class Storage implements PartStorage {
       Memory memory,
       Chunking chunking) {
     io = new StorageIo(self, scheduler, network, chunking);
-    diskFull = new DiskFullMonitor(io, disk);
+    monitor = new DiskMonitor(io, disk);
     BackgroundSync backgroundSync = new BackgroundSync(disk, scheduler::nanos, scheduler::blocking);
-    checkpoints = new DiskCheckpoints(disk, backgroundSync, build);
-    files = new PartFiles(disk, diskFull, backgroundSync);
+    checkpoints = new DiskCheckpoints(disk, monitor::write, backgroundSync, build);
+    files = new PartFiles(disk, monitor, backgroundSync);
     local = new LocalParts(io, files);
-    agent = new StorageAgent(io, files, local, diskFull, backgroundSync, memory);
+    agent = new StorageAgent(io, files, local, monitor, backgroundSync, memory);
     io.start(agent);
   }
 
@@ -128,7 +128,7 @@ public final class Storage implements PartStorage {
 
   @Override
   public void diskRefused(String reason) {
-    diskFull.refused(reason, 0);
+    monitor.refused(reason);
   }
 
   /** Works from any node: the part goes to its partition's replicas, be this node one or not. */

@@ -1,12 +1,12 @@
 package org.accrete.storage;
 
 import java.lang.foreign.MemorySegment;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
 import org.accrete.storage.download.DownloadScheduler;
@@ -15,7 +15,7 @@ import org.accrete.storage.download.PartLease;
 import org.accrete.storage.download.PartReads;
 import org.accrete.storage.download.ReplicaRepair;
 import org.accrete.storage.files.BackgroundSync;
-import org.accrete.storage.files.DiskFullMonitor;
+import org.accrete.storage.files.DiskMonitor;
 import org.accrete.storage.files.LocalParts;
 import org.accrete.storage.files.PartFiles;
 import org.accrete.storage.files.ReplicaGc;
@@ -49,21 +49,22 @@ final class StorageAgent implements Agent {
   private final ReplicaGc gc;
   private final Scrubber scrubber;
   private final LocalParts local;
-  private final DiskFullMonitor diskFull;
+  private final DiskMonitor monitor;
   private final BackgroundSync backgroundSync;
   private volatile ReplicaReport report =
-      new ReplicaReport(Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), Optional.empty());
+      new ReplicaReport(
+          Manifest.UNKNOWN.version(), Set.of(), Set.of(), Set.of(), DiskUsage.UNLIMITED);
 
   StorageAgent(
       StorageIo io,
       PartFiles files,
       LocalParts local,
-      DiskFullMonitor diskFull,
+      DiskMonitor monitor,
       BackgroundSync backgroundSync,
       Memory memory) {
     this.backgroundSync = backgroundSync;
     this.local = local;
-    this.diskFull = diskFull;
+    this.monitor = monitor;
     this.io = io;
     view = new ManifestView(io.self());
     downloads = new DownloadScheduler(io, view);
@@ -89,14 +90,14 @@ final class StorageAgent implements Agent {
       fetcher.advance();
       downloads.advance();
       gc.advance();
-      diskFull.advance(view.manifest(), local);
+
       report =
           new ReplicaReport(
               view.manifest().version(),
               repair.whole(),
               repair.lacking(),
               fetcher.unavailable(),
-              diskFull.reason());
+              monitor.usage());
     }
     return events;
   }

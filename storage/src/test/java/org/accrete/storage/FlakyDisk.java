@@ -60,6 +60,11 @@ final class FlakyDisk implements Disk {
   }
 
   @Override
+  public long usedBytes() {
+    return real.usedBytes();
+  }
+
+  @Override
   public long revision(String name) throws IOException {
     return real.revision(name);
   }

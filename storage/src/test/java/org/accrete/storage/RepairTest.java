@@ -156,7 +156,8 @@ class RepairTest {
     cluster.place(2, 3);
     cluster.runFor(30);
     assertEquals(List.of(0, 1, 2), cluster.holders(part));
-    assertEquals(Optional.of("the disk is full"), cluster.node(3).storage.report().diskFault());
+    assertEquals(
+        Optional.of("the disk is full"), cluster.node(3).storage.report().disk().refusal());
     cluster.node(3).disk.full = false;
     cluster.runFor(30);
     assertEquals(List.of(2, 3), cluster.holders(part));

@@ -24,6 +24,14 @@ public final class NodeSizeOptions {
   private @Nullable Long memoryBytes;
 
   @Option(
+      names = "--disk",
+      paramLabel = "SIZE",
+      converter = OptionConverters.Bytes.class,
+      description =
+          "The most disk that each node may use, such as 500G. Default: all that is free.")
+  private @Nullable Long diskBytes;
+
+  @Option(
       names = "--partitions",
       paramLabel = "P",
       description = "Fixed for good at the first load. Default: chosen from the nodes and threads.")
@@ -41,6 +49,7 @@ public final class NodeSizeOptions {
     return new LocalClusterConfig.Settings(
         threads(settings.threads()),
         Objects.requireNonNullElse(memoryBytes, settings.memoryBytes()),
+        Objects.requireNonNullElse(diskBytes, settings.diskBytes()),
         settings.nodesPerHost(),
         Objects.requireNonNullElse(partitions, settings.partitions()),
         settings.tls(),

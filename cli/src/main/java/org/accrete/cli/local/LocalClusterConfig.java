@@ -12,12 +12,14 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
   /**
    * What all nodes share.
    *
+   * @param diskBytes 0 for no limit
    * @param partitions 0 to leave it to the cluster
    * @param allowedFolders where the nodes themselves may read input
    */
   public record Settings(
       int threads,
       long memoryBytes,
+      long diskBytes,
       int nodesPerHost,
       int partitions,
       boolean tls,
@@ -28,6 +30,7 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
       return new Settings(
           MachineResources.threadsEach(nodes),
           MachineResources.bytesEach(nodes),
+          0,
           1,
           0,
           false,

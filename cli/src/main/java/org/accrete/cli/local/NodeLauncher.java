@@ -64,6 +64,7 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
                 "--host-id=" + node.host(),
                 "--threads=" + settings.threads(),
                 "--memory=" + settings.memoryBytes(),
+                "--disk=" + settings.diskBytes(),
                 "--expect-nodes=" + config.nodes().size(),
                 "--partitions=" + settings.partitions(),
                 "--credentials=" + folder.credentials()));

@@ -1,6 +1,5 @@
 package org.accrete.control.leadership;
 
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -13,6 +12,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 
 /**
@@ -24,7 +24,7 @@ public final class ReplicaTracker {
   private final Catalogue state;
   private final Map<NodeId, FileReport> reports = new TreeMap<>();
   private final Map<NodeId, Set<Long>> unavailableByNode = new TreeMap<>();
-  private final Map<NodeId, String> full = new TreeMap<>();
+
   private long reportVersion;
 
   public ReplicaTracker(Catalogue state) {
@@ -33,9 +33,7 @@ public final class ReplicaTracker {
 
   public void record(FileReport report) {
     reports.put(report.node(), report);
-    report
-        .diskFault()
-        .ifPresentOrElse(why -> full.put(report.node(), why), () -> full.remove(report.node()));
+
     if (!isCurrent(report) || report.unavailable().isEmpty()) {
       unavailableByNode.remove(report.node());
     } else {
@@ -46,12 +44,11 @@ public final class ReplicaTracker {
   /** Forgets a node whose disk may no longer be what it reported. */
   public void forget(NodeId node) {
     reports.remove(node);
-    full.remove(node);
   }
 
-  /** The nodes whose disks were full when they last reported, and what each said. */
-  public Map<NodeId, String> full() {
-    return Collections.unmodifiableMap(full);
+  /** The node's disk when it last reported, however long ago. */
+  public Optional<DiskUsage> disk(NodeId node) {
+    return Optional.ofNullable(reports.get(node)).map(FileReport::disk);
   }
 
   /** Whether the node has reported at all since it was admitted. */
@@ -108,7 +105,8 @@ public final class ReplicaTracker {
         .filter(report -> isCurrent(report) && !report.partial().isEmpty())
         .flatMap(report ->
             report
-                .diskFault()
+                .disk()
+                .refusal()
                 .map(fault -> "node " + report.node() + " cannot store its copies: " + fault)
                 .stream())
         .findFirst();

@@ -95,6 +95,11 @@ public final class Rebalancer {
         : view.placement().size();
   }
 
+  /** The live members that may hold partitions. */
+  public List<Member> eligible() {
+    return fullDisks.eligible();
+  }
+
   public int moving() {
     return moving.size();
   }
@@ -232,11 +237,11 @@ public final class Rebalancer {
    */
   Optional<String> followDisks() {
     boolean returned = fullDisks.takeBack();
-    Optional<String> spared = fullDisks.spareAnother();
-    if (returned || spared.isPresent()) {
-      membersChanged(Set.of(), spared.isEmpty());
+    Optional<String> excluded = fullDisks.excludeAnother();
+    if (returned || excluded.isPresent()) {
+      membersChanged(Set.of(), excluded.isEmpty());
     }
-    return spared;
+    return excluded;
   }
 
   /** Moves partitions off nodes that have proved slow, unless other copying is under way. */

@@ -1,8 +1,8 @@
 package org.accrete.control.message;
 
-import java.util.Optional;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.DiskUsage;
 
 /**
  * What a node says of its files. All the sets are empty when all is well, so reports are sent only
@@ -13,7 +13,6 @@ import org.accrete.core.env.NodeId;
  * @param lacking the tables that those parts belong to
  * @param unavailable those of the tables of which no live node has that part
  * @param uncheckpointed partitions that it follows, whose running stages it could not yet take over
- * @param diskFault why its disk refused something, until it has room for the node's share
  */
 public record FileReport(
     NodeId node,
@@ -23,10 +22,10 @@ public record FileReport(
     Set<Long> lacking,
     Set<Long> unavailable,
     Set<Integer> uncheckpointed,
-    Optional<String> diskFault) {
+    DiskUsage disk) {
 
   public FileReport numbered(long next) {
     return new FileReport(
-        node, reportVersion, next, partial, lacking, unavailable, uncheckpointed, diskFault);
+        node, reportVersion, next, partial, lacking, unavailable, uncheckpointed, disk);
   }
 }

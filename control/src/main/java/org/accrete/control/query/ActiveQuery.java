@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
@@ -22,6 +23,8 @@ final class ActiveQuery {
 
   final SubmissionEntry submission;
   final CompletableFuture<CompiledQuery> compiled;
+  final QuerySpace space = new QuerySpace();
+
   @Nullable PendingPlan pendingPlan;
 
   /** Why it has no stage, if it is waiting for something. */
@@ -37,6 +40,7 @@ final class ActiveQuery {
 
   private @Nullable StagePlan measuredPlan;
   private int measuredBytes;
+  private @Nullable StageSize measuredSize;
   private long compiledBytes;
 
   long admittedAtMillis;
@@ -97,9 +101,19 @@ final class ActiveQuery {
   int planBytes(StagePlan plan) {
     if (plan != measuredPlan) {
       measuredPlan = plan;
+      measuredSize = null;
       measuredBytes = StageLifecycle.bytes(plan);
     }
     return measuredBytes;
+  }
+
+  /** What that plan will store, remembered likewise. */
+  StageSize sizeOf(StagePlan plan, Catalogue state) {
+    planBytes(plan);
+    if (measuredSize == null) {
+      measuredSize = StageSize.of(plan, state);
+    }
+    return measuredSize;
   }
 
   long compiledBytes() {

@@ -54,6 +54,7 @@ final class QueryScheduler {
   private final HistoryRecorder historyRecorder;
   private final QueryFinisher finisher;
   private final NavigableMap<Long, ActiveQuery> runs = new TreeMap<>();
+  private final SpaceManager space;
 
   QueryScheduler(
       LeaderContext context,
@@ -73,6 +74,8 @@ final class QueryScheduler {
     this.stages = stages;
     this.historyRecorder = historyRecorder;
     this.finisher = finisher;
+    space =
+        new SpaceManager(context, workingState, replicaTracker, rebalancer, stages, runs.values());
     for (SealedWork work : state.all(SealedWork.class)) {
       SubmissionEntry submission = state.get(SubmissionEntry.class, work.query());
       ActiveQuery run =
@@ -123,7 +126,13 @@ final class QueryScheduler {
                 && workingState.millis() - r.pendingPlan.askedAtMillis() < PROMPT_PLAN_MILLIS);
   }
 
+  /** As {@link SpaceManager#mayRecover}. */
+  boolean mayRecover(ActiveQuery run, RunningStage stage, String reason) {
+    return space.mayRecover(run, stage, reason);
+  }
+
   void step() {
+    space.step().ifPresent(verdict -> stop(verdict.run(), QueryState.FAILED, verdict.reason()));
     List<ActiveQuery> queue = new ArrayList<>();
     for (ActiveQuery run : List.copyOf(runs.values())) {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
@@ -283,14 +292,31 @@ final class QueryScheduler {
       run.admitted = false;
       run.waitReason =
           "query " + builder.get().query() + " is building an index that this one needs";
+    } else if (!hasRoom(run, next.stage())) {
+      run.admitted = false;
     } else if (!QueryAdmission.admit(run, next.stage(), runs.values(), workingState.millis())) {
       run.waitReason = "the cluster is running as many queries of this size as it can";
     } else if (budget.tryReserveLog(bytes)) {
       run.waitReason = "";
       run.pendingPlan = null;
       run.stageBytes = bytes;
+      space.stageStarts(run, next.stage());
       stages.start(run, next);
     }
+  }
+
+  /** If not, the query waits, or has failed. */
+  private boolean hasRoom(ActiveQuery run, StagePlan plan) {
+    StageSize size = run.sizeOf(plan, state);
+    Optional<String> never =
+        SpaceAdmission.impossibility(plan, size, state.view().copies(), space.space());
+    if (never.isPresent()) {
+      stop(run, QueryState.FAILED, never.get());
+      return false;
+    }
+    Optional<String> wait = SpaceAdmission.reasonToWait(run, size, space.space(), runs.values());
+    wait.ifPresent(reason -> run.waitReason = reason);
+    return wait.isEmpty();
   }
 
   private void complete(ActiveQuery run, Map<String, Table> answers) {

@@ -53,7 +53,12 @@ record StageDecisionHandler(
     switch (failure.kind()) {
       case TAINTED -> lostTables.restart(run, stage, failure.reason());
       case CORRUPT_INPUT -> membership.failOver(failure.node(), failure.reason());
-      case FATAL, DISK_FULL -> queryScheduler.stop(run, QueryState.FAILED, failure.reason());
+      case DISK_FULL -> {
+        if (queryScheduler.mayRecover(run, stage, failure.reason())) {
+          membership.startEpoch(failure.reason());
+        }
+      }
+      case FATAL -> queryScheduler.stop(run, QueryState.FAILED, failure.reason());
     }
   }
 

@@ -80,7 +80,7 @@ final class StatusReporter {
     if (stall.isPresent()) {
       return new Condition(QueryState.STALLED, stall.get());
     }
-    if (history.stages().isEmpty() || (run.requeued && !run.admitted)) {
+    if (history.stages().isEmpty() || ((run.requeued || run.space.waiting) && !run.admitted)) {
       return new Condition(QueryState.QUEUED, run.waitReason);
     }
     return history

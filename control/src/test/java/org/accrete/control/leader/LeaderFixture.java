@@ -44,6 +44,7 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.rows.Heading;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
@@ -277,7 +278,7 @@ final class LeaderFixture implements Consensus {
               all,
               Set.copyOf(unavailable),
               Set.copyOf(uncheckpointed),
-              Optional.empty()));
+              DiskUsage.UNLIMITED));
     }
   }
 }

@@ -31,6 +31,9 @@ public interface Disk {
   /** How much more may be written. It never waits for the disk. */
   long freeBytes() throws IOException;
 
+  /** How much this node's files take. It never waits for the disk. */
+  long usedBytes();
+
   /** A number that changes when any program writes to the file. It never waits for the disk. */
   long revision(String name) throws IOException;
 

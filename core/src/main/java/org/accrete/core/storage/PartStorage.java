@@ -28,8 +28,6 @@ public interface PartStorage {
    */
   CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes);
 
-  /**
-   * The disk has refused something other than a part. The node's partitions will move, if they can.
-   */
+  /** The disk has refused something other than a part. The leader will hear of it. */
   void diskRefused(String reason);
 }

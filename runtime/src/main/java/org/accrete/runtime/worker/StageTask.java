@@ -30,12 +30,8 @@ import org.jspecify.annotations.Nullable;
  * <p>Whatever goes wrong in here fails this stage and leaves the worker and its other stages alone.
  */
 final class StageTask implements AutoCloseable {
-  /** By then a node whose disk is full has lost its partitions, if the cluster can spare it. */
-  private static final long FULL_DISK_PATIENCE_NANOS = 5_000_000_000L;
 
   private static final int LIGHT_GENERATIONS = 10;
-
-  private record Failure(StageFailure cause, long atNanos) {}
 
   private final WorkerContext context;
   private final int worker;
@@ -51,7 +47,7 @@ final class StageTask implements AutoCloseable {
   private StageAssignment assignment;
   private List<Integer> assigned;
   private @Nullable EpochEvaluation evaluation;
-  private @Nullable Failure failure;
+  private @Nullable StageFailure failure;
 
   /** The {@code buffer} is the worker's, and holds nothing between steps. */
   StageTask(WorkerContext context, int worker, StageAssignment assignment, ByteSink buffer) {
@@ -77,7 +73,7 @@ final class StageTask implements AutoCloseable {
     if (latest.epoch() != assignment.epoch()) {
       endEvaluation();
       assigned = latest.partitionsOf(worker);
-      failure = failure != null && failure.cause().endsWithEpoch() ? null : failure;
+      failure = failure != null && failure.endsWithEpoch() ? null : failure;
       guarded(this::releaseUnassigned, false);
     }
     assignment = latest;
@@ -123,13 +119,7 @@ final class StageTask implements AutoCloseable {
     }
     WaveReport report =
         guarded(() -> waveHandler.answer(wave, assignment, isReady(), evaluation), WaveReport.NONE);
-    if (failure == null) {
-      return report;
-    }
-    boolean mayPass =
-        failure.cause().kind() == StageFailure.Kind.DISK_FULL
-            && context.scheduler().nanos() - failure.atNanos() < FULL_DISK_PATIENCE_NANOS;
-    return mayPass ? WaveReport.NONE : WaveReport.failed(failure.cause());
+    return failure == null ? report : WaveReport.failed(failure);
   }
 
   void receive(NodeId from, CheckpointMessage reply) {
@@ -185,14 +175,14 @@ final class StageTask implements AutoCloseable {
     try {
       return action.get();
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
-      StageFailure cause = waveHandler.diagnose(e, assignment);
+      failure = waveHandler.diagnose(e, assignment);
       try {
         // A block that changed under a probe can cause any failure at all.
         partitions.values().forEach(OwnedPartition::requireIntactInput);
       } catch (InputPart.Overwritten damage) {
-        cause = waveHandler.diagnose(damage, assignment);
+        failure = waveHandler.diagnose(damage, assignment);
       }
-      failure = new Failure(cause, context.scheduler().nanos());
+
       buffer.truncate(0);
       close();
       return otherwise;

@@ -201,6 +201,8 @@ final class WaveHandler {
     } else if (MemoryExhausted.isForDisk(error)) {
       context.parts().diskRefused(String.valueOf(error.getMessage()));
       kind = StageFailure.Kind.DISK_FULL;
+    } else if (error instanceof IOException) {
+      kind = StageFailure.Kind.DISK_FULL;
     }
     return new StageFailure(kind, context.self(), explain(error, assignment));
   }

@@ -25,12 +25,12 @@ public final class PartFiles {
           FOLDER + "/(\\d{1,18})-(\\d{1,9})-(\\d{1,9})-(\\d{1,18})-(\\d{1,18})-(\\p{XDigit}{8})");
 
   private final Disk disk;
-  private final DiskFullMonitor diskFull;
+  private final DiskMonitor monitor;
   private final BackgroundSync backgroundSync;
 
-  public PartFiles(Disk disk, DiskFullMonitor diskFull, BackgroundSync backgroundSync) {
+  public PartFiles(Disk disk, DiskMonitor monitor, BackgroundSync backgroundSync) {
     this.backgroundSync = backgroundSync;
-    this.diskFull = diskFull;
+    this.monitor = monitor;
     this.disk = disk;
   }
 
@@ -48,12 +48,7 @@ public final class PartFiles {
     if (position == 0) {
       delete(part);
     }
-    try {
-      disk.write(name(part), position, bytes);
-    } catch (IOException e) {
-      diskFull.refused(String.valueOf(e.getMessage()), part.bytes());
-      throw e;
-    }
+    monitor.write(name(part), position, bytes);
   }
 
   /** Ends the writing of a part. If nobody is to wait for its fsync, that comes later. */

@@ -16,8 +16,11 @@ import java.nio.file.StandardOpenOption;
 import java.nio.file.attribute.FileTime;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -44,21 +47,35 @@ public final class FileDisk implements Disk {
   private final Consumer<IOException> onLoss;
   private final FileStore volume;
   private final long reserveBytes;
-  private final Unmapper unmapper = new Unmapper();
+  private final long limitBytes;
+  private final Unmapper unmapper;
+  private final Map<String, Long> sizes = new ConcurrentHashMap<>();
+
+  /** The sum of those sizes, and of the spill file's blocks. */
+  private final AtomicLong liveBytes = new AtomicLong();
 
   public FileDisk(Path root) throws IOException {
-    this(root, _ -> {});
+    this(root, 0, _ -> {});
   }
 
   /**
    * {@code onLoss} hears, before the writer does, of a failure that means the disk is gone or
    * broken rather than full.
+   *
+   * @param limitBytes the most that the files may take; 0 for all that the volume has
    */
-  public FileDisk(Path root, Consumer<IOException> onLoss) throws IOException {
+  public FileDisk(Path root, long limitBytes, Consumer<IOException> onLoss) throws IOException {
     this.onLoss = onLoss;
     this.root = Files.createDirectories(root.toAbsolutePath());
     this.volume = Files.getFileStore(this.root);
     this.reserveBytes = Math.min(RESERVE_BYTES, volume.getTotalSpace() / RESERVE_DIVISOR);
+    this.limitBytes = limitBytes > 0 ? limitBytes : Long.MAX_VALUE;
+    unmapper = new Unmapper(Math.min(this.limitBytes, volume.getTotalSpace()));
+    try (Stream<Path> files = Files.walk(this.root, 2)) {
+      files
+          .filter(Files::isRegularFile)
+          .forEach(file -> grewTo(this.root.relativize(file).toString(), file.toFile().length()));
+    }
   }
 
   @Override
@@ -69,6 +86,7 @@ public final class FileDisk implements Disk {
       for (long done = 0; done < bytes.byteSize(); ) {
         MemorySegment slice = bytes.asSlice(done, Math.min(sliceBytes, bytes.byteSize() - done));
         done += file.write(slice.asByteBuffer(), position + done);
+        grewTo(name, position + done);
       }
     } catch (IOException e) {
       throw noted(e);
@@ -121,7 +139,13 @@ public final class FileDisk implements Disk {
 
   @Override
   public long freeBytes() throws IOException {
-    return usableBytes() - reserveBytes;
+    return Math.min(usableBytes() - reserveBytes, limitBytes - usedBytes());
+  }
+
+  /** Deleted files count for as long as they are mapped. */
+  @Override
+  public long usedBytes() {
+    return liveBytes.get() + unmapper.orphanedBytes();
   }
 
   @Override
@@ -137,6 +161,7 @@ public final class FileDisk implements Disk {
     if (Files.deleteIfExists(root.resolve(name))) {
       unmapper.deleted(name);
     }
+    liveBytes.addAndGet(-Objects.requireNonNullElse(sizes.remove(name), 0L));
   }
 
   @Override
@@ -151,17 +176,27 @@ public final class FileDisk implements Disk {
   }
 
   void requireRoom(long bytes) throws IOException {
-    long free = usableBytes();
-    if (free - bytes < reserveBytes) {
+    long free = freeBytes();
+    if (free < bytes) {
       throw new IOException(
-          "the disk under "
-              + root
-              + " is full ("
-              + (free >> 20)
-              + " MiB free, "
-              + (reserveBytes >> 20)
-              + " MiB kept in reserve); drop data sets or results, or free some space");
+          "the disk under %s is full (%d MiB used by this node, %d MiB free)"
+              .formatted(root, usedBytes() >> 20, Math.max(0, free) >> 20));
     }
+  }
+
+  /** The spill file has gained so many bytes, or lost them. */
+  void spilled(long bytes) {
+    liveBytes.addAndGet(bytes);
+  }
+
+  private void grewTo(String name, long size) {
+    sizes.compute(
+        name,
+        (_, known) -> {
+          long before = known == null ? 0 : known;
+          liveBytes.addAndGet(Math.max(0, size - before));
+          return Math.max(before, size);
+        });
   }
 
   long totalBytes() throws IOException {

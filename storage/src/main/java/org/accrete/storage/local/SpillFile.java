@@ -5,7 +5,9 @@ import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import java.nio.channels.FileChannel;
+import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,9 @@ final class SpillFile {
   private final long base;
   private volatile @Nullable Open open;
 
+  /** The offsets of the blocks that take space on the disk. */
+  private final Set<Long> occupied = ConcurrentHashMap.newKeySet();
+
   SpillFile(FileDisk disk, long base) {
     this.disk = disk;
     this.base = base;
@@ -32,7 +37,7 @@ final class SpillFile {
 
   /** Writes zeros for a block. A hole would meet a full disk as a signal, mid-store. */
   void reserve(MemorySegment block) throws IOException {
-    disk.requireRoom(block.byteSize());
+    occupy(block);
     for (long done = 0; done < block.byteSize(); ) {
       MemorySegment zeros = ZEROS.asSlice(0, Math.min(ZEROS.byteSize(), block.byteSize() - done));
       done += open().channel().write(zeros.asByteBuffer(), offset(block) + done);
@@ -41,7 +46,7 @@ final class SpillFile {
 
   /** Copies a block that is in memory to the file. */
   void write(MemorySegment block) throws IOException {
-    disk.requireRoom(block.byteSize());
+    occupy(block);
     for (long done = 0; done < block.byteSize(); ) {
       done += open().channel().write(slice(block, done).asByteBuffer(), offset(block) + done);
     }
@@ -67,9 +72,19 @@ final class SpillFile {
 
   /** Gives back the block's space on disk, where the system can. */
   void discard(MemorySegment block) {
+    if (occupied.remove(offset(block))) {
+      disk.spilled(-block.byteSize());
+    }
     Open file = open;
     if (file != null) {
       Libc.punchHole(file.descriptor(), offset(block), block.byteSize());
+    }
+  }
+
+  private void occupy(MemorySegment block) throws IOException {
+    disk.requireRoom(block.byteSize());
+    if (occupied.add(offset(block))) {
+      disk.spilled(block.byteSize());
     }
   }
 

@@ -17,20 +17,33 @@ import java.util.concurrent.TimeUnit;
  * frees nothing.
  */
 final class Unmapper {
-  private static final long WORTHWHILE_BYTES = 64 << 20;
+  private static final long MOST_WASTED_BYTES = 64 << 20;
+  private static final int MOST_WASTED_DIVISOR = 64;
 
   /** A mapping also takes one of the kernel's limited slots. */
   private static final long LEAST_BYTES_PER_MAPPING = 16 << 10;
 
-  private static final int FIRST_DELAY_SECONDS = 3;
-  private static final int LONGEST_DELAY_SECONDS = 120;
+  private static final int LONGEST_PAUSE_SECONDS = 120;
 
   private record Mapping(WeakReference<MemorySegment.Scope> scope, long bytes) {}
 
+  private final long worthwhileBytes;
   private final Map<String, Mapping> live = new HashMap<>();
   private final List<Mapping> orphans = new ArrayList<>();
-  private long orphanedBytes;
+  private volatile long orphanedBytes;
+  private long bytesSinceCollection;
+  private int pauseSeconds = 1;
+  private int waitedSeconds;
   private boolean scheduled;
+
+  Unmapper(long diskBytes) {
+    worthwhileBytes = Math.min(MOST_WASTED_BYTES, diskBytes / MOST_WASTED_DIVISOR);
+  }
+
+  /** What deleted files still take. */
+  long orphanedBytes() {
+    return orphanedBytes;
+  }
 
   synchronized void mapped(String name, MemorySegment segment) {
     deleted(name);
@@ -42,28 +55,46 @@ final class Unmapper {
     Mapping orphan = live.remove(name);
     if (orphan != null) {
       orphans.add(orphan);
-      orphanedBytes += orphan.bytes();
-      if (!scheduled && orphanedBytes >= WORTHWHILE_BYTES) {
-        scheduled = true;
-        collectAfter(FIRST_DELAY_SECONDS);
-      }
+      orphanedBytes = orphanedBytes + orphan.bytes();
+      bytesSinceCollection += orphan.bytes();
+      lookLater();
     }
   }
 
-  private void collectAfter(int seconds) {
-    CompletableFuture.delayedExecutor(seconds, TimeUnit.SECONDS)
-        .execute(() -> {
-          if (isWorthCollecting()) {
-            System.gc();
-            collectAfter(Math.min(LONGEST_DELAY_SECONDS, 2 * seconds));
-          }
-        });
+  private synchronized void lookLater() {
+    if (!scheduled && orphanedBytes >= worthwhileBytes) {
+      scheduled = true;
+      CompletableFuture.delayedExecutor(1, TimeUnit.SECONDS).execute(this::look);
+    }
   }
 
-  private synchronized boolean isWorthCollecting() {
+  private void look() {
+    if (isCollectionDue()) {
+      System.gc();
+    }
+    synchronized (this) {
+      forgetCollected();
+      scheduled = false;
+      lookLater();
+    }
+  }
+
+  private synchronized boolean isCollectionDue() {
+    forgetCollected();
+    if (bytesSinceCollection >= worthwhileBytes) {
+      pauseSeconds = 1;
+    }
+    if (orphanedBytes < worthwhileBytes || ++waitedSeconds < pauseSeconds) {
+      return false;
+    }
+    pauseSeconds = Math.min(LONGEST_PAUSE_SECONDS, 2 * pauseSeconds);
+    waitedSeconds = 0;
+    bytesSinceCollection = 0;
+    return true;
+  }
+
+  private synchronized void forgetCollected() {
     orphans.removeIf(orphan -> orphan.scope().refersTo(null));
     orphanedBytes = orphans.stream().mapToLong(Mapping::bytes).sum();
-    scheduled = orphanedBytes >= WORTHWHILE_BYTES;
-    return scheduled;
   }
 }

@@ -1,7 +1,7 @@
 package org.accrete.storage.manifest;
 
-import java.util.Optional;
 import java.util.Set;
+import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.table.Part;
 
 /**
@@ -13,11 +13,10 @@ import org.accrete.core.table.Part;
  * @param incompleteTables the committed tables that keep the other partitions from being complete
  * @param unavailable parts that this node needs and that every node in the manifest says it lacks;
  *     it keeps asking, so they leave this set when a holder returns
- * @param diskFault why the disk refused something, until it has room for this node's share
  */
 public record ReplicaReport(
     long version,
     Set<Integer> completePartitions,
     Set<Long> incompleteTables,
     Set<Part> unavailable,
-    Optional<String> diskFault) {}
+    DiskUsage disk) {}

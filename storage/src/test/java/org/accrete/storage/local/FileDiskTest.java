@@ -20,6 +20,18 @@ class FileDiskTest {
   @TempDir Path folder;
 
   @Test
+  void aLimitCountsFilesFromBeforeARestartAndIsLiftedByDeleting() throws IOException {
+    MemorySegment bytes = MemorySegment.ofArray(new byte[600]);
+    new FileDisk(folder).write("parts/old", 0, bytes);
+    FileDisk disk = new FileDisk(folder, 1000, _ -> {});
+    assertEquals(400, disk.freeBytes());
+    assertThrows(IOException.class, () -> disk.write("parts/new", 0, bytes));
+    disk.delete("parts/old");
+    disk.write("parts/new", 0, bytes);
+    assertEquals(600, disk.usedBytes());
+  }
+
+  @Test
   void aMappingIsNativeAndOutlivesItsFile() throws IOException {
     FileDisk disk = new FileDisk(folder);
     byte[] bytes = new byte[700_000];
@@ -37,7 +49,7 @@ class FileDiskTest {
   @Test
   void syncingADeletedFileIsNotTakenForTheLossOfTheDisk() throws IOException {
     List<IOException> losses = new ArrayList<>();
-    FileDisk disk = new FileDisk(folder.resolve("disk"), losses::add);
+    FileDisk disk = new FileDisk(folder.resolve("disk"), 0, losses::add);
     assertThrows(IOException.class, () -> disk.sync("some/file"));
     assertEquals(List.of(), losses);
     Files.delete(folder.resolve("disk"));

@@ -62,7 +62,7 @@ final class LocalCommand implements Callable<Integer> {
       long bytes = Units.parseBytes(memory);
       temporary.startProcesses(
           nodes,
-          new LocalClusterConfig.Settings(1, bytes, nodesPerHost, 0, tls, List.of()),
+          new LocalClusterConfig.Settings(1, bytes, 0, nodesPerHost, 0, tls, List.of()),
           terminal);
       LocalCluster cluster = temporary.processes();
       LocalFaultInjector injector =

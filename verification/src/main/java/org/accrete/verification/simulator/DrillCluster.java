@@ -147,6 +147,12 @@ public final class DrillCluster {
     return submit("drill" + ++requests, Objects.requireNonNull(submissions.get(query)));
   }
 
+  /** Submits another program over the same data set. */
+  public long submitOver(long query, Example example) {
+    Optional<String> dataset = Objects.requireNonNull(submissions.get(query)).dataset();
+    return submit("drill" + ++requests, new Submission(example, dataset));
+  }
+
   private long submit(String requestId, Submission submission) {
     Example example = submission.example();
     QueryRequest request =
@@ -214,6 +220,21 @@ public final class DrillCluster {
     monitor.count("faults: " + faultType, 1);
     monitor.observe(new Observation.FaultInjected(faultType.severity, nanos));
     timeline.after(nanos, injector.inject(faultType, cluster.machine(victim)));
+  }
+
+  /** Gives every disk the same capacity. */
+  public void limitDisks(long bytes) {
+    cluster.machines.forEach(machine -> machine.disk.setCapacity(bytes));
+  }
+
+  /** From now on a query may fail for want of disk. */
+  public void expectShortage() {
+    monitor.observe(new Observation.FaultInjected(FaultType.FULL_DISK.severity, 0));
+  }
+
+  /** What the fullest disk holds. */
+  public long mostBytesUsed() {
+    return cluster.machines.stream().mapToLong(each -> each.disk.usedBytes()).max().orElseThrow();
   }
 
   public void advance(long nanos) {

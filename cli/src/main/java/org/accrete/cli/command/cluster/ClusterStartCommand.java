@@ -114,6 +114,12 @@ final class ClusterStartCommand extends Subcommand {
             : allowed.stream().map(each -> each.toAbsolutePath().toString()).toList();
     return size.applyTo(
         new LocalClusterConfig.Settings(
-            usual.threads(), usual.memoryBytes(), perHost, usual.partitions(), encrypted, folders));
+            usual.threads(),
+            usual.memoryBytes(),
+            usual.diskBytes(),
+            perHost,
+            usual.partitions(),
+            encrypted,
+            folders));
   }
 }

@@ -146,6 +146,7 @@ public final class NodeCommand extends Subcommand {
         hostId != null ? hostId : AdvertisedAddress.host(advertised),
         sized.threads(),
         sized.memoryBytes(),
+        sized.diskBytes(),
         Math.max(expectedNodes, coordinators.size()),
         sized.partitions(),
         credentials != null ? credentials : usualCredentials(),

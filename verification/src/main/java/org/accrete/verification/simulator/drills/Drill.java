@@ -22,6 +22,11 @@ public enum Drill {
   LONG_FIRING(DrillSettings.slow(5), CrashDrills::throughoutALongFiring),
   STAGE_GIVEN_UP(DrillSettings.slow(6), CrashDrills::ofBothHolders),
 
+  DISKS_FILLED_BY_ONE_QUERY(DrillSettings.slow(8), DiskDrills::filledByOneQuery),
+  DISKS_FILLED_BY_INDEXES(DrillSettings.slow(4), DiskDrills::filledByIndexes),
+  DISKS_SHARED_BY_EIGHT(DrillSettings.slow(4), DiskDrills::sharedByEightQueries),
+  DISKS_TOO_SMALL(DrillSettings.of(4), DiskDrills::tooSmallForAnIndex),
+
   ROT_BETWEEN_QUERIES(DrillSettings.of(4), RotDrills::betweenQueries),
   ROT_UNDER_A_RECURSION(DrillSettings.slow(4), RotDrills::underARecursion),
 

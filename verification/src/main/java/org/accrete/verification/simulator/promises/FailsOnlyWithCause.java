@@ -15,7 +15,8 @@ import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
  * much was destroyed. Nothing excuses an internal exception.
  */
 final class FailsOnlyWithCause extends QueryPromise {
-  private static final Pattern SHORTAGE = Pattern.compile("No space left|simulated memory is full");
+  private static final Pattern SHORTAGE =
+      Pattern.compile("No space left|disks are too small|simulated memory is full");
 
   private static final Pattern INTERNAL = Pattern.compile("internal error|\\w(Exception|Error)\\b");
 

@@ -30,6 +30,7 @@ public final class SimulatedDisk implements Disk {
   private final Map<String, Long> revisionsBeforeRot = new HashMap<>();
 
   private boolean full;
+  private long capacityBytes = Long.MAX_VALUE;
 
   /**
    * @param mappings outlives everything that reads this disk
@@ -41,12 +42,13 @@ public final class SimulatedDisk implements Disk {
   @Override
   public void write(String name, long position, MemorySegment bytes) throws IOException {
     byte[] before = files.getOrDefault(name, new byte[0]);
-    int length = (int) (full ? bytes.byteSize() / 2 : bytes.byteSize());
+    boolean refused = freeBytes() < bytes.byteSize() || full;
+    int length = (int) (refused ? bytes.byteSize() / 2 : bytes.byteSize());
     byte[] after = Arrays.copyOf(before, Math.max(before.length, (int) position + length));
     MemorySegment.copy(bytes, JAVA_BYTE, 0, after, (int) position, length);
     files.put(name, after);
     revisionsBeforeRot.remove(name);
-    if (full) {
+    if (refused) {
       throw new IOException("No space left on device");
     }
   }
@@ -79,7 +81,20 @@ public final class SimulatedDisk implements Disk {
 
   @Override
   public long freeBytes() {
-    return full ? 0 : Long.MAX_VALUE;
+    if (full || capacityBytes == Long.MAX_VALUE) {
+      return full ? 0 : Long.MAX_VALUE;
+    }
+    return Math.max(0, capacityBytes - usedBytes());
+  }
+
+  @Override
+  public long usedBytes() {
+    return files.values().stream().mapToLong(bytes -> bytes.length).sum();
+  }
+
+  /** Beyond this, writes are refused as by a full disk. */
+  public void setCapacity(long bytes) {
+    capacityBytes = bytes;
   }
 
   @Override

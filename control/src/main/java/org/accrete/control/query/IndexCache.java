@@ -1,0 +1,108 @@
+package org.accrete.control.query;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.RunningStage;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
+
+/**
+ * Evicts kept indexes and views, the least recently used first.
+ *
+ * <p>An unfinished query pins those that it has built or read, or it might build two in turn for
+ * ever. When disks are very short it loses those that it has read and is not reading now, but each
+ * only once.
+ */
+final class IndexCache {
+  private final WorkingState workingState;
+  private final Catalogue state;
+
+  /** By name. A new leader knows only the order in which they were built. */
+  private final Map<String, Long> usedAtMillis = new HashMap<>();
+
+  /** What one query has done with the cache, by name. */
+  static final class Pins {
+    private final Set<String> built = new HashSet<>();
+    private final Set<String> read = new HashSet<>();
+    private final Set<String> evicted = new HashSet<>();
+
+    void clear() {
+      built.clear();
+      read.clear();
+    }
+
+    private boolean hold(String name, boolean evenIfRead) {
+      return read.contains(name) ? evenIfRead || evicted.contains(name) : built.contains(name);
+    }
+  }
+
+  IndexCache(WorkingState workingState) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+  }
+
+  /** The query is starting this stage. */
+  void use(ActiveQuery run, StagePlan plan) {
+    Set<Long> inputs = plan.inputs().stream().map(Table::id).collect(Collectors.toSet());
+    List<CachedIndex> cached = state.all(CachedIndex.class);
+    if (usedAtMillis.size() > 2 * cached.size()) {
+      usedAtMillis.keySet().removeIf(name -> state.find(CachedIndex.class, name).isEmpty());
+    }
+    for (CachedIndex index : cached) {
+      if (inputs.contains(index.table())) {
+        run.space.pins.read.add(index.name());
+        usedAtMillis.put(index.name(), workingState.millis());
+      }
+    }
+    for (String name : StageLifecycle.keptNames(plan)) {
+      run.space.pins.built.add(name);
+      usedAtMillis.put(name, workingState.millis());
+    }
+  }
+
+  /**
+   * Evicts until so many bytes are freed or nothing more can go, and says how many are.
+   *
+   * @param urgent whether running queries lose what they have read before
+   */
+  long evict(long wantedBytes, boolean urgent, Collection<ActiveQuery> runs) {
+    Set<Long> inUse = new HashSet<>();
+    state.all(RunningStage.class).forEach(stage -> inUse.addAll(stage.inputs()));
+    List<CachedIndex> candidates = new ArrayList<>(state.all(CachedIndex.class));
+    candidates.sort(
+        Comparator.comparing((CachedIndex index) -> usedAtMillis.getOrDefault(index.name(), 0L))
+            .thenComparingLong(CachedIndex::table));
+    long freed = 0;
+    for (CachedIndex index : candidates) {
+      if (freed < wantedBytes && !inUse.contains(index.table()) && !isPinned(index, urgent, runs)) {
+        long bytes = ClusterSpace.bytesOf(state, List.of(index.table()));
+        freed += bytes;
+        runs.stream()
+            .filter(run -> run.space.pins.read.contains(index.name()))
+            .forEach(run -> run.space.pins.evicted.add(index.name()));
+        workingState.remove(index);
+        workingState.logAfterCommit(
+            "evicted %s (%d MiB) to make room on the disks".formatted(index.name(), bytes >> 20));
+      }
+    }
+    return freed;
+  }
+
+  /** Between its stages, a query may be about to read any of them. */
+  private boolean isPinned(CachedIndex index, boolean urgent, Collection<ActiveQuery> runs) {
+    return runs.stream()
+        .anyMatch(run ->
+            run.space.pins.hold(
+                index.name(), !urgent || state.find(RunningStage.class, run.id()).isEmpty()));
+  }
+}

@@ -1,0 +1,90 @@
+package org.accrete.control.query;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.core.plan.StagePlan;
+
+/**
+ * Has a large query wait until the disks and the memory have room for it beside those that are
+ * running. It goes by estimates, which the {@link SpaceManager} corrects. A query that is alone
+ * always starts, unless it is certain not to fit.
+ */
+final class SpaceAdmission {
+  /** A query's peak for each byte that one stage moves: a spill, a checkpoint and two copies. */
+  private static final int DISK_PER_BYTE_MOVED = 4;
+
+  /** A query that claims less than one part in this many of the disk and memory never waits. */
+  private static final int SMALL_DIVISOR = 8;
+
+  private SpaceAdmission() {}
+
+  /** Why the stage can never run on this cluster, if that is so. */
+  static Optional<String> impossibility(
+      StagePlan plan, StageSize size, int copies, ClusterSpace space) {
+    long leastBytes = size.leastBytes() * copies;
+    long expectedBytes = Math.max(leastBytes, DISK_PER_BYTE_MOVED * size.expectedBytes());
+    // A disk that refuses writes may be about to lose its partitions, and then does not count.
+    return leastBytes <= space.workingBytes() || space.refusal().isPresent()
+        ? Optional.empty()
+        : Optional.of(
+            ("the disks are too small: %s needs at least %s on each node, and probably %s, but data"
+                    + " sets and answers leave only %s; add nodes, or drop data sets or answers")
+                .formatted(
+                    plan.title(),
+                    space.perNode(leastBytes),
+                    space.perNode(expectedBytes),
+                    space.perNode(space.workingBytes())));
+  }
+
+  /** Why the query must wait before it starts a stage of this size, if it must. */
+  static Optional<String> reasonToWait(
+      ActiveQuery run, StageSize size, ClusterSpace space, Collection<ActiveQuery> runs) {
+    QuerySpace own = run.space;
+    boolean hasItsRoom = own.running && !isSmall(own, space);
+    own.diskClaim = Math.max(own.diskClaim, DISK_PER_BYTE_MOVED * size.expectedBytes());
+    own.memoryClaim = Math.max(own.memoryClaim, size.expectedBytes());
+    Optional<String> reason = hasItsRoom ? Optional.empty() : obstacle(run, space, runs);
+    own.waiting = reason.isPresent();
+    own.running &= !own.waiting;
+    return reason;
+  }
+
+  /** Those that wait go in order of submission, so that smaller ones cannot starve a large one. */
+  private static Optional<String> obstacle(
+      ActiveQuery run, ClusterSpace space, Collection<ActiveQuery> runs) {
+    QuerySpace own = run.space;
+    if (own.yieldedTo.isEmpty() && isSmall(own, space)) {
+      return Optional.empty();
+    }
+    List<ActiveQuery> ahead =
+        runs.stream()
+            .filter(other -> other != run)
+            .filter(other ->
+                own.yieldedTo.contains(other.id())
+                    || (other.space.running && !isSmall(other.space, space))
+                    || (other.space.waiting && other.id() < run.id()))
+            .filter(other -> other.space.running || other.id() < run.id())
+            .toList();
+    long disk = own.diskClaim + ahead.stream().mapToLong(other -> other.space.diskClaim).sum();
+    long memory = own.memoryClaim + ahead.stream().mapToLong(each -> each.space.memoryClaim).sum();
+    boolean fits =
+        disk <= space.workingBytes()
+            && memory <= space.memoryBytes()
+            && ahead.stream().noneMatch(other -> own.yieldedTo.contains(other.id()));
+    return fits || ahead.isEmpty()
+        ? Optional.empty()
+        : Optional.of(
+            ("it needs about %s of disk and %s of memory on each node, and waits for query %d to"
+                    + " make room")
+                .formatted(
+                    space.perNode(own.diskClaim),
+                    space.perNode(own.memoryClaim),
+                    ahead.getLast().id()));
+  }
+
+  private static boolean isSmall(QuerySpace query, ClusterSpace space) {
+    return query.diskClaim < space.workingBytes() / SMALL_DIVISOR
+        && query.memoryClaim < space.memoryBytes() / SMALL_DIVISOR;
+  }
+}

@@ -1,0 +1,247 @@
+package org.accrete.control.query;
+
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.membership.Rebalancer;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.core.plan.StagePlan;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps queries within the disks and the memory, whatever their estimates said.
+ *
+ * <p>As the fullest disk fills, three things give way in turn. First the {@link IndexCache} is
+ * evicted. Then, if several large queries are running, the youngest <i>yields</i>: it drops its
+ * work, and waits for the others to end. Last, if a disk still refuses writes, the one large query
+ * fails. The oldest never yields, so some query always gets to its end; and no partition moves.
+ */
+final class SpaceManager {
+  private static final long PERIOD_MILLIS = 250;
+
+  /** The cache is evicted to keep one part in this many of the working space free. */
+  private static final int HEADROOM_DIVISOR = 5;
+
+  /** With less than one part in this many, running queries give way too. */
+  private static final int SHORT_DIVISOR = 10;
+
+  /** A query is large if it holds one part in this many of what the largest does. */
+  private static final int LARGE_DIVISOR = 8;
+
+  /** How long it takes until dropped tables are deleted, and nodes have reported that. */
+  private static final long RELEASE_MILLIS = 6_000;
+
+  /** By then a node whose own disk is at fault has lost its partitions. */
+  private static final long REFUSAL_GRACE_MILLIS = 1_500;
+
+  /** By then a load that has filled the disks has failed. */
+  private static final long LOAD_GRACE_MILLIS = 30_000;
+
+  /** The query has to fail. */
+  record Verdict(ActiveQuery run, String reason) {}
+
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final Rebalancer rebalancer;
+  private final StageLifecycle stages;
+  private final IndexCache cache;
+  private final Collection<ActiveQuery> runs;
+  private @Nullable ClusterSpace measured;
+  private long measuredAtMillis;
+  private long steppedAtMillis;
+  private long roomAtMillis;
+  private long releasedAtMillis = Long.MIN_VALUE;
+
+  /** What the free space will be once the last release has taken effect. */
+  private long expectedFreeBytes;
+
+  /** {@code runs} is a live view of the unfinished queries. */
+  SpaceManager(
+      LeaderContext context,
+      WorkingState workingState,
+      ReplicaTracker replicaTracker,
+      Rebalancer rebalancer,
+      StageLifecycle stages,
+      Collection<ActiveQuery> runs) {
+    this.context = context;
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+    this.rebalancer = rebalancer;
+    this.stages = stages;
+    this.runs = runs;
+    cache = new IndexCache(workingState);
+    roomAtMillis = workingState.millis();
+  }
+
+  ClusterSpace space() {
+    if (measured == null || workingState.millis() - measuredAtMillis >= PERIOD_MILLIS) {
+      measured = ClusterSpace.measure(state, replicaTracker, rebalancer.eligible());
+      measuredAtMillis = workingState.millis();
+    }
+    return measured;
+  }
+
+  void stageStarts(ActiveQuery run, StagePlan plan) {
+    cache.use(run, plan);
+    if (!run.space.running) {
+      run.space.running = true;
+      run.space.runningSinceMillis = workingState.millis();
+      run.space.yieldedTo = Set.of();
+    }
+  }
+
+  /** Notes that a worker has lost its state, and says whether there is room by now to recover. */
+  boolean mayRecover(ActiveQuery run, RunningStage stage, String reason) {
+    QuerySpace.DiskFailure failure =
+        currentFailure(run)
+            .orElse(
+                new QuerySpace.DiskFailure(
+                    stage.id(), state.epoch().number(), reason, workingState.millis()));
+    run.space.failure = Optional.of(failure);
+    return !isReleasing() && releasedAtMillis + RELEASE_MILLIS > failure.atMillis();
+  }
+
+  /** Makes room if it is short, and names a query that must fail if that is the only way. */
+  Optional<Verdict> step() {
+    long now = workingState.millis();
+    if (now - steppedAtMillis < PERIOD_MILLIS) {
+      return Optional.empty();
+    }
+    steppedAtMillis = now;
+    runs.forEach(this::measure);
+    ClusterSpace space = space();
+    Optional<String> refusal = refusal(space);
+    roomAtMillis = refusal.isEmpty() ? now : roomAtMillis;
+    long free = isReleasing() ? Math.max(space.freeBytes(), expectedFreeBytes) : space.freeBytes();
+    boolean refused = refusal.isPresent() && !isReleasing();
+    boolean isShort = refused || free < space.workingBytes() / SHORT_DIVISOR;
+    long wanted = refused ? Long.MAX_VALUE : space.workingBytes() / HEADROOM_DIVISOR - free;
+    long freed = wanted > 0 ? cache.evict(wanted, isShort, runs) : 0;
+    List<ActiveQuery> large = largeOnesOldestFirst();
+    if (freed > 0) {
+      released(free + freed);
+    } else if (large.size() > 1 && (isShort || isMemoryShort(large, space))) {
+      released(free + large.getLast().space.heldBytes);
+      requeueYoungest(large, isShort ? "disk" : "memory");
+    } else if (refused && now - roomAtMillis >= REFUSAL_GRACE_MILLIS) {
+      return culprit(large, space).map(run -> verdict(run, space, refusal.orElseThrow()));
+    }
+    return Optional.empty();
+  }
+
+  private void measure(ActiveQuery run) {
+    QuerySpace query = run.space;
+    Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
+    query.running |= stage.isPresent();
+    query.stateBytes =
+        stage
+            .flatMap(running -> context.progress().apply(running.id()))
+            .map(progress -> progress.loadStats().peakBytes())
+            .orElse(0L);
+    Collection<Long> tables = state.get(SealedWork.class, run.id()).tables().values();
+    query.heldBytes = query.stateBytes + ClusterSpace.bytesOf(state, tables);
+    query.diskClaim = Math.max(query.diskClaim, query.heldBytes);
+    query.memoryClaim = Math.max(query.memoryClaim, query.stateBytes);
+  }
+
+  /** A worker's failure counts until something has been released for it. */
+  private Optional<String> refusal(ClusterSpace space) {
+    return runs.stream()
+        .flatMap(run -> currentFailure(run).stream())
+        .filter(failure -> failure.atMillis() >= releasedAtMillis + RELEASE_MILLIS)
+        .map(QuerySpace.DiskFailure::reason)
+        .findFirst()
+        .or(space::refusal);
+  }
+
+  private Optional<QuerySpace.DiskFailure> currentFailure(ActiveQuery run) {
+    Optional<Long> stage = state.find(RunningStage.class, run.id()).map(RunningStage::id);
+    return run.space.failure.filter(failure ->
+        failure.epoch() == state.epoch().number() && stage.equals(Optional.of(failure.stage())));
+  }
+
+  /** Those that are waiting count as the youngest, if they hold tables. */
+  private List<ActiveQuery> largeOnesOldestFirst() {
+    long most = runs.stream().mapToLong(run -> run.space.heldBytes).max().orElse(0);
+    return runs.stream()
+        .filter(run -> run.space.heldBytes > most / LARGE_DIVISOR)
+        .sorted(
+            Comparator.comparingLong(
+                run -> run.space.running ? run.space.runningSinceMillis : Long.MAX_VALUE))
+        .toList();
+  }
+
+  /** Stages that spill side by side take far longer than one after the other. */
+  private static boolean isMemoryShort(List<ActiveQuery> large, ClusterSpace space) {
+    long youngest = large.getLast().space.stateBytes;
+    long all = large.stream().mapToLong(run -> run.space.stateBytes).sum();
+    long significant = space.memoryBytes() / LARGE_DIVISOR;
+    return all > space.memoryBytes() && youngest > significant && all - youngest > significant;
+  }
+
+  private void requeueYoungest(List<ActiveQuery> large, String shortage) {
+    ActiveQuery run = large.getLast();
+    state.find(RunningStage.class, run.id()).ifPresent(stage -> stages.end(run, stage, false));
+    workingState.put(state.get(SealedWork.class, run.id()).without((_, _) -> true));
+    workingState.logAfterCommit(
+        "query %d yields its %s to query %d, and will start again"
+            .formatted(run.id(), shortage, large.getFirst().id()));
+    run.pendingPlan = null;
+    run.admitted = false;
+    run.requeued = true;
+    QuerySpace query = run.space;
+    query.running = false;
+    query.pins.clear();
+    query.yieldedTo = large.stream().map(ActiveQuery::id).collect(Collectors.toSet());
+    // It was still growing.
+    query.diskClaim = Math.max(query.diskClaim, 2 * query.heldBytes);
+    query.memoryClaim = Math.max(query.memoryClaim, 2 * query.stateBytes);
+  }
+
+  /** The query that has filled the disks or, if none has, one that cannot go on for them. */
+  private Optional<ActiveQuery> culprit(List<ActiveQuery> large, ClusterSpace space) {
+    long held = large.isEmpty() ? 0 : large.getFirst().space.heldBytes;
+    if (loadingBytes() > held && workingState.millis() - roomAtMillis < LOAD_GRACE_MILLIS) {
+      return Optional.empty();
+    }
+    return large.stream()
+        .filter(_ -> held > space.freeBytes())
+        .findFirst()
+        .or(() -> runs.stream().filter(run -> currentFailure(run).isPresent()).findFirst());
+  }
+
+  private long loadingBytes() {
+    return state.view().copies()
+        * state.all(LoadedBlock.class).stream().mapToLong(block -> block.part().bytes()).sum();
+  }
+
+  private Verdict verdict(ActiveQuery run, ClusterSpace space, String refusal) {
+    released(space.freeBytes() + run.space.heldBytes);
+    return new Verdict(
+        run,
+        ("the disks are full: the query needs more than the %s on each node that data sets and"
+                + " answers leave (%s); narrow it, add nodes, or drop data sets or answers")
+            .formatted(space.perNode(space.workingBytes()), refusal));
+  }
+
+  private void released(long freeBytes) {
+    releasedAtMillis = workingState.millis();
+    expectedFreeBytes = freeBytes;
+  }
+
+  private boolean isReleasing() {
+    return workingState.millis() < releasedAtMillis + RELEASE_MILLIS;
+  }
+}

@@ -1,0 +1,94 @@
+package org.accrete.control.query;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.accrete.control.state.Catalogue;
+import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Step;
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
+
+/**
+ * What a stage will store, as far as its plan tells. That is only the rows that pass from a scan to
+ * a store with no join or filter on the way, but large queries begin with such a stage.
+ *
+ * @param expectedBytes as whole words, in one copy
+ * @param leastBytes that its sealed tables must take on disk, in one copy
+ */
+record StageSize(long expectedBytes, long leastBytes) {
+  /** Leaves room for the error of a count of distinct values, and for better packing. */
+  private static final double CAUTION = 0.6;
+
+  static StageSize of(StagePlan plan, Catalogue state) {
+    double expected = 0;
+    Map<Integer, Double> leastByStore = new HashMap<>();
+    for (Pipeline pipeline : plan.pipelines()) {
+      List<Step.Emit> emits = unconditionalEmits(pipeline);
+      for (Source source : emits.isEmpty() ? List.<Source>of() : pipeline.source().underlying()) {
+        if (source instanceof Source.Scan scan) {
+          Table table =
+              plan.inputs().stream().filter(in -> in.id() == scan.table()).findAny().orElseThrow();
+          for (Step.Emit emit : emits) {
+            expected += expectedRows(scan, table) * emit.registers().size() * Long.BYTES;
+            if (source.equals(pipeline.source()) && keepsAll(scan, emit, plan)) {
+              leastByStore.merge(emit.store(), leastBytes(scan, table, state), Math::max);
+            }
+          }
+        }
+      }
+    }
+    double least = leastByStore.values().stream().mapToDouble(bytes -> bytes).sum();
+    return new StageSize((long) expected, (long) least);
+  }
+
+  private static List<Step.Emit> unconditionalEmits(Pipeline pipeline) {
+    return pipeline.steps().stream()
+        .takeWhile(step ->
+            step instanceof Step.Emit
+                || step instanceof Step.Exchange
+                || step instanceof Step.Compute
+                || step instanceof Step.PartitionNumber)
+        .flatMap(step -> step instanceof Step.Emit emit ? Stream.of(emit) : Stream.empty())
+        .toList();
+  }
+
+  private static double expectedRows(Source.Scan scan, Table table) {
+    double combinations = 1;
+    for (Binding binding : scan.bindings()) {
+      combinations *= table.statistics().distinct(binding.column());
+    }
+    return Math.min((double) table.statistics().rows(), combinations);
+  }
+
+  /** Whether the store's table will have every scanned value. */
+  private static boolean keepsAll(Source.Scan scan, Step.Emit emit, StagePlan plan) {
+    Store store = plan.stores().get(emit.store());
+    return (store.merge() == Store.Merge.SET || store.merge() == Store.Merge.COLLECT)
+        && store.seal().filter(seal -> seal.reduction().isEmpty()).isPresent()
+        && scan.bindings().stream().allMatch(each -> emit.registers().contains(each.register()));
+  }
+
+  /** Loaded rows may repeat, so only the values of one column are sure to be there. */
+  private static double leastBytes(Source.Scan scan, Table table, Catalogue state) {
+    Statistics statistics = table.statistics();
+    if (statistics.sketches().isEmpty() || statistics.rows() == 0) {
+      return 0;
+    }
+    List<Integer> columns = scan.bindings().stream().map(Binding::column).distinct().toList();
+    long rows = columns.stream().mapToLong(statistics::distinct).max().orElse(0);
+    long storedBytes = state.parts(table.id()).stream().mapToLong(Part::bytes).sum();
+    double rowBytes =
+        columns.size() == table.types().size()
+            ? (double) storedBytes / statistics.rows()
+            : ColumnCodec.width(rows);
+    return CAUTION * rows * rowBytes;
+  }
+}

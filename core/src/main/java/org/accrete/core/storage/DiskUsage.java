@@ -1,0 +1,35 @@
+package org.accrete.core.storage;
+
+import java.util.List;
+import java.util.Optional;
+import java.util.function.ToLongFunction;
+
+/**
+ * One node's disk.
+ *
+ * @param usedBytes by the node's own files: parts, checkpoints and spills
+ * @param refusal why the disk has just refused a write
+ */
+public record DiskUsage(long usedBytes, long freeBytes, Optional<String> refusal) {
+  /** Stands for a disk without a limit, and can be summed over any cluster. */
+  public static final long UNLIMITED_BYTES = 1L << 50;
+
+  public static final DiskUsage UNLIMITED = new DiskUsage(0, UNLIMITED_BYTES, Optional.empty());
+
+  private static final double SMALL = 0.75;
+
+  /** The most that the node could hold. Queries do not change it, but other programs do. */
+  public long capacityBytes() {
+    return usedBytes + freeBytes;
+  }
+
+  /** Whether it has well under the usual capacity of those disks. */
+  public boolean isSmallAmong(List<DiskUsage> disks) {
+    return capacityBytes() < SMALL * median(disks, DiskUsage::capacityBytes);
+  }
+
+  /** 0 if there are no disks. */
+  public static long median(List<DiskUsage> disks, ToLongFunction<DiskUsage> measure) {
+    return disks.stream().mapToLong(measure).sorted().skip(disks.size() / 2).findFirst().orElse(0);
+  }
+}
