@@ -3,9 +3,9 @@
     import accrete
 
     cluster = accrete.connect("/tmp/cluster")
-    cluster.load("box", {"halo": frame}, schema="progenitors")
-    answer = cluster.query("progenitors", "box", {"galaxy": 42})
-    answer.frame("progenitor")
+    cluster.load_simulation("box", "run/output")
+    cluster.query("gadget4-trees", "box", save_as="box")
+    accrete.plot_tree(cluster.query("merger-tree", "box", {"galaxy": 23 * 10**12}))
 """
 
 from .cluster import Cluster, connect, start
@@ -19,6 +19,7 @@ from .errors import (
     QueryFailed,
     Unavailable,
 )
+from .plotting import plot_tree
 from .query import Query
 from .results import Answer, Snapshot
 
@@ -36,5 +37,6 @@ __all__ = [
     "Snapshot",
     "Unavailable",
     "connect",
+    "plot_tree",
     "start",
 ]

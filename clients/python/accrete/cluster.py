@@ -1,6 +1,8 @@
 """A cluster, as an analyst sees it."""
 
 import base64
+import contextlib
+import numbers
 import os
 import re
 import tempfile
@@ -9,11 +11,20 @@ from pathlib import Path
 
 from . import command, whereabouts
 from .connection import Connection, path
-from .errors import InputError
+from .errors import Forbidden, InputError
 from .loading import Loader
 from .progress import Bar
 from .query import Query
 from .tables import Table
+
+#: Every snapshot that is loaded gives `scale` one row.
+_LOADED_SNAPSHOTS = """
+.decl scale(snapshot: number, factor: float)
+.input scale
+.decl loaded(snapshot: number)
+.output loaded
+loaded(s) :- scale(s, _).
+"""
 
 
 def connect(cluster=None, *, token=None, certificate=None, patience=60):
@@ -82,7 +93,7 @@ class Cluster:
         """
         tables = self._tables(relations, schema and self._program(schema))
         with Bar(progress) as bar:
-            return Loader(self._connection, dataset, append, bar).upload(tables)
+            return self._loader(dataset, append, bar).upload(tables)
 
     def load_files(self, dataset, schema, files=None, *, folder=None, append=False, **reading):
         """Loads the inputs of the program `schema` from files here, all or nothing.
@@ -93,6 +104,7 @@ class Cluster:
         self.check(schema)
         sources = [f"{relation}={os.fspath(file)}" for relation, file in (files or {}).items()]
         read = [f"{key}={_parameter(value)}" for key, value in reading.items()]
+        append = append and self._find(dataset) is not None
         options = command.options(fact_dir=folder, append=append, read=read, **{"from": sources})
         with tempfile.NamedTemporaryFile("w", suffix=".dl", encoding="utf-8") as file:
             print(self.source(schema), file=file, flush=True)
@@ -102,7 +114,36 @@ class Cluster:
         """Has the nodes read the inputs of `schema` from a folder that they all see and allow."""
         source = {"schema": self._program(schema), "folder": os.path.abspath(folder)}
         with Bar(progress) as bar:
-            return Loader(self._connection, dataset, append, bar).have_nodes_read(source)
+            return self._loader(dataset, append, bar).have_nodes_read("files", source)
+
+    def load_simulation(
+        self, dataset, folder, *, snapshots=None, types=None, append=False, progress=None
+    ):
+        """Loads the snapshots and catalogues of GADGET-4, AREPO or SWIFT, all or nothing.
+
+        `snapshots` is one number, or a pair (first, last) with both included. `types` lists the
+        particle types. With `append`, snapshots that the data set has already are left out.
+        The nodes read the folder if they may, and otherwise this machine does.
+        """
+        first, last = _ends(snapshots)
+        existing = self._find(dataset) if append else None
+        source = {
+            "folder": os.path.abspath(folder),
+            "first_snapshot": first,
+            "last_snapshot": last,
+            "skip_snapshots": self._snapshots_in(existing) if existing else [],
+            "types": [int(each) for each in types or []],
+        }
+        with contextlib.suppress(Forbidden), Bar(progress) as bar:
+            loader = Loader(self._connection, dataset, existing is not None, bar)
+            return loader.have_nodes_read("simulation", source) or existing
+        options = command.options(
+            simulation=source["folder"],
+            snapshots=None if snapshots is None else f"{first}-{last}",
+            types=source["types"],
+            append=append,
+        )
+        return self._command("load", dataset, *options)
 
     def generate(self, dataset, kind, rows, *, seed=1, progress=None, **options):
         """Has the nodes make synthetic data: see `accrete generate --help`."""
@@ -148,6 +189,21 @@ class Cluster:
         """The status of every query on record, newest first."""
         return self._connection.json("GET", "queries")["queries"]
 
+    def _find(self, dataset):
+        return next((each for each in self.datasets() if each["name"] == dataset), None)
+
+    def _loader(self, dataset, append, bar):
+        """Appending to a data set that does not exist yet creates it, as a loop needs."""
+        return Loader(self._connection, dataset, append and self._find(dataset) is not None, bar)
+
+    def _snapshots_in(self, dataset):
+        if all(relation["name"] != "scale" for relation in dataset["relations"]):
+            return []
+        query = self.submit(_LOADED_SNAPSHOTS, dataset["name"])
+        snapshots = query.wait(progress=False)["loaded"]["snapshot"].tolist()
+        query.drop()
+        return snapshots
+
     def _command(self, *arguments):
         environment = command.environment_for(self._place, self._connection.addresses())
         return command.run(*arguments, environment=environment)
@@ -176,6 +232,18 @@ class Cluster:
         for name in relations.keys() - declared.keys():
             raise InputError(f"{name} is not among the program's inputs: {', '.join(declared)}")
         return [Table(name, data, declared[name]) for name, data in relations.items()]
+
+
+def _ends(snapshots):
+    """The first and the last snapshot, or None for each if all are wanted."""
+    if snapshots is None:
+        return None, None
+    if isinstance(snapshots, range) and snapshots.step == 1 and snapshots:
+        return snapshots[0], snapshots[-1]
+    ends = snapshots if isinstance(snapshots, tuple) else (snapshots, snapshots)
+    if len(ends) != 2 or not all(isinstance(each, numbers.Integral) for each in ends):
+        raise InputError("snapshots takes one number, a range, or a pair such as (50, 99)")
+    return int(ends[0]), int(ends[1])
 
 
 def _parameter(value):

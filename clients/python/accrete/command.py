@@ -26,7 +26,7 @@ def run(*arguments, environment=None):
         start_new_session=True,
     )
     if done.returncode != 0:
-        raise _BY_EXIT_CODE.get(done.returncode, AccreteError)(done.stderr.strip())
+        raise _BY_EXIT_CODE.get(done.returncode, AccreteError)(_message(done.stderr))
     return json.loads(done.stdout)
 
 
@@ -48,6 +48,12 @@ def environment_for(whereabouts, addresses):
         "ACCRETE_TOKEN": whereabouts.token,
         "ACCRETE_CERTIFICATE": str(whereabouts.certificate or ""),
     }
+
+
+def _message(printed):
+    """What follows `error:`, without the notes that the command printed on its way there."""
+    before, found, error = ("\n" + printed).partition("\nerror: ")
+    return (error if found else before).strip()
 
 
 def _executable():

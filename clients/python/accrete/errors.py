@@ -1,8 +1,33 @@
 """What can go wrong. Every message is the cluster's own, and is fit to show."""
 
+import re
+
+#: The cluster words its remedies for the command line. These are the same things in Python.
+_KEYWORDS = {
+    "-F or --fact": "facts=",
+    "--fact": "facts=",
+    "--append": "append=True",
+    "--replace": "replace=True",
+    "--save-as": "save_as=",
+    "--dataset": "dataset=",
+    "--param": "params=",
+    "--relation": "relation=",
+    "--time-limit": "time_limit=",
+    "--quota": "quota=",
+    "--snapshots": "snapshots=",
+    "--simulation": "load_simulation()",
+    "--schema": "load_files()",
+    "--from": "files=",
+    "-F": "folder=",
+}
+_FLAG = re.compile(r"(?<![\w/-])(" + "|".join(map(re.escape, _KEYWORDS)) + r")(?![\w-])")
+
 
 class AccreteError(Exception):
     """The base of every error that this package raises."""
+
+    def __init__(self, message):
+        super().__init__(_FLAG.sub(lambda flag: _KEYWORDS[flag[1]], message))
 
 
 class InputError(AccreteError, ValueError):

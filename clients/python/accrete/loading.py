@@ -37,20 +37,21 @@ class Loader:
         pieces = [(table, rows) for table in tables if table.rows for rows in table.slices()]
         return self._run([table.schema for table in tables], pieces, store)
 
-    def have_nodes_read(self, files):
+    def have_nodes_read(self, kind, files):
         try:
-            return self.have_nodes_make("files", files)
+            return self.have_nodes_make(kind, files)
         except Conflict:
-            return self.have_nodes_make("files", {**files, "compare_every_byte": True})
+            return self.have_nodes_make(kind, {**files, "compare_every_byte": True})
 
     def have_nodes_make(self, kind, description):
-        """`kind` is a source of the API: files or generated."""
+        """`kind` is one of the API's sources. Returns None if it has nothing to load."""
 
         def store(load, turn, task):
             return self._post(path("loads", load, "tasks"), task, turn)
 
         source = self._post(path("sources", kind), description)
-        return self._run(source["relations"], source["tasks"], store)
+        relations = source["relations"]
+        return self._run(relations, source["tasks"], store) if relations else None
 
     def _run(self, relations, pieces, store):
         begin = {"dataset": self._dataset, "append": self._append, "relations": relations}

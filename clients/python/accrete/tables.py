@@ -126,7 +126,11 @@ def _convert(array, kind, place):
         least, most = _INTEGER_RANGES[kind]
         for value in (int(np.min(integers)), int(np.max(integers))):
             if not least <= value <= most:
-                raise InputError(f"{place} holds {value}, which does not fit its type, {kind}.")
+                wraps = kind == "number" and 0 < value < 2**64
+                raise InputError(
+                    f"{place} holds {value}, which does not fit its type, {kind}."
+                    + ('\n  Unsigned ids stay distinct as ids.view("int64").' if wraps else "")
+                )
     column = array.astype(blocks.DTYPES[kind], copy=False)
     if kind == "float" and np.isnan(column).any():
         raise InputError(f"{place} holds NaN at index {np.isnan(column).argmax()}. Drop that row.")

@@ -146,6 +146,23 @@ paths:
           application/json:
             schema: {type: object, required: [schema, folder], properties: {schema: &program {$ref: "#/components/schemas/Program"}, folder: *string, compare_every_byte: {type: boolean}}}
       responses: *source
+  /api/v1/sources/simulation:
+    post:
+      summary: Cut the raw output of GADGET-4, AREPO or SWIFT, in a folder that the nodes may read, into tasks
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [folder]
+              properties:
+                folder: *string
+                first_snapshot: {type: integer}
+                last_snapshot: {type: integer}
+                skip_snapshots: {type: array, items: {type: integer}, description: Those that the data set has already. If all are skipped the source has no relations}
+                types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
+                compare_every_byte: {type: boolean}
+      responses: *source
 
   /api/v1/check:
     post:

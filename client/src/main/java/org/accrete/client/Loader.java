@@ -3,10 +3,12 @@ package org.accrete.client;
 import static org.accrete.client.ClusterConnection.escape;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
+import java.util.function.Supplier;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.LoadApi;
@@ -56,31 +58,50 @@ public final class Loader {
 
   /** Has the nodes make synthetic rows. */
   public DatasetInfo generate(GeneratorSpec spec) {
-    return runOnNodes(ApiRequest.post("sources/generated", spec));
+    return runOnNodes(describe("sources/generated", spec));
   }
 
   /** Has the nodes read files that all of them see, or of which they have equal copies. */
   public DatasetInfo readOnNodes(LoadApi.ServerFiles files) {
+    LoadApi.ServerFiles compared = new LoadApi.ServerFiles(files.schema(), files.folder(), true);
+    return readOnNodes(describe("sources/files", files), () -> describe("sources/files", compared));
+  }
+
+  /**
+   * Has the nodes read a simulation's output. Empty if every selected snapshot is to be skipped.
+   */
+  public Optional<DatasetInfo> readOnNodes(LoadApi.Simulation simulation) {
+    String path = "sources/simulation";
+    return Optional.of(describe(path, simulation))
+        .filter(source -> !source.relations().isEmpty())
+        .map(source -> readOnNodes(source, () -> describe(path, simulation.comparingEveryByte())));
+  }
+
+  private DatasetInfo readOnNodes(
+      LoadApi.Source source, Supplier<LoadApi.Source> comparingEveryByte) {
     try {
-      return runOnNodes(ApiRequest.post("sources/files", files));
+      return runOnNodes(source);
     } catch (ClusterError error) {
       if (error.kind() != Problem.Kind.CONFLICT) {
         throw error;
       }
-      LoadApi.ServerFiles compared = new LoadApi.ServerFiles(files.schema(), files.folder(), true);
-      return new Loader(connection, dataset, append, progress)
-          .runOnNodes(ApiRequest.post("sources/files", compared));
+      return new Loader(connection, dataset, append, progress).runOnNodes(comparingEveryByte.get());
     }
   }
 
-  private DatasetInfo runOnNodes(ApiRequest describe) {
+  private LoadApi.Source describe(String path, Object request) {
+    connection.discoverNodes();
+    return connection.call(ApiRequest.post(path, request).asCostly(), LoadApi.Source.class);
+  }
+
+  private DatasetInfo runOnNodes(LoadApi.Source source) {
     ClusterStatus cluster = connection.discoverNodes();
     int workers =
         cluster.nodes().stream()
             .filter(node -> node.state() == ClusterStatus.State.UP)
             .mapToInt(ClusterStatus.Member::threads)
             .sum();
-    LoadApi.Source source = connection.call(describe.asCostly(), LoadApi.Source.class);
+
     String load = begin(source.relations());
     LoadInterleaving interleaving = interleaving(source.tasks().size());
     return finish(

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileSplit;
 import org.accrete.formats.hdf5.Hdf5Splits;
@@ -44,10 +45,32 @@ enum FileFormat {
       case CSV -> TextSplits.of(file, directive, TextDialect.csv(directive), inputBytes);
       case CONSISTENT_TREES ->
           TextSplits.of(file, directive, TextDialect.consistentTrees(), inputBytes);
-      case HDF5 -> Hdf5Splits.of(file, directive, TreeFormatPreset.NONE);
-      case SUBLINK -> Hdf5Splits.of(file, directive, TreeFormatPreset.SUBLINK);
-      case GALACTICUS -> Hdf5Splits.of(file, directive, TreeFormatPreset.GALACTICUS);
+      case HDF5, SUBLINK, GALACTICUS -> hdf5(file, directive).orElseThrow().splits();
       case PARQUET -> ParquetSplits.of(file, directive);
+    };
+  }
+
+  /** Whether the file is like a chunk with no rows, in which codes write none of the datasets. */
+  boolean lacksEveryColumn(Path file, FileDirective directive) {
+    return hdf5(file, directive).filter(Hdf5Splits::lacksEveryColumn).isPresent();
+  }
+
+  /** A {@link Number} or a {@link String}. */
+  Object attribute(Path file, FileDirective directive, String path) {
+    return hdf5(file, directive)
+        .orElseThrow(() ->
+            directive.error(
+                "@" + path + " is an attribute, and only HDF5 files have those",
+                "Take it from the file's name, with @name[0]."))
+        .attribute(path);
+  }
+
+  private Optional<Hdf5Splits> hdf5(Path file, FileDirective directive) {
+    return switch (this) {
+      case HDF5 -> Optional.of(new Hdf5Splits(file, directive, TreeFormatPreset.NONE));
+      case SUBLINK -> Optional.of(new Hdf5Splits(file, directive, TreeFormatPreset.SUBLINK));
+      case GALACTICUS -> Optional.of(new Hdf5Splits(file, directive, TreeFormatPreset.GALACTICUS));
+      default -> Optional.empty();
     };
   }
 

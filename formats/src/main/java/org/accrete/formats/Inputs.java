@@ -3,18 +3,20 @@ package org.accrete.formats;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.SplitRows;
 
 /** Finds and opens the files of an {@code .input}. Every failure is an {@link InputError}. */
 public final class Inputs {
@@ -33,14 +35,21 @@ public final class Inputs {
 
   /** Reads exactly these files, and no others. Only their headers are read now. */
   public static RowSource open(List<Path> files, Heading heading, Map<String, String> options) {
-    FileDirective directive = new FileDirective(heading, options);
+    ComputedColumns computed = new ComputedColumns(new FileDirective(heading, options));
+    FileDirective stored = computed.storedColumns();
     long inputBytes = files.stream().mapToLong(Inputs::size).sum();
-    return new FileRows(
-        heading,
+    Set<Path> empty =
         files.stream()
-            .flatMap(
-                file -> FileFormat.of(file, directive).splits(file, directive, inputBytes).stream())
-            .toList());
+            .filter(file -> FileFormat.of(file, stored).lacksEveryColumn(file, stored))
+            .collect(Collectors.toSet());
+    Map<Path, List<FileSplit>> splits = new LinkedHashMap<>();
+    for (Path file : files) {
+      // If no file has the columns, they are misnamed, and reading one says so.
+      boolean skipped = empty.contains(file) && empty.size() < files.size();
+      splits.put(
+          file, skipped ? List.of() : FileFormat.of(file, stored).splits(file, stored, inputBytes));
+    }
+    return new SplitRows(heading, computed.complete(splits));
   }
 
   /**
@@ -68,18 +77,6 @@ public final class Inputs {
       return Files.size(file);
     } catch (IOException e) {
       throw FileErrors.unreadable(file, e);
-    }
-  }
-
-  private record FileRows(Heading heading, List<FileSplit> pieces) implements RowSource {
-    @Override
-    public int splits() {
-      return pieces.size();
-    }
-
-    @Override
-    public void read(int split, Consumer<RowBlock> blocks) {
-      pieces.get(split).read(blocks);
     }
   }
 }

@@ -4,6 +4,7 @@ import static org.accrete.formats.TestInputs.sample;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -77,6 +78,42 @@ class Hdf5Test {
     shapes("a b", "columns=long/small:short/i8").fails("has 20000 rows but /short/i8 has 3");
     shapes("mass", "group=long").fails("no column is named mass", "id, position, small");
     shapes("short").fails("not a dataset");
+  }
+
+  /** Beside each filtered dataset is a plain one with what h5py read back from it. */
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "scaled_f4:float",
+        "scaled_f8:float",
+        "scaled_i4",
+        "scaled_big_endian",
+        "scaled_filled",
+        "scaled_constant",
+        "scaled_wide",
+        "bits_40",
+        "bits_18:float",
+        "half:float",
+        "checked"
+      })
+  void readsWhatH5pyReadsThroughEachFilter(String column) throws Exception {
+    List<String> rows = TestInputs.of(sample("filters.hdf5"), column, "group=filtered").rows();
+    assertEquals(250, rows.size());
+    assertEquals(TestInputs.of(sample("filters.hdf5"), column, "group=plain").rows(), rows);
+  }
+
+  @Test
+  void verifiesChecksums(@TempDir Path folder) throws Exception {
+    byte[] bytes = Files.readAllBytes(sample("filters.hdf5"));
+    bytes[new String(bytes, StandardCharsets.ISO_8859_1).indexOf("CHECKSUM")] ^= 1;
+    TestInputs.of(Files.write(folder.resolve("r.h5"), bytes), "checked", "group=filtered")
+        .fails("/filtered/checked", "checksum is wrong");
+  }
+
+  @Test
+  void aVirtualDatasetSpoilsOnlyItself() throws Exception {
+    assertEquals(List.of("1", "2"), TestInputs.of(sample("filters.hdf5"), "neighbour").rows());
+    TestInputs.of(sample("filters.hdf5"), "virtual").fails("/virtual is a virtual dataset");
   }
 
   @Test

@@ -9,6 +9,8 @@ import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Files that others wrote, against figures that were worked out with Python. */
 class RealFilesTest {
@@ -41,10 +43,35 @@ class RealFilesTest {
   }
 
   @Test
-  void aGroupWithARegionReferenceGetsAClearError() {
+  void aRegionReferenceSpoilsOnlyItsOwnDataset() {
     String file = "merger-trees/splitForests-milliMillennium-tree4000027000000.hdf5";
-    real(file, "halo", "format=galacticus")
-        .fails("tree4000027000000.hdf5", "group /forestHalos", "Region references", "h5copy");
+    assertEquals(1078, real(file, "halo", "format=galacticus").rows().size());
+    real(file, "descendant", "format=galacticus")
+        .fails(
+            "tree4000027000000.hdf5",
+            "/forestHalos/descendantIndex",
+            "Region references",
+            "h5copy");
+  }
+
+  /** SWIFT's lossy filters, against sums of the values that h5py reads. */
+  @ParameterizedTest
+  @CsvSource({
+    "FOFGroupIDs, 23744726729590.0",
+    "Masses, 6399.8388671875",
+    "Potentials, -425664285.703125",
+    "Coordinates[2], 99698.59910842903",
+    "Velocities[2], 65112.98394012451"
+  })
+  void swiftParticles(String column, double sum) {
+    List<String> values =
+        real(
+                "swift/snap_0005/snap_0005.0.hdf5",
+                "x:float",
+                "group=DMParticles",
+                "columns=" + column)
+            .rows();
+    assertEquals(sum, values.stream().map(Double::valueOf).reduce(0.0, Double::sum));
   }
 
   @Test

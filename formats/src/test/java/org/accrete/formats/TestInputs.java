@@ -23,7 +23,7 @@ import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
 
 /** A file read as a relation, such as {@code "from to weight:float"}; columns default to number. */
-record TestInputs(Path folder, Heading heading, Map<String, String> options) {
+public record TestInputs(Path folder, Heading heading, Map<String, String> options) {
   static TestInputs of(Path file, String columns, String... options) {
     Map<String, String> all = options(options);
     all.put("filename", file.getFileName().toString());
@@ -54,7 +54,7 @@ record TestInputs(Path folder, Heading heading, Map<String, String> options) {
         .resolveSibling(name);
   }
 
-  static List<String> print(RowBlock block) {
+  public static List<String> print(RowBlock block) {
     return IntStream.range(0, block.rows())
         .mapToObj(row ->
             IntStream.range(0, block.types().size())

@@ -38,8 +38,29 @@ public record LoadApi(String id) {
   }
 
   /**
-   * What a source holds, and its rows cut into tasks: the answer for {@link ServerFiles}, and for a
-   * generator's {@code GeneratorSpec} at {@code POST /api/v1/sources/generated}.
+   * {@code POST /api/v1/sources/simulation}: the raw output of GADGET-4, AREPO or SWIFT, in a
+   * folder like that of {@link ServerFiles}. What is left out selects everything.
+   *
+   * @param skipSnapshots those that the data set has already. If all are, the source has no
+   *     relations.
+   * @param types the particle types
+   */
+  public record Simulation(
+      String folder,
+      @Nullable Integer firstSnapshot,
+      @Nullable Integer lastSnapshot,
+      @Nullable List<Integer> skipSnapshots,
+      @Nullable List<Integer> types,
+      @Nullable Boolean compareEveryByte) {
+    public Simulation comparingEveryByte() {
+      return new Simulation(folder, firstSnapshot, lastSnapshot, skipSnapshots, types, true);
+    }
+  }
+
+  /**
+   * What a source holds, and its rows cut into tasks: the answer for {@link ServerFiles}, {@link
+   * Simulation}, and for a generator's {@code GeneratorSpec} at {@code POST
+   * /api/v1/sources/generated}.
    */
   public record Source(List<Schema> relations, List<Task> tasks) {}
 

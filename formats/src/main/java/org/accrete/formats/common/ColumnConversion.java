@@ -6,16 +6,20 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 
 /**
- * Takes a typed file's column into a relation's. No value is ever rounded or wrapped: ids that had
- * been would join with the wrong rows, silently.
+ * Takes a typed file's column into a relation's. No value is rounded or wrapped unasked: ids that
+ * had been would join with the wrong rows, silently.
  *
  * @param place the column's name in the file
  * @param stored the type that holds every value of the file's column
  */
-public record ColumnConversion(Path file, String place, Type stored, Type declared) {
+public record ColumnConversion(Path file, String place, Type stored, DeclaredColumn column) {
   private static final long LARGEST_EXACT_IN_FLOAT = 1L << 53;
+  private static final String WRAPPING =
+      ". Or, if these are ids, read them with unsigned=\"wrap\", as the negative numbers with the"
+          + " same bits";
 
   public ColumnConversion {
+    Type declared = column.type();
     boolean integers = stored == Type.NUMBER || stored == Type.UNSIGNED;
     if (stored != declared && (!integers || declared == Type.SYMBOL)) {
       throw new InputError(
@@ -31,10 +35,13 @@ public record ColumnConversion(Path file, String place, Type stored, Type declar
 
   /** Converts the value in a row of the file, counted from 0. */
   public long apply(long value, long row) {
-    if (stored == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(value))) {
-      throw error(row, "NaN is not a value", "Remove or replace it, or leave the column out.");
+    Type declared = column.type();
+    if (stored == Type.FLOAT
+        && !column.passesNaN()
+        && Double.isNaN(Double.longBitsToDouble(value))) {
+      throw error(row, "NaN is not a value", FileErrors.NAN_REMEDY);
     }
-    if (stored == declared) {
+    if (stored == declared || (declared == Type.NUMBER && column.wrapsUnsigned())) {
       return value;
     }
     boolean toFloat = declared == Type.FLOAT;
@@ -44,7 +51,7 @@ public record ColumnConversion(Path file, String place, Type stored, Type declar
       throw error(
           row,
           shown + " does not fit a column declared " + name(declared),
-          "Declare the column " + name(stored) + ".");
+          "Declare the column " + name(stored) + (declared == Type.NUMBER ? WRAPPING : "") + ".");
     }
     return toFloat ? Double.doubleToRawLongBits((double) value) : value;
   }

@@ -4,6 +4,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.stream.IntStream;
 import org.accrete.core.rows.InputError;
 
@@ -24,26 +25,39 @@ public record ColumnNames(Path file, List<String> names, List<List<String>> syno
    * that differs just in case and underscores will do: {@code halo_id} finds {@code haloId}.
    */
   public int find(String wanted) {
+    return search(wanted).orElseThrow(() -> missing(wanted));
+  }
+
+  /** As {@link #find}, but empty if no one column has the name. */
+  public OptionalInt search(String wanted) {
     if (names.contains(wanted)) {
-      return names.indexOf(wanted);
+      return OptionalInt.of(names.indexOf(wanted));
     }
-    int[] alike =
-        IntStream.range(0, names.size())
-            .filter(position -> plain(names.get(position)).equals(plain(wanted)))
-            .toArray();
+    int[] alike = alike(wanted);
     if (alike.length == 1) {
-      return alike[0];
+      return OptionalInt.of(alike[0]);
     }
     for (List<String> group : synonyms) {
       Optional<String> present = group.stream().filter(names::contains).findFirst();
       if (present.isPresent()
           && group.stream().map(ColumnNames::plain).anyMatch(plain(wanted)::equals)) {
-        return names.indexOf(present.get());
+        return OptionalInt.of(names.indexOf(present.get()));
       }
     }
-    throw new InputError(
+    return OptionalInt.empty();
+  }
+
+  private int[] alike(String wanted) {
+    return IntStream.range(0, names.size())
+        .filter(position -> plain(names.get(position)).equals(plain(wanted)))
+        .toArray();
+  }
+
+  private InputError missing(String wanted) {
+    return new InputError(
         file.toString(),
-        (alike.length == 0 ? "no column is named " : "several columns are named like ") + wanted,
+        (alike(wanted).length == 0 ? "no column is named " : "several columns are named like ")
+            + wanted,
         "Name the declaration's columns after the file's, or choose with columns=\"a:b\". It has: "
             + String.join(", ", names.stream().limit(MOST_LISTED).map(FileErrors::excerpt).toList())
             + (names.size() > MOST_LISTED ? ", and more." : "."));

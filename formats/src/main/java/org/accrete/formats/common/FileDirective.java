@@ -35,6 +35,15 @@ public record FileDirective(Heading heading, Map<String, String> options) {
     return wanted;
   }
 
+  /** What one of the relation's columns accepts. */
+  public DeclaredColumn declared(int column) {
+    if (!options.getOrDefault("unsigned", "wrap").equals("wrap")) {
+      throw error("unsigned cannot be " + options.get("unsigned"), "Write wrap, or leave it out.");
+    }
+    return new DeclaredColumn(
+        heading.types().get(column), options.containsKey("nan"), options.containsKey("unsigned"));
+  }
+
   public InputError error(String problem, String remedy) {
     return new InputError(heading.relation(), problem, remedy);
   }

@@ -11,6 +11,9 @@ import org.accrete.core.rows.InputError;
 /** Puts what went wrong with a file into a user's words. */
 public final class FileErrors {
   public static final String COPY_AGAIN = "If it was copied or downloaded, do that again.";
+  public static final String NAN_REMEDY =
+      "Read the file with nan=\"skip\" to drop such rows, or with a number to take its place, as in"
+          + " nan=\"-1\".";
   private static final int LONGEST_EXCERPT = 60;
 
   private FileErrors() {}

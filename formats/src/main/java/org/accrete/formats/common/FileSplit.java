@@ -1,9 +1,17 @@
 package org.accrete.formats.common;
 
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import org.accrete.core.columns.RowBlock;
 
 /** A piece of one file. It holds nothing open, and can be read any number of times. */
 public interface FileSplit {
   void read(Consumer<RowBlock> blocks);
+
+  /** Reads the piece, unless its format says how long it is. */
+  default long countRows() {
+    AtomicLong rows = new AtomicLong();
+    read(block -> rows.addAndGet(block.rows()));
+    return rows.get();
+  }
 }

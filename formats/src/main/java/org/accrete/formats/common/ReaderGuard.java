@@ -46,15 +46,11 @@ public record ReaderGuard(Path file, String format, String remedy) {
 
   public <T> T call(String place, Call<T> call) {
     try {
-      Files.newInputStream(file).close();
-    } catch (IOException e) {
-      throw FileErrors.unreadable(file, e);
-    }
-    try {
       return call.run();
     } catch (InputError | ReceiverFailed e) {
       throw e;
     } catch (IOException | RuntimeException | OutOfMemoryError | StackOverflowError e) {
+      requireReadable();
       throw new InputError(
           file.toString(), "cannot read " + place + " as " + format + ": " + reason(e), remedy);
     }
@@ -73,6 +69,15 @@ public record ReaderGuard(Path file, String format, String remedy) {
         throw e.failure;
       }
     };
+  }
+
+  /** A file that cannot be opened at all is not damaged. */
+  private void requireReadable() {
+    try {
+      Files.newInputStream(file).close();
+    } catch (IOException e) {
+      throw FileErrors.unreadable(file, e);
+    }
   }
 
   private static void handOver(RowBlock block, Consumer<RowBlock> blocks) {
@@ -94,6 +99,6 @@ public record ReaderGuard(Path file, String format, String remedy) {
         root.getClass().getName().startsWith("java.") && !(root instanceof IOException);
     return message == null || fromRuntime
         ? "it is cut short, damaged or uses an unknown feature"
-        : message.replaceAll("\\p{Cc}", " ");
+        : message.replaceAll("\\p{Cc}", " ").replace(" in remote file", "");
   }
 }

@@ -1,100 +1,125 @@
 package org.accrete.formats.hdf5;
 
-import io.jhdf.HdfFile;
-import io.jhdf.api.Dataset;
-import io.jhdf.api.Group;
-import io.jhdf.api.Node;
-import io.jhdf.links.SoftLink;
 import io.jhdf.object.datatype.CompoundDataType;
 import io.jhdf.object.datatype.CompoundDataType.CompoundDataMember;
+import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
-import org.accrete.core.columns.Type;
-import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.ColumnNames;
+import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileDirective;
-import org.accrete.formats.common.ReaderGuard;
 
 /**
- * Finds columns in an open file by paths such as {@code Group/Dataset}, {@code Compound/Member} and
- * {@code SourcePosition[2]}. Paths are walked here, a step at a time, because the library would
- * follow a link into another file, which the user may not be allowed to read.
+ * Finds a directive's columns in an open file, by paths such as {@code Group/Dataset}, {@code
+ * Compound/Member} and {@code Position[2]}. Each step is matched as {@link ColumnNames} does.
  */
-record Hdf5Paths(ReaderGuard guard, HdfFile file, TreeFormatPreset preset) {
+record Hdf5Paths(Hdf5Object root, FileDirective directive, TreeFormatPreset preset) {
   private static final Pattern PATH = Pattern.compile("(?s)(.*/)?([^/]*?)(?:\\[(\\d{1,6})])?");
-  private static final int MOST_LINKS = 16;
 
-  List<Hdf5Column> columns(FileDirective directive) {
-    String group =
-        directive
-            .option("group")
-            .or(() -> preset.groups().stream().filter(children(file)::containsKey).findFirst())
-            .orElse("/");
-    Node base = walk(file, group, 0);
+  /** A path in its three pieces, of which the first may be empty. */
+  private record ColumnPath(String parent, String name, int component) {
+    static ColumnPath of(String path) {
+      Matcher parts = PATH.matcher(path);
+      if (!parts.matches()) {
+        throw new AssertionError("every string is a path");
+      }
+      return new ColumnPath(
+          Objects.requireNonNullElse(parts.group(1), ""),
+          parts.group(2),
+          parts.group(3) == null ? Hdf5Column.WHOLE : Integer.parseInt(parts.group(3)));
+    }
+  }
+
+  List<Hdf5Column> columns() {
     List<String> paths = directive.wantedColumns();
     return IntStream.range(0, paths.size())
-        .mapToObj(i -> column(base, paths.get(i), directive.heading().types().get(i)))
+        .mapToObj(i -> column(ColumnPath.of(paths.get(i)), directive.declared(i)))
         .toList();
   }
 
-  private Hdf5Column column(Node base, String path, Type declared) {
-    Matcher parts = PATH.matcher(path);
-    if (!parts.matches()) {
-      throw new AssertionError("every string is a path");
+  /** Whether the file has any of the columns. Codes leave all of them out of an empty chunk. */
+  boolean hasAnyColumn() {
+    return directive.wantedColumns().stream()
+        .map(ColumnPath::of)
+        .anyMatch(path -> has(root, absolute(path.parent) + "/" + path.name));
+  }
+
+  /** One value of an attribute, named as {@code Header/Time} or {@code Header/MassTable[1]}. */
+  Object attribute(String text) {
+    ColumnPath path = ColumnPath.of(text);
+    Hdf5Object owner = walk(path.parent);
+    List<String> names = owner.attributeNames();
+    List<Object> values = owner.attribute(names.get(names(names).find(path.name))).orElseThrow();
+    if (path.component == Hdf5Column.WHOLE ? values.size() != 1 : path.component >= values.size()) {
+      throw root.error(
+          "the attribute " + text + " has " + values.size() + " values",
+          "Choose one by its position, counted from 0, as in @Header/MassTable[1].");
     }
-    Node parent = parts.group(1) == null ? base : walk(base, parts.group(1), 0);
-    int component = parts.group(3) == null ? Hdf5Column.WHOLE : Integer.parseInt(parts.group(3));
-    if (parent instanceof Dataset table && table.getDataType() instanceof CompoundDataType type) {
+    return values.get(Math.max(0, path.component));
+  }
+
+  private Hdf5Column column(ColumnPath path, DeclaredColumn declared) {
+    Hdf5Object parent = walk(absolute(path.parent));
+    if (parent.isDataset() && parent.dataset().getDataType() instanceof CompoundDataType type) {
       List<CompoundDataMember> members = type.getMembers();
-      int found =
-          names(members.stream().map(CompoundDataMember::getName).toList()).find(parts.group(2));
-      return Hdf5Column.member(guard.file(), table, members.get(found), component, declared);
+      int found = names(members.stream().map(CompoundDataMember::getName).toList()).find(path.name);
+      return new Hdf5Column(parent, Optional.of(members.get(found)), path.component, declared);
     }
-    Node node = child(parent, parts.group(2), 0);
-    if (node instanceof Dataset dataset) {
-      return Hdf5Column.dataset(guard.file(), dataset, component, declared);
-    }
-    throw error(node.getPath() + " is not a dataset", "Name a dataset in it, as Group/Dataset.");
+    return Hdf5Column.of(child(parent, path.name), path.component, declared);
   }
 
-  private Node walk(Node from, String path, int links) {
-    Node node = path.startsWith("/") ? file : from;
-    for (String step : path.split("/", -1)) {
-      node = step.isEmpty() ? node : child(node, step, links);
-    }
-    return node;
+  private String absolute(String path) {
+    String group =
+        directive
+            .option("group")
+            .or(() -> preset.groups().stream().filter(root.names()::contains).findFirst())
+            .orElse("");
+    return path.startsWith("/") ? path : group + "/" + path;
   }
 
-  private Node child(Node parent, String name, int links) {
-    if (!(parent instanceof Group group)) {
-      throw error(parent.getPath() + " is not a group", "Check the path, with h5ls -r.");
+  /** A path that goes on into a dataset counts: it names a member, or is an error to report. */
+  private boolean has(Hdf5Object from, String path) {
+    Hdf5Object object = from;
+    for (String step : steps(path)) {
+      if (object.isDataset()) {
+        return true;
+      }
+      if (names(object.names()).search(step).isEmpty()) {
+        return false;
+      }
+      object = child(object, step);
     }
-    Map<String, Node> children = children(group);
-    List<String> names = List.copyOf(children.keySet());
-    Node child = children.getOrDefault(names.get(names(names).find(name)), group);
-    if (child instanceof SoftLink link && links < MOST_LINKS) {
-      return walk(group, link.getTargetPath(), links + 1);
-    }
-    if (child.isLink()) {
-      throw error(
-          child.getPath() + " links to another file, or in a circle",
-          "Load the file that holds the data itself.");
-    }
-    return child;
+    return true;
   }
 
-  private Map<String, Node> children(Group group) {
-    return guard.call("the group " + group.getPath(), group::getChildren);
+  private Hdf5Object walk(String path) {
+    Hdf5Object object = root;
+    for (String step : steps(path)) {
+      object = child(object, step);
+    }
+    return object;
+  }
+
+  private Hdf5Object child(Hdf5Object parent, String wanted) {
+    if (parent.isDataset()) {
+      throw root.error(parent.path() + " is not a group", "Check the path, with h5ls -r.");
+    }
+    List<String> names = parent.names();
+    String name = names.get(names(names).find(wanted));
+    return parent
+        .find(name)
+        .orElseThrow(() -> root.error(name + " links to nothing", "Check the path, with h5ls -r."));
   }
 
   private ColumnNames names(List<String> names) {
-    return new ColumnNames(guard.file(), names, preset.synonyms());
+    return new ColumnNames(root.guard().file(), names, preset.synonyms());
   }
 
-  private InputError error(String problem, String remedy) {
-    return new InputError(guard.file().toString(), problem, remedy);
+  private static List<String> steps(String path) {
+    return Arrays.stream(path.split("/", -1)).filter(step -> !step.isEmpty()).toList();
   }
 }

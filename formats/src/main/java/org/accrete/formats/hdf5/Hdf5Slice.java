@@ -38,6 +38,9 @@ record Hdf5Slice(ByteBuffer bytes, long firstRow, long endRow, int offset, int s
       return new Hdf5Slice(bytes, row, row + rows, component * size, stride);
     }
     ByteBuffer compact = ((DatasetBase) dataset).getDataBuffer().slice();
+    if (shape[0] > compact.capacity() / stride) {
+      throw new HdfException(dataset.getPath() + " is cut short");
+    }
     return new Hdf5Slice(compact, 0, shape[0], component * size, stride);
   }
 
@@ -54,6 +57,9 @@ record Hdf5Slice(ByteBuffer bytes, long firstRow, long endRow, int offset, int s
         shape.length == 1 ? new int[] {first} : new int[] {first, component - component % width};
     try {
       ByteBuffer bytes = ByteBuffer.wrap(dataset.getDecompressedChunk(corner));
+      if (bytes.capacity() != (long) shape[0] * width * size) {
+        throw new HdfException("it has " + bytes.capacity() + " bytes");
+      }
       return new Hdf5Slice(
           bytes, first, (long) first + shape[0], (component % width) * size, width * size);
     } catch (HdfException e) {

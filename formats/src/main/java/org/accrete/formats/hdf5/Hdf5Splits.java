@@ -1,10 +1,10 @@
 package org.accrete.formats.hdf5;
 
-import io.jhdf.HdfFile;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.core.rows.RowSource;
@@ -12,69 +12,67 @@ import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.FileErrors;
 import org.accrete.formats.common.FileSplit;
-import org.accrete.formats.common.ReaderGuard;
 
 /** Cuts an HDF5 file's datasets, which must be equally long, into ranges of rows. */
-public final class Hdf5Splits {
+public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset preset) {
   private static final int FEWEST_ROWS = 8192;
   private static final int MOST_SPLITS = 1 << 20;
 
-  private final ReaderGuard guard;
-  private final FileDirective directive;
-  private final TreeFormatPreset preset;
+  /** The rows from one position up to another. */
+  private record Range(Hdf5Splits file, long from, long to) implements FileSplit {
+    @Override
+    public void read(Consumer<RowBlock> blocks) {
+      file.read(from, to, blocks);
+    }
 
-  private Hdf5Splits(Path file, FileDirective directive, TreeFormatPreset preset) {
-    this.directive = directive;
-    this.preset = preset;
-    guard =
-        new ReaderGuard(
-            file,
-            "HDF5",
-            "If h5py can read it, copy just the datasets that you need to a new file (h5copy does"
-                + " that) and load the copy. If not, it is damaged. "
-                + FileErrors.COPY_AGAIN);
+    @Override
+    public long countRows() {
+      return to - from;
+    }
   }
 
-  public static List<FileSplit> of(Path file, FileDirective directive, TreeFormatPreset preset) {
-    return new Hdf5Splits(file, directive, preset).splits();
-  }
-
-  private List<FileSplit> splits() {
+  public List<FileSplit> splits() {
     int blockRows = RowSource.blockRows(directive.heading().arity());
-    long rows = guard.call("the file", () -> countRows(blockRows));
+    long rows = using(paths -> countRows(paths.columns(), blockRows));
     long splitRows = RowSource.splitSize(rows, FEWEST_ROWS, blockRows);
     List<FileSplit> splits = new ArrayList<>();
     for (long row = 0; row < rows; row += splitRows) {
-      long from = row;
-      long to = Math.min(rows, row + splitRows);
-      splits.add(guard.split("rows " + from + " to " + to, blocks -> read(from, to, blocks)));
+      splits.add(new Range(this, row, Math.min(rows, row + splitRows)));
     }
     return splits;
   }
 
-  private long countRows(long blockRows) {
-    try (HdfFile file = new HdfFile(guard.file())) {
-      List<Hdf5Column> columns = columns(file);
-      for (Hdf5Column column : columns) {
-        Hdf5Column first = columns.getFirst();
-        if (column.rows() != first.rows()) {
-          throw new InputError(
-              guard.file().toString(),
-              "%s has %d rows but %s has %d"
-                  .formatted(first.place(), first.rows(), column.place(), column.rows()),
-              "Load datasets of different lengths as different relations.");
-        }
-        if (column.rows() < 0 || column.rows() > MOST_SPLITS * blockRows) {
-          throw new IllegalStateException("an absurd length");
-        }
+  /** Whether the file has none of the directive's datasets, as an empty chunk has none. */
+  public boolean lacksEveryColumn() {
+    return !using(Hdf5Paths::hasAnyColumn);
+  }
+
+  /** The {@link Number} or {@link String} at a path such as {@code Header/MassTable[1]}. */
+  public Object attribute(String attribute) {
+    return using(paths -> paths.attribute(attribute));
+  }
+
+  private long countRows(List<Hdf5Column> columns, long blockRows) {
+    for (Hdf5Column column : columns) {
+      Hdf5Column first = columns.getFirst();
+      if (column.rows() != first.rows()) {
+        throw new InputError(
+            path.toString(),
+            "%s has %d rows but %s has %d"
+                .formatted(first.place(), first.rows(), column.place(), column.rows()),
+            "Load datasets of different lengths as different relations.");
       }
-      return columns.isEmpty() ? 0 : columns.getFirst().rows();
+      if (column.rows() < 0 || column.rows() > MOST_SPLITS * blockRows) {
+        throw new InputError(
+            path.toString(), column.place() + " has an impossible length", FileErrors.COPY_AGAIN);
+      }
     }
+    return columns.isEmpty() ? 0 : columns.getFirst().rows();
   }
 
   private void read(long from, long to, Consumer<RowBlock> blocks) {
-    try (HdfFile file = new HdfFile(guard.file())) {
-      List<Hdf5Column> columns = columns(file);
+    try (Hdf5File file = Hdf5File.open(path)) {
+      List<Hdf5Column> columns = new Hdf5Paths(file.root(), directive, preset).columns();
       BlockBuilder rows = new BlockBuilder(directive.heading().types(), blocks);
       for (long row = from; row < to; row++) {
         for (int column = 0; column < columns.size(); column++) {
@@ -86,14 +84,9 @@ public final class Hdf5Splits {
     }
   }
 
-  private List<Hdf5Column> columns(HdfFile file) {
-    long promised = file.getHdfBackingStorage().getSuperblock().getEndOfFileAddress();
-    if (file.size() < promised) {
-      throw new InputError(
-          guard.file().toString(),
-          "the file is cut short: it has " + file.size() + " of its " + promised + " bytes",
-          FileErrors.COPY_AGAIN);
+  private <T> T using(Function<Hdf5Paths, T> use) {
+    try (Hdf5File file = Hdf5File.open(path)) {
+      return use.apply(new Hdf5Paths(file.root(), directive, preset));
     }
-    return new Hdf5Paths(guard, file, preset).columns(directive);
   }
 }

@@ -9,6 +9,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.rows.InputError;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnConversion;
+import org.accrete.formats.common.DeclaredColumn;
 
 /** One column of a Parquet file, a batch at a time. */
 final class ParquetColumn {
@@ -18,7 +19,7 @@ final class ParquetColumn {
   private byte[][] strings = {};
   private long firstRow;
 
-  ParquetColumn(Path file, ColumnSchema schema, Type declared) {
+  ParquetColumn(Path file, ColumnSchema schema, DeclaredColumn declared) {
     this.schema = schema;
     conversion =
         new ColumnConversion(

@@ -148,9 +148,7 @@ public final class ParquetSplits {
     return IntStream.range(0, wanted.size())
         .mapToObj(i ->
             new ParquetColumn(
-                guard.file(),
-                stored.get(names.findOrCount(wanted.get(i))),
-                directive.heading().types().get(i)))
+                guard.file(), stored.get(names.findOrCount(wanted.get(i))), directive.declared(i)))
         .toList();
   }
 

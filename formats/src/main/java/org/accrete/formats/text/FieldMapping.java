@@ -13,7 +13,7 @@ import org.accrete.formats.common.FileDirective;
  * @param width how many fields a row has at least
  * @param exact whether more fields than that are an error
  */
-record FieldMapping(Heading heading, List<Integer> fieldOf, int width, boolean exact) {
+record FieldMapping(FileDirective directive, List<Integer> fieldOf, int width, boolean exact) {
   private static final List<List<String>> CONSISTENT_TREES_NAMES =
       List.of(
           List.of("halo", "id"),
@@ -30,7 +30,7 @@ record FieldMapping(Heading heading, List<Integer> fieldOf, int width, boolean e
             || dialect.header() == TextDialect.Header.CONSISTENT_TREES;
     if (!byName && directive.option("columns").isEmpty()) {
       List<Integer> inOrder = IntStream.range(0, heading.arity()).boxed().toList();
-      return new FieldMapping(heading, inOrder, heading.arity(), true);
+      return new FieldMapping(directive, inOrder, heading.arity(), true);
     }
     List<List<String>> synonyms =
         dialect.header() == TextDialect.Header.CONSISTENT_TREES
@@ -48,7 +48,11 @@ record FieldMapping(Heading heading, List<Integer> fieldOf, int width, boolean e
     int width = fieldOf.stream().mapToInt(field -> field + 1).max().orElse(0);
     // A row that disagrees with its header has been cut short, or has its fields out of place.
     return new FieldMapping(
-        heading, fieldOf, byName ? Math.max(width, names.size()) : width, byName);
+        directive, fieldOf, byName ? Math.max(width, names.size()) : width, byName);
+  }
+
+  Heading heading() {
+    return directive.heading();
   }
 
   /** Whether a row is just the relation's columns, in order. */

@@ -6,6 +6,7 @@ import java.util.Locale;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.DeclaredColumn;
 import org.accrete.formats.common.FileErrors;
 
 /**
@@ -138,8 +139,23 @@ final class RowParser {
 
   private long unusualNumber(int column, int field) {
     String text = fields.string(field);
+    DeclaredColumn declared = mapping.directive().declared(column);
+    if (declared.type() == Type.FLOAT && text.matches("(?i)[-+]?nan")) {
+      if (!declared.passesNaN()) {
+        throw new BadFieldException(
+            field,
+            "'" + text + "' is not a float",
+            "Column "
+                + mapping.heading().columns().get(column)
+                + " cannot hold NaN. "
+                + FileErrors.NAN_REMEDY);
+      }
+      return Double.doubleToRawLongBits(Double.NaN);
+    }
+    boolean wraps =
+        declared.type() == Type.NUMBER && declared.wrapsUnsigned() && !text.startsWith("-");
     try {
-      return Values.parseNumeric(types[column], text);
+      return Values.parseNumeric(wraps ? Type.UNSIGNED : types[column], text);
     } catch (NumberFormatException e) {
       throw new BadFieldException(
           field,

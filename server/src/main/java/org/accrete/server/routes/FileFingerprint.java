@@ -28,14 +28,14 @@ import org.accrete.formats.common.FileErrors;
  * @param times a hash of when each was last changed; 0 if the samples leave no gaps
  */
 record FileFingerprint(long sizes, long samples, long times) {
-  static final FileFingerprint OF_NO_FILES = of(List.of(), false);
+  static final FileFingerprint OF_NO_FILES = of(List.of(), 1, false);
 
-  private static final int SAMPLES = 64;
   private static final int SAMPLE_BYTES = 256 << 10;
 
-  static FileFingerprint of(List<Path> files, boolean everyByte) {
+  static FileFingerprint of(List<Path> files, int sampleCount, boolean everyByte) {
     long bytes = files.stream().mapToLong(Inputs::size).sum();
-    long stride = everyByte ? SAMPLE_BYTES : Math.max(SAMPLE_BYTES, Math.ceilDiv(bytes, SAMPLES));
+    long stride =
+        everyByte ? SAMPLE_BYTES : Math.max(SAMPLE_BYTES, Math.ceilDiv(bytes, sampleCount));
     long sizes = Hashing.SEED;
     long times = Hashing.SEED;
     CRC32C samples = new CRC32C();

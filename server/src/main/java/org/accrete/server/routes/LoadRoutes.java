@@ -52,6 +52,10 @@ final class LoadRoutes {
         "POST",
         "/api/v1/sources/files",
         request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
+    routeTable.add(
+        "POST",
+        "/api/v1/sources/simulation",
+        request -> tasks.plan(request.json(LoadApi.Simulation.class)));
   }
 
   private LoadApi begin(RouteRequest request) {
@@ -81,8 +85,8 @@ final class LoadRoutes {
         throw Refusal.badRequest(
             "a file of " + split.relation() + " is too large to read in one piece; split it");
       }
-      int number = split.number() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
-      store(request, split.relation(), number, split.provenance(), block);
+      int number = split.place().split() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
+      store(request, split.relation(), number, split.place(), block);
       rows.addAndGet(block.rows());
     });
     return new LoadApi.Receipt(blocks.get(), rows.get());

@@ -3,14 +3,13 @@ package org.accrete.server.routes;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Base64;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.UUID;
 import java.util.function.Consumer;
-import java.util.stream.IntStream;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
 import org.accrete.compiler.Compiler;
@@ -25,23 +24,31 @@ import org.accrete.core.rows.RowSource;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.formats.Inputs;
+import org.accrete.formats.simulation.SimulationFolder;
+import org.accrete.formats.simulation.SnapshotFiles;
+import org.accrete.formats.simulation.SnapshotSelection;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.workloads.GeneratorSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts generators and server-side files into tasks. A task describes its rows completely, so any
- * node can run it, or run it again after another was lost. It comes back from a client, so nothing
- * in it is trusted.
+ * Cuts generators, server-side files and simulations into tasks. A task describes its rows
+ * completely, so any node can run it, or run it again after another was lost. It comes back from a
+ * client, so nothing in it is trusted.
  */
 final class LoadTaskPlanner {
   static final int MAX_SPLITS = 1 << 20;
 
-  /** Where rows come from. */
+  /** A simulation has hundreds of snapshots, each of which is sampled. */
+  private static final int SAMPLES_PER_SNAPSHOT = 4;
+
+  private static final int SAMPLES_PER_INPUT = 64;
+
+  /** Where the rows of one or more relations come from. */
   sealed interface Origin {}
 
-  /** One of a recipe's relations. */
-  record Generator(GeneratorSpec spec, int relation) implements Origin {}
+  /** A generator's relations. */
+  record Generator(GeneratorSpec spec) implements Origin {}
 
   /** One {@code .input} directive. {@code opening} keeps two loads from sharing a file listing. */
   record Input(
@@ -52,22 +59,28 @@ final class LoadTaskPlanner {
       String opening)
       implements Origin {}
 
+  /** One snapshot of a simulation, so that a node opens only the snapshots that it reads. */
+  record SimulationOutput(SnapshotFiles files, boolean compareEveryByte, String opening)
+      implements Origin {}
+
   /**
-   * What a task says: which split of an origin to read, and its number in its relation.
+   * What a task says: which split of which of an origin's relations to read.
    *
    * @param files as they were seen by {@code issuer}, the node that gave out the task
+   * @param place the split's number among all of its relation's in this load
    */
   record TaskDescriptor(
-      Origin origin, NodeId issuer, FileFingerprint files, int index, int number) {}
+      Origin origin,
+      NodeId issuer,
+      FileFingerprint files,
+      int relation,
+      int index,
+      BlockOrigin place) {}
 
   /** A task that is ready to be read. */
-  record Split(RowSource source, int index, int number) {
+  record Split(RowSource source, int index, BlockOrigin place) {
     String relation() {
       return source.heading().relation();
-    }
-
-    BlockOrigin provenance() {
-      return new BlockOrigin(index, source.splits());
     }
 
     void read(Consumer<RowBlock> blocks) {
@@ -75,8 +88,9 @@ final class LoadTaskPlanner {
     }
   }
 
+  /** {@code name} says which files these are, for an error. */
   private record Opened(
-      Optional<RowSource> source, List<Path> files, FileFingerprint fingerprint) {}
+      List<RowSource> sources, String name, List<Path> files, FileFingerprint fingerprint) {}
 
   /** Opens an origin once, however many tasks ask at the same time: it may read every file. */
   private final class LazySource {
@@ -86,12 +100,10 @@ final class LoadTaskPlanner {
       if (opened == null) {
         opened =
             switch (origin) {
-              case Generator(GeneratorSpec spec, int relation) ->
-                  new Opened(
-                      spec.sources().stream().skip(relation).findFirst(),
-                      List.of(),
-                      FileFingerprint.OF_NO_FILES);
+              case Generator(GeneratorSpec spec) ->
+                  new Opened(spec.sources(), spec.kind(), List.of(), FileFingerprint.OF_NO_FILES);
               case Input input -> openFiles(input);
+              case SimulationOutput snapshot -> openSnapshot(snapshot);
             };
       }
       return opened;
@@ -108,9 +120,23 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(GeneratorSpec spec) {
+    return plan(List.of(new Generator(spec)));
+  }
+
+  LoadApi.Source plan(LoadApi.Simulation simulation) {
+    String opening = UUID.randomUUID().toString();
+    boolean everyByte = Boolean.TRUE.equals(simulation.compareEveryByte());
+    SnapshotSelection selection =
+        SnapshotSelection.of(
+            simulation.firstSnapshot(),
+            simulation.lastSnapshot(),
+            simulation.skipSnapshots(),
+            simulation.types());
     return plan(
-        IntStream.range(0, spec.sources().size())
-            .<Origin>mapToObj(relation -> new Generator(spec, relation))
+        SimulationFolder.find(
+                allowed.check(Path.of(simulation.folder())), selection, allowed::check)
+            .stream()
+            .<Origin>map(files -> new SimulationOutput(files, everyByte, opening))
             .toList());
   }
 
@@ -138,44 +164,47 @@ final class LoadTaskPlanner {
   }
 
   private LoadApi.Source plan(List<Origin> origins) {
-    Map<Heading, Integer> numbered = new LinkedHashMap<>();
+    List<Opened> opened = origins.parallelStream().map(this::open).toList();
+    Map<Heading, Long> totals = new LinkedHashMap<>();
+    opened.stream()
+        .flatMap(each -> each.sources().stream())
+        .forEach(source -> totals.merge(source.heading(), (long) source.splits(), Long::sum));
+    if (totals.values().stream().anyMatch(total -> total > MAX_SPLITS)) {
+      throw Refusal.badRequest("that is too much for one load; append it in pieces");
+    }
+    Map<Heading, Integer> numbered = new HashMap<>();
     List<LoadApi.Task> tasks = new ArrayList<>();
-    for (Origin origin : origins) {
-      Opened found = open(origin);
-      RowSource source = found.source().orElse(null);
-      if (source != null) {
-        int splits = source.splits();
-        int first = numbered.merge(source.heading(), splits, Integer::sum) - splits;
-        if (first + splits > MAX_SPLITS) {
-          throw Refusal.badRequest("that is too much for one load; append it in pieces");
-        }
-        for (int index = 0; index < splits; index++) {
-          byte[] encoded =
-              Codec.encode(
-                  TaskDescriptor.class,
-                  new TaskDescriptor(origin, self, found.fingerprint(), index, first + index));
-          tasks.add(new LoadApi.Task(Base64.getEncoder().encodeToString(encoded)));
+    for (int origin = 0; origin < origins.size(); origin++) {
+      Opened found = opened.get(origin);
+      for (int relation = 0; relation < found.sources().size(); relation++) {
+        RowSource source = found.sources().get(relation);
+        int total = totals.getOrDefault(source.heading(), 0L).intValue();
+        for (int index = 0; index < source.splits(); index++) {
+          BlockOrigin place =
+              new BlockOrigin(numbered.merge(source.heading(), 1, Integer::sum) - 1, total);
+          tasks.add(
+              task(
+                  new TaskDescriptor(
+                      origins.get(origin), self, found.fingerprint(), relation, index, place)));
         }
       }
     }
-    return new LoadApi.Source(numbered.keySet().stream().map(Schema::of).toList(), tasks);
+    return new LoadApi.Source(totals.keySet().stream().map(Schema::of).toList(), tasks);
   }
 
   Split open(LoadApi.Task task) {
     TaskDescriptor descriptor = descriptor(task);
     Opened found = open(descriptor.origin());
-    if (descriptor.origin() instanceof Input input) {
-      String which =
-          "the files of %s in %s on nodes %s and %s"
-              .formatted(input.heading().relation(), input.folder(), self, descriptor.issuer());
-      found.fingerprint().mustMatch(descriptor.files(), which);
-    }
+    String which =
+        "the files of %s on nodes %s and %s".formatted(found.name(), self, descriptor.issuer());
+    found.fingerprint().mustMatch(descriptor.files(), which);
     RowSource source =
-        found
-            .source()
+        found.sources().stream()
+            .skip(descriptor.relation())
+            .findFirst()
             .filter(rows -> descriptor.index() >= 0 && descriptor.index() < rows.splits())
             .orElseThrow(LoadTaskPlanner::notATask);
-    return new Split(source, descriptor.index(), descriptor.number());
+    return new Split(source, descriptor.index(), descriptor.place());
   }
 
   private Opened open(Origin origin) {
@@ -197,11 +226,25 @@ final class LoadTaskPlanner {
             .map(allowed::check)
             .toList();
     return new Opened(
-        files.isEmpty()
-            ? Optional.empty()
-            : Optional.of(Inputs.open(files, input.heading(), input.options())),
+        files.isEmpty() ? List.of() : List.of(Inputs.open(files, input.heading(), input.options())),
+        input.heading().relation() + " in " + input.folder(),
         files,
-        FileFingerprint.of(files, input.compareEveryByte()));
+        FileFingerprint.of(files, SAMPLES_PER_INPUT, input.compareEveryByte()));
+  }
+
+  private Opened openSnapshot(SimulationOutput snapshot) {
+    List<Path> files = snapshot.files().paths();
+    files.forEach(allowed::check);
+    return new Opened(
+        SnapshotFiles.open(List.of(snapshot.files())),
+        "snapshot " + snapshot.files().number(),
+        files,
+        FileFingerprint.of(files, SAMPLES_PER_SNAPSHOT, snapshot.compareEveryByte()));
+  }
+
+  private static LoadApi.Task task(TaskDescriptor descriptor) {
+    return new LoadApi.Task(
+        Base64.getEncoder().encodeToString(Codec.encode(TaskDescriptor.class, descriptor)));
   }
 
   private static TaskDescriptor descriptor(LoadApi.Task task) {
@@ -209,7 +252,8 @@ final class LoadTaskPlanner {
       TaskDescriptor descriptor =
           Codec.decode(TaskDescriptor.class, Base64.getDecoder().decode(task.task()));
 
-      Objects.checkIndex(descriptor.number(), MAX_SPLITS);
+      Objects.checkIndex(
+          descriptor.place().split(), Math.min(descriptor.place().splits(), MAX_SPLITS));
       return descriptor;
     } catch (MalformedMessage | IndexOutOfBoundsException e) {
       throw notATask();

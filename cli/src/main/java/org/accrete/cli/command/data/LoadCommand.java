@@ -3,6 +3,7 @@ package org.accrete.cli.command.data;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.InputOptions;
@@ -12,6 +13,7 @@ import org.accrete.cli.terminal.Terminal;
 import org.accrete.cli.terminal.TextReports;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.Client;
+import org.accrete.client.LoadedSnapshots;
 import org.accrete.client.Loader;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
@@ -19,6 +21,7 @@ import org.accrete.client.api.LoadApi;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.rows.RowSource;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -33,6 +36,7 @@ import picocli.CommandLine.Parameters;
         Exit code 0 means that the rows are on the disks of two hosts.
 
         Examples:
+          accrete load box --simulation /data/run/output --snapshots 50-99
           accrete load roads --schema paths.dl -F facts
           accrete load sky --schema lineage --from 'member=snapshots/*.hdf5'
           accrete load sky --schema lineage -F /data/snapshot-901 --append --on-nodes\
@@ -44,11 +48,14 @@ public final class LoadCommand extends Subcommand {
   @Option(
       names = "--schema",
       paramLabel = "PROGRAM",
-      required = true,
       description = "A program whose .input relations say what to load.")
-  private String schema;
+  private @Nullable String schema;
 
-  @Option(names = "--append", description = "Add rows to relations that the data set already has.")
+  @Option(
+      names = "--append",
+      description =
+          "Add rows to relations that the data set already has. Of a simulation, add the snapshots"
+              + " that it lacks.")
   private boolean append;
 
   @Option(
@@ -57,9 +64,17 @@ public final class LoadCommand extends Subcommand {
   private boolean onNodes;
 
   @Mixin private InputOptions input;
+  @Mixin private SimulationOptions simulation;
 
   @Override
   public Integer call() throws IOException {
+    if (simulation.given() ? schema != null || input.given() : schema == null) {
+      throw CommandFailure.badInput(
+          "say what to load: either --simulation FOLDER, or --schema PROGRAM with its files.");
+    }
+    if (schema == null) {
+      return loadSimulation(connect());
+    }
     ProgramFile file = ProgramFile.read(schema);
     Function<Loader, DatasetInfo> load = onNodes ? onNodes(file) : fromHere(file);
     return report(dataset, append, load, connect(), terminal());
@@ -80,6 +95,33 @@ public final class LoadCommand extends Subcommand {
     TextReports.redundancyWarning(cluster).ifPresent(terminal::warn);
     terminal.result(loaded, TextReports.datasets(List.of(loaded)));
     return DONE;
+  }
+
+  private int loadSimulation(Client client) {
+    Optional<DatasetInfo> existing =
+        client.datasets().stream().filter(each -> append && each.name().equals(dataset)).findAny();
+    List<Integer> loaded = existing.map(each -> LoadedSnapshots.of(each, client)).orElse(List.of());
+    if (!loaded.isEmpty()) {
+      terminal()
+          .note(
+              "Keeping the "
+                  + Units.plural(loaded.size(), "snapshot")
+                  + " that "
+                  + dataset
+                  + " has.");
+    }
+    return report(
+        dataset,
+        existing.isPresent(),
+        loader ->
+            simulation
+                .load(loader, loaded, onNodes, terminal())
+                .orElseGet(() -> {
+                  terminal().note("There are no new snapshots.");
+                  return existing.orElseThrow();
+                }),
+        client,
+        terminal());
   }
 
   private Function<Loader, DatasetInfo> onNodes(ProgramFile file) {

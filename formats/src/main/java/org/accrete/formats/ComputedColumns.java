@@ -1,0 +1,269 @@
+package org.accrete.formats;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.math.BigInteger;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
+import java.util.regex.MatchResult;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.Type;
+import org.accrete.core.columns.Values;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.InputError;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.ColumnConversion;
+import org.accrete.formats.common.DeclaredColumn;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileSplit;
+
+/**
+ * Completes the rows of one input's files, in any format. It adds the columns that come from a
+ * row's position, the file's name or an attribute, and replaces or drops NaN if the directive says
+ * how.
+ */
+final class ComputedColumns {
+  private static final String ROW = "@row";
+  private static final String JOINED_ROW = "@joined_row";
+  private static final Pattern NAME = Pattern.compile("@name(?:\\[(\\d{1,3})])?");
+  private static final Pattern DIGITS = Pattern.compile("\\d+");
+  private static final Pattern CHUNK = Pattern.compile("(.*)\\.(\\d{1,9})(\\.[A-Za-z][^/]*)");
+
+  /** Sets one column of the row being built, from a row that was read and its position. */
+  private interface Filler {
+    void fill(BlockBuilder rows, RowBlock read, int row, long position);
+  }
+
+  private final FileDirective directive;
+  private final List<String> wanted;
+
+  /** The columns that the files themselves hold. */
+  private final List<Integer> stored;
+
+  ComputedColumns(FileDirective directive) {
+    this.directive = directive;
+    wanted = directive.wantedColumns();
+    stored =
+        IntStream.range(0, wanted.size())
+            .filter(i -> !wanted.get(i).startsWith("@"))
+            .boxed()
+            .toList();
+    if (stored.isEmpty() && !wanted.isEmpty()) {
+      throw directive.error(
+          "no column is read from the file, so its number of rows is unknown",
+          "Add one of the file's own columns.");
+    }
+  }
+
+  /** The directive that reads only what the files hold. */
+  FileDirective storedColumns() {
+    if (stored.size() == wanted.size()) {
+      return directive;
+    }
+    Heading all = directive.heading();
+    Map<String, String> options = new HashMap<>(directive.options());
+    options.put("columns", String.join(":", stored.stream().map(wanted::get).toList()));
+    return new FileDirective(
+        new Heading(
+            all.relation(),
+            stored.stream().map(all.columns()::get).toList(),
+            stored.stream().map(all.types()::get).toList()),
+        options);
+  }
+
+  /** The splits of the whole relation, from each file's splits of {@link #storedColumns}. */
+  List<FileSplit> complete(Map<Path, List<FileSplit>> files) {
+    if (stored.size() == wanted.size() && directive.option("nan").isEmpty()) {
+      return files.values().stream().flatMap(List::stream).toList();
+    }
+    boolean counted = wanted.contains(ROW) || wanted.contains(JOINED_ROW);
+    Map<Path, Long> chunkStarts = wanted.contains(JOINED_ROW) ? chunkStarts(files) : Map.of();
+    List<FileSplit> completed = new ArrayList<>();
+    files.forEach((file, splits) -> {
+      List<Filler> fillers =
+          splits.isEmpty() ? List.of() : fillers(file, chunkStarts.getOrDefault(file, 0L));
+      long position = 0;
+      for (FileSplit split : splits) {
+        long first = position;
+        completed.add(blocks -> read(split, first, fillers, blocks));
+        position += counted ? split.countRows() : 0;
+      }
+    });
+    return completed;
+  }
+
+  private void read(FileSplit split, long first, List<Filler> fillers, Consumer<RowBlock> blocks) {
+    BlockBuilder rows = new BlockBuilder(directive.heading().types(), blocks);
+    boolean skipsNaN = directive.option("nan").equals(Optional.of("skip"));
+    AtomicLong next = new AtomicLong(first);
+    split.read(block -> {
+      long position = next.getAndAdd(block.rows());
+      for (int row = 0; row < block.rows(); row++) {
+        if (!skipsNaN || !hasNaN(block, row)) {
+          for (Filler filler : fillers) {
+            filler.fill(rows, block, row, position + row);
+          }
+          rows.endRow();
+        }
+      }
+    });
+    rows.flush();
+  }
+
+  /** How many rows precede each file in the chunks {@code NAME.0.hdf5}, {@code NAME.1.hdf5}... */
+  private static Map<Path, Long> chunkStarts(Map<Path, List<FileSplit>> files) {
+    Map<String, SortedMap<Integer, Path>> series = new HashMap<>();
+    for (Path file : files.keySet()) {
+      Matcher name = CHUNK.matcher(file.toString());
+      if (name.matches()) {
+        series
+            .computeIfAbsent(name.group(1) + name.group(3), _ -> new TreeMap<>())
+            .put(Integer.valueOf(name.group(2)), file);
+      }
+    }
+    Map<Path, Long> starts = new HashMap<>();
+    for (SortedMap<Integer, Path> chunks : series.values()) {
+      long rows = 0;
+      for (int chunk = 0; chunk < chunks.size(); chunk++) {
+        Path file = chunks.get(chunk);
+        if (file == null) {
+          throw new InputError(
+              chunks.lastEntry().getValue().toString(),
+              "chunk " + chunk + " before it is missing, so " + JOINED_ROW + " cannot be counted",
+              "Load all of the chunks together.");
+        }
+        starts.put(file, rows);
+        rows += files.getOrDefault(file, List.of()).stream().mapToLong(FileSplit::countRows).sum();
+      }
+    }
+    return starts;
+  }
+
+  private List<Filler> fillers(Path file, long chunkStart) {
+    return IntStream.range(0, wanted.size())
+        .mapToObj(column -> filler(file, chunkStart, column))
+        .toList();
+  }
+
+  private Filler filler(Path file, long chunkStart, int column) {
+    String source = wanted.get(column);
+    if (stored.contains(column)) {
+      return copying(stored.indexOf(column), column);
+    }
+    if (source.equals(ROW) || source.equals(JOINED_ROW)) {
+      long start = source.equals(ROW) ? 0 : chunkStart;
+      ColumnConversion conversion = conversion(file, Type.NUMBER, column);
+      return (rows, _, _, position) ->
+          rows.set(column, conversion.apply(start + position, position));
+    }
+    Matcher name = NAME.matcher(source);
+    if (name.matches()) {
+      return constant(
+          file,
+          name.group(1) == null
+              ? fileName(file)
+              : numberInName(file, Integer.parseInt(name.group(1))),
+          column);
+    }
+    if (!source.contains("/")) {
+      throw directive.error(
+          "there is no column " + source,
+          "Choose from @row, @joined_row, @name, @name[0] and an attribute, such as @Header/Time.");
+    }
+    return constant(
+        file,
+        FileFormat.of(file, directive).attribute(file, directive, source.substring(1)),
+        column);
+  }
+
+  private Filler copying(int from, int column) {
+    Type type = directive.heading().types().get(column);
+    if (type == Type.SYMBOL) {
+      return (rows, read, row, _) ->
+          rows.setSymbol(column, read.symbols().bytes(read.columns()[from][row]));
+    }
+    long replacement = replacementForNaN();
+    return (rows, read, row, _) -> {
+      long value = read.columns()[from][row];
+      rows.set(column, isNaN(type, value) ? replacement : value);
+    };
+  }
+
+  private Filler constant(Path file, Object value, int column) {
+    if (!(value instanceof Number number)) {
+      conversion(file, Type.SYMBOL, column);
+      byte[] symbol = value.toString().getBytes(UTF_8);
+      return (rows, _, _, _) -> rows.setSymbol(column, symbol);
+    }
+    long converted =
+        switch (number) {
+          case Double _, Float _ ->
+              conversion(file, Type.FLOAT, column)
+                  .apply(Double.doubleToRawLongBits(number.doubleValue()), 0);
+          case BigInteger _ -> conversion(file, Type.UNSIGNED, column).apply(number.longValue(), 0);
+          default -> conversion(file, Type.NUMBER, column).apply(number.longValue(), 0);
+        };
+    return (rows, _, _, _) -> rows.set(column, converted);
+  }
+
+  private ColumnConversion conversion(Path file, Type from, int column) {
+    return new ColumnConversion(
+        file,
+        wanted.get(column),
+        from,
+        DeclaredColumn.strict(directive.heading().types().get(column)));
+  }
+
+  private long replacementForNaN() {
+    String text = directive.option("nan").filter(option -> !option.equals("skip")).orElse("0");
+    try {
+      return Values.parseNumeric(Type.FLOAT, text);
+    } catch (NumberFormatException e) {
+      throw directive.error("nan cannot be " + text, "Write skip, or a number to take its place.");
+    }
+  }
+
+  private static Long numberInName(Path file, int index) {
+    return DIGITS
+        .matcher(fileName(file))
+        .results()
+        .skip(index)
+        .map(MatchResult::group)
+        .findFirst()
+        .filter(digits -> digits.length() < 19)
+        .map(Long::valueOf)
+        .orElseThrow(() ->
+            new InputError(
+                file.toString(),
+                "its name has no number for @name[" + index + "]",
+                "In snap_099.3.hdf5, @name[0] is 99 and @name[1] is 3."));
+  }
+
+  private static String fileName(Path file) {
+    return String.valueOf(file.getFileName());
+  }
+
+  private static boolean hasNaN(RowBlock block, int row) {
+    for (int column = 0; column < block.types().size(); column++) {
+      if (isNaN(block.types().get(column), block.columns()[column][row])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean isNaN(Type type, long bits) {
+    return type == Type.FLOAT && Double.isNaN(Double.longBitsToDouble(bits));
+  }
+}

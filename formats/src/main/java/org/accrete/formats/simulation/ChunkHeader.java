@@ -1,0 +1,140 @@
+package org.accrete.formats.simulation;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Stream;
+import org.accrete.core.rows.InputError;
+import org.accrete.formats.hdf5.Hdf5File;
+import org.accrete.formats.hdf5.Hdf5Object;
+
+/** The attributes in a chunk's {@code Header} that say what it holds, under each code's names. */
+record ChunkHeader(Path file, Map<String, List<Object>> attributes) {
+  /** A count that a header gives both for its own chunk and for all of them together. */
+  enum Count {
+    PARTICLES(List.of("NumPart_ThisFile"), List.of("NumPart_Total")),
+    GROUPS(
+        List.of("Ngroups_ThisFile", "NumGroups_ThisFile"),
+        List.of("Ngroups_Total", "NumGroups_Total")),
+    SUBHALOES(
+        List.of("Nsubhalos_ThisFile", "Nsubgroups_ThisFile"),
+        List.of("Nsubhalos_Total", "Nsubgroups_Total"));
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final List<String> here;
+
+    @SuppressWarnings("ImmutableEnumChecker")
+    private final List<String> total;
+
+    Count(List<String> here, List<String> total) {
+      this.here = here;
+      this.total = total;
+    }
+  }
+
+  private static final List<String> CHUNKS = List.of("NumFiles", "NumFilesPerSnapshot");
+
+  /** SWIFT's {@code Time} is an age. The others' is the scale factor. */
+  private static final List<String> SCALE_FACTOR = List.of("Scale-factor", "Time");
+
+  private static final String HIGH_WORDS = "NumPart_Total_HighWord";
+  private static final String MASSES = "MassTable";
+  private static final String CODE = "Code";
+  private static final String VIRTUAL = "Virtual";
+
+  static ChunkHeader read(Path path) {
+    List<String> names = new ArrayList<>(List.of(HIGH_WORDS, MASSES, CODE, VIRTUAL));
+    Stream.of(CHUNKS, SCALE_FACTOR).forEach(names::addAll);
+    Stream.of(Count.values())
+        .flatMap(count -> Stream.of(count.here, count.total))
+        .forEach(names::addAll);
+    Map<String, List<Object>> attributes = new HashMap<>();
+    try (Hdf5File file = Hdf5File.open(path)) {
+      Optional<Hdf5Object> header = file.root().find("Header");
+      for (String name : names) {
+        header
+            .flatMap(group -> group.attribute(name))
+            .ifPresent(values -> attributes.put(name, values));
+      }
+    }
+    return new ChunkHeader(path, attributes);
+  }
+
+  boolean isSwift() {
+    return attributes.getOrDefault(CODE, List.of()).contains("SWIFT");
+  }
+
+  /** Whether this is the file in which SWIFT joins the chunks, and which holds no rows itself. */
+  boolean isVirtual() {
+    return find(List.of(VIRTUAL), 0).filter(flag -> flag.intValue() != 0).isPresent();
+  }
+
+  boolean has(Count count) {
+    return find(count.total, 0).isPresent();
+  }
+
+  long chunks() {
+    return require(CHUNKS, 0).longValue();
+  }
+
+  double scaleFactor() {
+    return require(SCALE_FACTOR, 0).doubleValue();
+  }
+
+  /** Whether two headers are of the same moment, as far as they say. Some hold 32-bit floats. */
+  boolean isSimultaneousWith(ChunkHeader other) {
+    return find(SCALE_FACTOR, 0).isEmpty()
+        || other.find(SCALE_FACTOR, 0).isEmpty()
+        || Math.abs(scaleFactor() - other.scaleFactor()) <= 1e-6 * Math.abs(scaleFactor());
+  }
+
+  int particleTypes() {
+    return attributes.getOrDefault(Count.PARTICLES.total.getFirst(), List.of()).size();
+  }
+
+  /** The mass of every particle of a type, or 0 if each has its own. */
+  double particleMass(int type) {
+    return find(List.of(MASSES), type).map(Number::doubleValue).orElse(0.0);
+  }
+
+  /** The index is a particle's type, and 0 for the other counts. */
+  long inThisChunk(Count count, int index) {
+    return unsigned(require(count.here, index));
+  }
+
+  long inAllChunks(Count count, int index) {
+    long total = unsigned(require(count.total, index));
+    long high =
+        count == Count.PARTICLES
+            ? find(List.of(HIGH_WORDS), index).map(Number::longValue).orElse(0L)
+            : 0;
+    return high == 0 ? total : high << 32 | (total & 0xFFFFFFFFL);
+  }
+
+  InputError error(String problem, String remedy) {
+    return new InputError(file.toString(), problem, remedy);
+  }
+
+  private static long unsigned(Number count) {
+    return count instanceof Integer narrow ? Integer.toUnsignedLong(narrow) : count.longValue();
+  }
+
+  private Optional<Number> find(List<String> names, int index) {
+    return names.stream()
+        .map(name -> attributes.getOrDefault(name, List.of()))
+        .filter(values -> index < values.size() && values.get(index) instanceof Number)
+        .map(values -> (Number) values.get(index))
+        .findFirst();
+  }
+
+  private Number require(List<String> names, int index) {
+    return find(names, index)
+        .orElseThrow(() ->
+            error(
+                "its Header has no " + String.join(" or ", names),
+                "Check that GADGET-4, AREPO or SWIFT wrote it. Other layouts load with --schema."));
+  }
+}

@@ -1,0 +1,48 @@
+package org.accrete.formats.simulation;
+
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The chunks of one snapshot or catalogue. The first header is enough to cut the work into splits,
+ * so the others are read only when rows are. Safe for any thread.
+ */
+final class ChunkSet {
+  private final List<Path> paths;
+  private final ChunkHeader first;
+  private @Nullable List<ChunkHeader> headers;
+
+  ChunkSet(ChunkedFile file) {
+    paths = file.paths();
+    first = ChunkHeader.read(paths.getFirst());
+  }
+
+  ChunkHeader header() {
+    return first;
+  }
+
+  /** Every chunk's header. Fails if a chunk is cut short, or belongs to another output. */
+  synchronized List<ChunkHeader> allHeaders() {
+    if (headers == null) {
+      List<ChunkHeader> read = paths.stream().map(ChunkHeader::read).toList();
+      for (ChunkHeader header : read) {
+        if (header.chunks() != first.chunks() || !header.isSimultaneousWith(first)) {
+          throw header.error(
+              "it is from another output than " + first.file(), "Copy all of the chunks again.");
+        }
+      }
+      headers = read;
+    }
+    return headers;
+  }
+
+  /** The particles of one type. */
+  JoinedTable particles(int type) {
+    return new JoinedTable(this, "PartType" + type, ChunkHeader.Count.PARTICLES, type);
+  }
+
+  JoinedTable table(String group, ChunkHeader.Count count) {
+    return new JoinedTable(this, group, count, 0);
+  }
+}

@@ -1,0 +1,51 @@
+package org.accrete.formats.simulation;
+
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.IntStream;
+import org.accrete.core.rows.Heading;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.SplitRows;
+
+/**
+ * Turns a catalogue's optional datasets, such as positions, into relations by halo.
+ *
+ * @param numbering gives the number of the halo in each row of the table
+ */
+record HaloMeasurements(
+    int snapshot, JoinedTable haloes, Function<OpenColumns, LongUnaryOperator> numbering) {
+  /** A halo has no row if the dataset is absent or a value is NaN. */
+  SplitRows source(Heading heading, String dataset, int... components) {
+    return new SplitRows(
+        heading,
+        haloes.splits(
+            heading,
+            0,
+            (from, to, columns, rows) -> {
+              if (haloes.has(dataset)) {
+                List<JoinedColumn> values =
+                    IntStream.of(components)
+                        .mapToObj(each -> columns.measurements(haloes, dataset, each))
+                        .toList();
+                copy(from, to, numbering.apply(columns), values, rows);
+              }
+            }));
+  }
+
+  private void copy(
+      long from, long to, LongUnaryOperator numbers, List<JoinedColumn> values, BlockBuilder rows) {
+    for (long row = from; row < to; row++) {
+      boolean measured = true;
+      for (int column = 0; column < values.size(); column++) {
+        long bits = values.get(column).get(row);
+        measured &= !Double.isNaN(Double.longBitsToDouble(bits));
+        rows.set(column + 1, bits);
+      }
+      if (measured) {
+        rows.set(0, SimulationRelations.haloId(snapshot, numbers.applyAsLong(row)));
+        rows.endRow();
+      }
+    }
+  }
+}

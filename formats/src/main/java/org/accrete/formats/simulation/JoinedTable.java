@@ -1,0 +1,78 @@
+package org.accrete.formats.simulation;
+
+import java.util.List;
+import java.util.stream.LongStream;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RowSource;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.hdf5.Hdf5File;
+
+/**
+ * One HDF5 group's datasets, each joined over the chunks in order. The headers say how many rows
+ * each chunk has, and one with none need not have the group.
+ *
+ * @param index which element of the header's count applies
+ */
+record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int index) {
+  private static final int FEWEST_SPLIT_ROWS = 1 << 17;
+  private static final int MOST_SPLITS = 1 << 16;
+
+  /** Adds the rows that follow from a range of the table's. */
+  interface RangeReader {
+    void read(long from, long to, OpenColumns columns, BlockBuilder rows);
+  }
+
+  long rows() {
+    return chunks.header().inAllChunks(count, index);
+  }
+
+  /** Cuts the table into ranges. They have at least {@code fewestRows}, but for the last. */
+  List<FileSplit> splits(Heading heading, long fewestRows, RangeReader reader) {
+    long usual =
+        RowSource.splitSize(rows(), FEWEST_SPLIT_ROWS, RowSource.blockRows(heading.arity()));
+    long splitRows = Math.max(Math.max(usual, fewestRows), Math.ceilDiv(rows(), MOST_SPLITS));
+    return LongStream.range(0, Math.ceilDiv(rows(), splitRows))
+        .<FileSplit>mapToObj(split ->
+            blocks -> {
+              try (OpenColumns columns = new OpenColumns()) {
+                BlockBuilder rows = new BlockBuilder(heading.types(), blocks);
+                reader.read(
+                    split * splitRows, Math.min(rows(), (split + 1) * splitRows), columns, rows);
+                rows.flush();
+              }
+            })
+        .toList();
+  }
+
+  /** Whether the first chunk that has rows has this dataset. */
+  boolean has(String dataset) {
+    for (ChunkHeader header : headers()) {
+      if (rowsIn(header) > 0) {
+        try (Hdf5File file = Hdf5File.open(header.file())) {
+          return file.root().find(group + "/" + dataset).isPresent();
+        }
+      }
+    }
+    return false;
+  }
+
+  /** The chunks' headers, whose counts must add up. */
+  List<ChunkHeader> headers() {
+    List<ChunkHeader> headers = chunks.allHeaders();
+    long found = headers.stream().mapToLong(this::rowsIn).sum();
+    if (found != rows()) {
+      throw chunks
+          .header()
+          .error(
+              "its Header promises %d rows of %s, but the %d chunks have %d"
+                  .formatted(rows(), group, headers.size(), found),
+              "A chunk is from another run, or was not finished. Copy all of them again.");
+    }
+    return headers;
+  }
+
+  long rowsIn(ChunkHeader header) {
+    return header.inThisChunk(count, index);
+  }
+}

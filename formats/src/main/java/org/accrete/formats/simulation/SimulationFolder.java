@@ -1,0 +1,229 @@
+package org.accrete.formats.simulation;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.accrete.core.rows.InputError;
+import org.accrete.formats.common.FileErrors;
+
+/**
+ * Finds a simulation's snapshots and catalogues by their names, {@code BASE_NNN.hdf5} or {@code
+ * BASE_NNN.K.hdf5}. They may lie in the folder or its {@code output}, or in numbered folders there,
+ * such as {@code snapdir_099} and {@code groups_099}.
+ */
+public final class SimulationFolder {
+  private static final Pattern FILE =
+      Pattern.compile("([^.].*)_(\\d{1,6})(?:\\.(\\d{1,6}))?(\\.hdf5|\\.h5)");
+  private static final Pattern NUMBERED_FOLDER = Pattern.compile(".*_(\\d{1,6})");
+  private static final Pattern CATALOGUE = Pattern.compile("fof.*|groups");
+
+  /** Merger trees, initial conditions and partial snapshots, which are named in the same way. */
+  private static final Pattern NEITHER =
+      Pattern.compile("subhalo_.*|offsets|(.*[-_])?ics|.*(prevmostboundonly|reordered).*");
+
+  private static final int UNNUMBERED = -1;
+
+  /** The files of one snapshot or catalogue that exist, by chunk. */
+  private record Found(String stem, String extension, NavigableMap<Integer, Path> chunks) {}
+
+  private final Path folder;
+  private final SnapshotSelection selection;
+  private final Consumer<Path> permit;
+
+  /** By base name, and then by snapshot. */
+  private final Map<String, NavigableMap<Integer, Found>> series = new TreeMap<>();
+
+  private SimulationFolder(Path folder, SnapshotSelection selection, Consumer<Path> permit) {
+    this.folder = folder;
+    this.selection = selection;
+    this.permit = permit;
+  }
+
+  /**
+   * The selected snapshots in order, each with all of its chunks. Empty only if all are skipped.
+   *
+   * @param permit is shown each path before it is listed or opened, and may refuse by throwing
+   */
+  public static List<SnapshotFiles> find(
+      Path folder, SnapshotSelection selection, Consumer<Path> permit) {
+    SimulationFolder simulation = new SimulationFolder(folder, selection, permit);
+    simulation.list(folder);
+    if (Files.isDirectory(folder.resolve("output"))) {
+      simulation.list(folder.resolve("output"));
+    }
+    return simulation.snapshots();
+  }
+
+  private void list(Path parent) {
+    for (Path entry : entries(parent)) {
+      if (NUMBERED_FOLDER.matcher(name(entry)).matches() && Files.isDirectory(entry)) {
+        entries(entry).forEach(this::add);
+      } else {
+        add(entry);
+      }
+    }
+  }
+
+  private List<Path> entries(Path parent) {
+    permit.accept(parent);
+    if (!Files.isDirectory(parent)) {
+      throw new InputError(
+          parent.toString(), "there is no such folder", "Give the simulation's output folder.");
+    }
+    try (Stream<Path> entries = Files.list(parent)) {
+      return entries.sorted().toList();
+    } catch (IOException e) {
+      throw FileErrors.unreadable(parent, e);
+    }
+  }
+
+  private void add(Path file) {
+    Matcher name = FILE.matcher(name(file));
+    if (!name.matches() || NEITHER.matcher(name.group(1)).matches()) {
+      return;
+    }
+    String stem = file.resolveSibling(name.group(1) + "_" + name.group(2)).toString();
+    Found found =
+        series
+            .computeIfAbsent(name.group(1), _ -> new TreeMap<>())
+            .merge(
+                Integer.valueOf(name.group(2)),
+                new Found(stem, name.group(4), new TreeMap<>()),
+                // SWIFT's file that joins the chunks may lie beside their folder.
+                (earlier, later) ->
+                    name.group(3) != null && earlier.chunks.lastKey() == UNNUMBERED
+                        ? later
+                        : earlier);
+    if (name.group(3) != null && !found.stem.equals(stem)) {
+      throw new InputError(
+          file.toString(),
+          "there is also a " + found.stem,
+          "Give a folder that holds only one run.");
+    }
+    found.chunks.put(name.group(3) == null ? UNNUMBERED : Integer.parseInt(name.group(3)), file);
+  }
+
+  private List<SnapshotFiles> snapshots() {
+    NavigableMap<Integer, Found> particles = particleSeries();
+    NavigableMap<Integer, Found> catalogues = catalogueSeries();
+    SortedSet<Integer> numbers = new TreeSet<>(particles.keySet());
+    numbers.addAll(catalogues.keySet());
+    if (numbers.stream().noneMatch(selection::spans)) {
+      throw error(
+          "it has none of the snapshots %d to %d".formatted(selection.first(), selection.last()),
+          "It has %d to %d.".formatted(numbers.first(), numbers.last()));
+    }
+    List<SnapshotFiles> snapshots = new ArrayList<>();
+    for (int number : numbers) {
+      if (selection.spans(number) && !selection.skipped().contains(number)) {
+        snapshots.add(
+            new SnapshotFiles(
+                number,
+                complete(particles, number, "particles"),
+                catalogues.isEmpty()
+                    ? Optional.empty()
+                    : Optional.of(complete(catalogues, number, "group catalogue")),
+                selection.types()));
+      }
+    }
+    return snapshots;
+  }
+
+  private NavigableMap<Integer, Found> particleSeries() {
+    List<String> bases =
+        series.keySet().stream().filter(CATALOGUE.asMatchPredicate().negate()).toList();
+    if (bases.size() > 1) {
+      bases = bases.stream().filter(this::holdsParticles).toList();
+    }
+    return only(bases, "snapshots")
+        .orElseThrow(() ->
+            error(
+                "it holds no snapshots of GADGET-4, AREPO or SWIFT",
+                "Give the folder with files like snapdir_099/snap_099.0.hdf5 or snap_0099.hdf5."
+                    + " Only HDF5 output can be read."));
+  }
+
+  private boolean holdsParticles(String base) {
+    Found first = Objects.requireNonNull(series.get(base)).firstEntry().getValue();
+    return header(first).has(ChunkHeader.Count.PARTICLES);
+  }
+
+  /** A run may have both kinds of catalogue. The one with subhaloes has the groups too. */
+  private NavigableMap<Integer, Found> catalogueSeries() {
+    List<String> bases = series.keySet().stream().filter(CATALOGUE.asMatchPredicate()).toList();
+    return only(
+            bases.contains("fof_subhalo_tab") ? List.of("fof_subhalo_tab") : bases, "catalogues")
+        .orElseGet(TreeMap::new);
+  }
+
+  private Optional<NavigableMap<Integer, Found>> only(List<String> bases, String what) {
+    if (bases.size() > 1) {
+      throw error(
+          "it holds several series of " + what + ": " + String.join(", ", bases),
+          "Make a folder with links to just one of them.");
+    }
+    return bases.stream().findFirst().map(series::get);
+  }
+
+  /** Fails unless every chunk that the header promises is there. */
+  private ChunkedFile complete(NavigableMap<Integer, Found> files, int number, String what) {
+    Found found = files.get(number);
+    if (found == null) {
+      throw error(
+          "snapshot " + number + " is missing its " + what,
+          "Copy the missing files, or leave the snapshot out with --snapshots.");
+    }
+    ChunkHeader header = header(found);
+    boolean numbered = found.chunks.lastKey() != UNNUMBERED;
+    long promised = header.chunks();
+    if (!numbered && (promised > 1 || header.isVirtual())) {
+      throw header.error(
+          "the chunks that hold its rows are missing",
+          "Copy " + found.stem + ".*" + found.extension + " too.");
+    }
+    ChunkedFile file =
+        new ChunkedFile(
+            found.stem,
+            found.extension,
+            numbered ? Math.clamp(promised, 1, ChunkedFile.MOST_CHUNKS) : 0);
+    for (int chunk = 0; chunk < file.chunks(); chunk++) {
+      if (!found.chunks.containsKey(chunk)) {
+        throw new InputError(
+            file.paths().get(chunk).toString(),
+            "this chunk is missing: there should be " + promised,
+            "Copy it, or leave snapshot " + number + " out with --snapshots.");
+      }
+    }
+    return file;
+  }
+
+  /** The first chunk's, or the only file's. */
+  private ChunkHeader header(Found found) {
+    Path file =
+        Objects.requireNonNullElse(found.chunks.ceilingEntry(0), found.chunks.firstEntry())
+            .getValue();
+    permit.accept(file);
+    return ChunkHeader.read(file);
+  }
+
+  private InputError error(String problem, String remedy) {
+    return new InputError(folder.toString(), problem, remedy);
+  }
+
+  private static String name(Path file) {
+    return String.valueOf(file.getFileName());
+  }
+}

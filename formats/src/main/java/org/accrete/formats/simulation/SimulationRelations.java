@@ -1,0 +1,52 @@
+package org.accrete.formats.simulation;
+
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.accrete.core.columns.Type;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.InputError;
+
+/**
+ * The relations that a simulation is loaded as, with the columns that the rule library declares.
+ */
+final class SimulationRelations {
+  static final Heading MEMBER = Heading.ofNumbers("member", "particle", "snapshot", "halo");
+  static final Heading RANKED = Heading.ofNumbers("ranked", "particle", "snapshot", "halo", "rank");
+  static final Heading CATALOGUE =
+      new Heading(
+          "catalogue",
+          List.of("halo", "snapshot", "particles", "mass", "host"),
+          List.of(Type.NUMBER, Type.NUMBER, Type.NUMBER, Type.FLOAT, Type.NUMBER));
+  static final Heading POSITION = measured("position", "halo", "x", "y", "z");
+  static final Heading VELOCITY = measured("velocity", "halo", "vmax");
+  static final Heading STELLAR = measured("stellar", "halo", "mass");
+  static final Heading SCALE = measured("scale", "snapshot", "factor");
+  static final Heading STAR =
+      new Heading(
+          "star",
+          List.of("particle", "snapshot", "mass"),
+          List.of(Type.NUMBER, Type.NUMBER, Type.FLOAT));
+
+  private static final long IDS_PER_SNAPSHOT = 1_000_000_000_000L;
+
+  private SimulationRelations() {}
+
+  /** Catalogues number their haloes anew in each snapshot. This is SubLink's SubhaloIDRaw. */
+  static long haloId(int snapshot, long number) {
+    if (number < 0 || number >= IDS_PER_SNAPSHOT) {
+      throw new InputError(
+          "snapshot " + snapshot,
+          "a halo has the number " + number,
+          "Numbers must be from 0 to 10^12 - 1, so that ids differ between snapshots.");
+    }
+    return snapshot * IDS_PER_SNAPSHOT + number;
+  }
+
+  /** A key, and then floats. */
+  private static Heading measured(String relation, String... columns) {
+    List<Type> types = new ArrayList<>(Collections.nCopies(columns.length, Type.FLOAT));
+    types.set(0, Type.NUMBER);
+    return new Heading(relation, List.of(columns), List.copyOf(types));
+  }
+}

@@ -1,0 +1,113 @@
+package org.accrete.formats.simulation;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.SplitRows;
+
+/**
+ * One snapshot and its catalogue. This says all that is needed to read them, and is small enough to
+ * send to the node that will.
+ *
+ * @param types the particle types to load; empty for all
+ */
+public record SnapshotFiles(
+    int number, ChunkedFile particles, Optional<ChunkedFile> catalogue, List<Integer> types) {
+  /** Joins the snapshots' relations of each name. Only one header of each file is read now. */
+  public static List<RowSource> open(List<SnapshotFiles> snapshots) {
+    Map<Heading, List<FileSplit>> splits = new LinkedHashMap<>();
+    for (SnapshotFiles snapshot : snapshots) {
+      for (SplitRows relation : snapshot.relations()) {
+        splits
+            .computeIfAbsent(relation.heading(), _ -> new ArrayList<>())
+            .addAll(relation.pieces());
+      }
+    }
+    return splits.entrySet().stream()
+        .<RowSource>map(relation -> new SplitRows(relation.getKey(), relation.getValue()))
+        .toList();
+  }
+
+  /** Every file that reading the snapshot opens. */
+  public List<Path> paths() {
+    return Stream.concat(Stream.of(particles), catalogue.stream())
+        .flatMap(file -> file.paths().stream())
+        .toList();
+  }
+
+  private List<SplitRows> relations() {
+    ChunkSet snapshot = new ChunkSet(particles);
+    Optional<ChunkSet> groups = catalogue.map(ChunkSet::new);
+    ChunkHeader header = snapshot.header();
+    if (groups.isPresent() && !groups.get().header().isSimultaneousWith(header)) {
+      throw groups
+          .get()
+          .header()
+          .error(
+              "it is of another time than " + header.file(),
+              "Each snapshot needs the catalogue that was written with it, under the same number.");
+    }
+    List<JoinedTable> chosen = chosenTypes(snapshot);
+    List<SplitRows> relations = new ArrayList<>();
+    if (header.isSwift()) {
+      relations.addAll(new SwiftSnapshot(number, chosen, groups).sources());
+    } else {
+      ChunkSet required = groups.orElseThrow(() -> noCatalogue(header));
+      relations.addAll(new SubfindSnapshot(number, chosen, required).sources());
+    }
+    relations.add(StarParticles.source(number, chosen));
+    relations.add(
+        new SplitRows(
+            SimulationRelations.SCALE, List.of(blocks -> readScale(snapshot, groups, blocks))));
+    return relations;
+  }
+
+  private List<JoinedTable> chosenTypes(ChunkSet snapshot) {
+    List<JoinedTable> present =
+        IntStream.range(0, snapshot.header().particleTypes())
+            .mapToObj(snapshot::particles)
+            .filter(type -> type.rows() > 0)
+            .toList();
+    if (present.isEmpty()
+        || types.stream().anyMatch(type -> type < 0 || type >= snapshot.header().particleTypes())) {
+      throw snapshot
+          .header()
+          .error(
+              "its particles have only the types "
+                  + present.stream().map(JoinedTable::index).toList(),
+              "Choose from those.");
+    }
+    return types.isEmpty()
+        ? present
+        : types.stream().distinct().sorted().map(snapshot::particles).toList();
+  }
+
+  /** Every snapshot has this one row, so here all chunks are checked, even those with no haloes. */
+  private void readScale(ChunkSet snapshot, Optional<ChunkSet> groups, Consumer<RowBlock> blocks) {
+    chosenTypes(snapshot).forEach(JoinedTable::headers);
+    groups.ifPresent(chunks -> chunks.table("Group", ChunkHeader.Count.GROUPS).headers());
+    BlockBuilder rows = new BlockBuilder(SimulationRelations.SCALE.types(), blocks);
+    rows.set(0, number);
+    rows.set(1, Double.doubleToLongBits(snapshot.header().scaleFactor()));
+    rows.endRow();
+    rows.flush();
+  }
+
+  private static InputError noCatalogue(ChunkHeader header) {
+    return header.error(
+        "there is no group catalogue for it, such as groups_NNN/fof_subhalo_tab_NNN.0.hdf5",
+        "Give the folder that holds both. If the run wrote none, run its halo finder first.");
+  }
+}

@@ -1,0 +1,47 @@
+package org.accrete.formats.simulation;
+
+import java.util.List;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.SplitRows;
+
+/** Every star of a snapshot, in a halo or not, so that rules can tell where each was born. */
+final class StarParticles {
+  /** All three codes keep their stars as this type. */
+  static final int TYPE = 4;
+
+  /** IllustrisTNG keeps its wind cells among the stars, with a formation time below zero. */
+  private static final String FORMATION_TIME = "GFM_StellarFormationTime";
+
+  private StarParticles() {}
+
+  static SplitRows source(int snapshot, List<JoinedTable> particles) {
+    return new SplitRows(
+        SimulationRelations.STAR,
+        particles.stream()
+            .filter(type -> type.index() == TYPE)
+            .flatMap(stars ->
+                stars
+                    .splits(
+                        SimulationRelations.STAR,
+                        0,
+                        (from, to, columns, rows) -> read(snapshot, stars, from, to, columns, rows))
+                    .stream())
+            .toList());
+  }
+
+  private static void read(
+      int snapshot, JoinedTable stars, long from, long to, OpenColumns columns, BlockBuilder rows) {
+    JoinedColumn ids = columns.particleIds(stars);
+    long commonMass = Double.doubleToRawLongBits(stars.chunks().header().particleMass(TYPE));
+    JoinedColumn masses = stars.has("Masses") ? columns.floats(stars, "Masses") : null;
+    JoinedColumn formed = stars.has(FORMATION_TIME) ? columns.floats(stars, FORMATION_TIME) : null;
+    for (long row = from; row < to; row++) {
+      if (formed == null || Double.longBitsToDouble(formed.get(row)) > 0) {
+        rows.set(0, ids.get(row));
+        rows.set(1, snapshot);
+        rows.set(2, masses == null ? commonMass : masses.get(row));
+        rows.endRow();
+      }
+    }
+  }
+}

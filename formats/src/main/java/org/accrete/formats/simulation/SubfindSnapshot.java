@@ -1,0 +1,115 @@
+package org.accrete.formats.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.accrete.core.rows.Heading;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.SplitRows;
+import org.accrete.formats.hdf5.Hdf5Column;
+
+/**
+ * A snapshot of GADGET-4 or AREPO. Its particles are sorted by halo, and the catalogue's lengths
+ * say where each halo begins. Within a subhalo, each type's particles are in order of binding
+ * energy.
+ */
+final class SubfindSnapshot {
+  /** A split walks the catalogue from its start, so it is given enough rows to outweigh that. */
+  private static final int PARTICLES_PER_HALO_WALKED = 4;
+
+  private static final int MOST_CATALOGUE_SPLITS = 16;
+
+  private final int snapshot;
+  private final List<JoinedTable> particles;
+  private final JoinedTable groups;
+  private final JoinedTable haloes;
+
+  /** There must be at least one type of particles. */
+  SubfindSnapshot(int snapshot, List<JoinedTable> particles, ChunkSet catalogue) {
+    this.snapshot = snapshot;
+    this.particles = particles;
+    groups = catalogue.table("Group", ChunkHeader.Count.GROUPS);
+    // An early SUBFIND catalogue may have groups and no subhaloes, so the counts cannot decide.
+    boolean hasSubhaloes =
+        catalogue.header().has(ChunkHeader.Count.SUBHALOES)
+            && !String.valueOf(catalogue.header().file().getFileName()).startsWith("fof_tab");
+    haloes = hasSubhaloes ? catalogue.table("Subhalo", ChunkHeader.Count.SUBHALOES) : groups;
+  }
+
+  List<SplitRows> sources() {
+    String kind = haloes.group();
+    HaloMeasurements measurements = new HaloMeasurements(snapshot, haloes, _ -> row -> row);
+    List<SplitRows> sources = new ArrayList<>();
+    sources.add(members(SimulationRelations.MEMBER));
+    if (!haloes.equals(groups)) {
+      sources.add(members(SimulationRelations.RANKED));
+    }
+    sources.add(
+        new SplitRows(
+            SimulationRelations.CATALOGUE,
+            haloes.splits(
+                SimulationRelations.CATALOGUE,
+                haloes.rows() / MOST_CATALOGUE_SPLITS,
+                this::readCatalogue)));
+    sources.add(measurements.source(SimulationRelations.POSITION, kind + "Pos", 0, 1, 2));
+    sources.add(measurements.source(SimulationRelations.VELOCITY, kind + "Vmax", Hdf5Column.WHOLE));
+    sources.add(
+        particles.stream().anyMatch(type -> type.index() == StarParticles.TYPE)
+            ? measurements.source(
+                SimulationRelations.STELLAR, kind + "MassType", StarParticles.TYPE)
+            : new SplitRows(SimulationRelations.STELLAR, List.of()));
+    return sources;
+  }
+
+  private SplitRows members(Heading heading) {
+    boolean ranked = heading.equals(SimulationRelations.RANKED);
+    List<FileSplit> splits = new ArrayList<>();
+    for (JoinedTable type : haloes.rows() == 0 ? List.<JoinedTable>of() : particles) {
+      splits.addAll(
+          type.splits(
+              heading,
+              PARTICLES_PER_HALO_WALKED * haloes.rows(),
+              (from, to, columns, rows) -> readMembers(type, ranked, from, to, columns, rows)));
+    }
+    return new SplitRows(heading, splits);
+  }
+
+  private void readMembers(
+      JoinedTable type,
+      boolean ranked,
+      long from,
+      long to,
+      OpenColumns columns,
+      BlockBuilder rows) {
+    HaloCursor halo = new HaloCursor(groups, haloes, type, columns);
+    JoinedColumn ids = columns.particleIds(type);
+    while (halo.advance() && halo.start() <= to) {
+      long id = SimulationRelations.haloId(snapshot, halo.number());
+      for (long row = Math.max(from, halo.start()); row < Math.min(to, halo.end()); row++) {
+        rows.set(0, ids.get(row));
+        rows.set(1, snapshot);
+        rows.set(2, id);
+        if (ranked) {
+          rows.set(3, row - halo.start() + 1);
+        }
+        rows.endRow();
+      }
+    }
+  }
+
+  private void readCatalogue(long from, long to, OpenColumns columns, BlockBuilder rows) {
+    HaloCursor halo = new HaloCursor(groups, haloes, particles.getFirst(), columns);
+    JoinedColumn lengths = columns.integers(haloes, haloes.group() + "Len");
+    JoinedColumn masses = columns.floats(haloes, haloes.group() + "Mass");
+    while (halo.advance() && halo.number() < to) {
+      if (halo.number() >= from) {
+        rows.set(0, SimulationRelations.haloId(snapshot, halo.number()));
+        rows.set(1, snapshot);
+        rows.set(2, lengths.get(halo.number()));
+        rows.set(3, masses.get(halo.number()));
+        rows.set(4, SimulationRelations.haloId(snapshot, halo.host()));
+        rows.endRow();
+      }
+    }
+  }
+}

@@ -1,0 +1,98 @@
+package org.accrete.formats.simulation;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.formats.common.BlockBuilder;
+import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.SplitRows;
+import org.accrete.formats.hdf5.Hdf5File;
+
+/**
+ * A snapshot of SWIFT. Each particle carries the number of its friends-of-friends group. There are
+ * no subhaloes and no binding order, and the catalogue is optional.
+ */
+record SwiftSnapshot(int snapshot, List<JoinedTable> particles, Optional<ChunkSet> catalogue) {
+  private static final String GROUP_IDS = "FOFGroupIDs";
+  private static final long USUAL_NO_GROUP = Integer.MAX_VALUE;
+
+  List<SplitRows> sources() {
+    List<FileSplit> members = new ArrayList<>();
+    for (JoinedTable type : particles) {
+      members.addAll(
+          type.splits(
+              SimulationRelations.MEMBER,
+              0,
+              (from, to, columns, rows) -> readMembers(type, from, to, columns, rows)));
+    }
+    List<SplitRows> sources = new ArrayList<>();
+    sources.add(new SplitRows(SimulationRelations.MEMBER, members));
+    sources.add(new SplitRows(SimulationRelations.VELOCITY, List.of()));
+    sources.add(new SplitRows(SimulationRelations.STELLAR, List.of()));
+    catalogue
+        .map(chunks -> chunks.table("Groups", ChunkHeader.Count.GROUPS))
+        .map(this::catalogueSources)
+        .ifPresent(sources::addAll);
+    return sources;
+  }
+
+  private List<SplitRows> catalogueSources(JoinedTable groups) {
+    return List.of(
+        new SplitRows(
+            SimulationRelations.CATALOGUE,
+            groups.splits(
+                SimulationRelations.CATALOGUE,
+                0,
+                (from, to, columns, rows) -> readCatalogue(groups, from, to, columns, rows))),
+        new HaloMeasurements(snapshot, groups, columns -> columns.integers(groups, "GroupIDs")::get)
+            .source(SimulationRelations.POSITION, "Centres", 0, 1, 2));
+  }
+
+  private void readMembers(
+      JoinedTable type, long from, long to, OpenColumns columns, BlockBuilder rows) {
+    // Some types, such as neutrinos, are never in groups. If that is so of all, it is an error.
+    if (!type.has(GROUP_IDS) && particles.stream().anyMatch(other -> other.has(GROUP_IDS))) {
+      return;
+    }
+    long noGroup = noGroup(type.chunks().header());
+    JoinedColumn groups = columns.integers(type, GROUP_IDS);
+    JoinedColumn ids = columns.particleIds(type);
+    for (long row = from; row < to; row++) {
+      long group = groups.get(row);
+      if (group != noGroup) {
+        rows.set(0, ids.get(row));
+        rows.set(1, snapshot);
+        rows.set(2, SimulationRelations.haloId(snapshot, group));
+        rows.endRow();
+      }
+    }
+  }
+
+  private void readCatalogue(
+      JoinedTable groups, long from, long to, OpenColumns columns, BlockBuilder rows) {
+    JoinedColumn numbers = columns.integers(groups, "GroupIDs");
+    JoinedColumn sizes = columns.integers(groups, "Sizes");
+    JoinedColumn masses = columns.floats(groups, "Masses");
+    for (long row = from; row < to; row++) {
+      long id = SimulationRelations.haloId(snapshot, numbers.get(row));
+      rows.set(0, id);
+      rows.set(1, snapshot);
+      rows.set(2, sizes.get(row));
+      rows.set(3, masses.get(row));
+      rows.set(4, id);
+      rows.endRow();
+    }
+  }
+
+  /** The number of a particle in no group, which is a parameter of the run. */
+  private static long noGroup(ChunkHeader header) {
+    try (Hdf5File file = Hdf5File.open(header.file())) {
+      return file.root()
+          .find("Parameters")
+          .flatMap(parameters -> parameters.attribute("FOF:group_id_default"))
+          .flatMap(values -> values.stream().findFirst())
+          .map(value -> Long.parseLong(value.toString().strip()))
+          .orElse(USUAL_NO_GROUP);
+    }
+  }
+}

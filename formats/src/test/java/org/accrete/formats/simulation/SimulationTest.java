@@ -1,0 +1,159 @@
+package org.accrete.formats.simulation;
+
+import static org.junit.jupiter.api.Assertions.assertArrayEquals;
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RowSource;
+import org.accrete.formats.TestInputs;
+import org.accrete.formats.simulation.ToySimulation.Code;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class SimulationTest {
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @EnumSource
+  void everyLayoutGivesItsRowsHoweverItIsCut(Code code) throws IOException {
+    for (int chunks : List.of(0, 1, 3, 12)) {
+      Path run = folder.resolve("run" + chunks);
+      ToySimulation toy =
+          new ToySimulation(run.resolve("output"), code, chunks, chunks)
+              .add(0, 0, 9)
+              .add(1, 3, 9)
+              .add(2, 40, 9);
+      assertEquals(toy.expected, read(run, SnapshotSelection.ALL));
+    }
+  }
+
+  @Test
+  void ranksRunOnFromOneSplitToTheNext() throws IOException {
+    ToySimulation toy = new ToySimulation(folder, Code.AREPO, 5, 1).add(99, 5, 30_000);
+    SnapshotFiles files = SimulationFolder.find(folder, SnapshotSelection.ALL, _ -> {}).getFirst();
+    assertTrue(SnapshotFiles.open(List.of(files)).getFirst().splits() > 3);
+    assertTrue(toy.expected.equals(read(folder, SnapshotSelection.ALL)));
+  }
+
+  @Test
+  void onlyWhatIsSelectedIsOpened() throws IOException {
+    new ToySimulation(folder, Code.AREPO, 2, 1).add(0, 9, 9).add(1, 9, 9).add(2, 9, 9).add(3, 9, 9);
+    Files.writeString(folder.resolve("snapdir_000/snap_000.0.hdf5"), "damaged");
+    Files.writeString(folder.resolve("groups_002/subhalo_desc_002.0.hdf5"), "not needed");
+    Files.writeString(
+        folder.resolve("snapdir_002/snap-prevmostboundonly_002.0.hdf5"), "not needed");
+    Map<String, Set<String>> darkMatter =
+        read(folder, new SnapshotSelection(1, 2, Set.of(1), List.of(1)));
+    assertEquals(Set.of("catalogue", "member", "ranked", "scale", "velocity"), darkMatter.keySet());
+    assertEquals(Set.of("2|0.0234375"), darkMatter.get("scale"));
+    assertEquals(Map.of(), read(folder, new SnapshotSelection(1, 1, Set.of(1), List.of())));
+    assertFails(new SnapshotSelection(7, 9, Set.of(), List.of()), "It has 0 to 3");
+    assertFails(new SnapshotSelection(1, 1, Set.of(), List.of(6)), "only the types [0, 1, 4]");
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anyChunkThatIsMissingOrCutShortIsNamed(Code code) throws IOException {
+    new ToySimulation(folder, code, 3, 1).add(0, 0, 9).add(1, 2, 9);
+    for (Path file : files()) {
+      byte[] whole = Files.readAllBytes(file);
+      Files.delete(file);
+      assertFails(SnapshotSelection.ALL, file + ": this chunk is missing");
+      for (int length : List.of(0, whole.length / 2, whole.length - 1)) {
+        Files.write(file, Arrays.copyOf(whole, length));
+        assertFails(SnapshotSelection.ALL, file + ": ");
+      }
+      Files.write(file, whole);
+    }
+  }
+
+  @Test
+  void filesThatDoNotBelongTogetherAreRefused(@TempDir Path other) throws IOException {
+    new ToySimulation(folder, Code.GADGET4, 2, 1).add(0, 30, 90).add(1, 30, 90);
+    new ToySimulation(other, Code.GADGET4, 2, 2).add(0, 3, 9).add(1, 3, 9);
+    String chunk = "snapdir_001/snapshot_001.";
+    replace(chunk + "1.hdf5", other.resolve(chunk + "1.hdf5"));
+    assertFails(SnapshotSelection.ALL, "but the 2 chunks have");
+    replace(chunk + "0.hdf5", other.resolve(chunk + "0.hdf5"));
+    assertFails(SnapshotSelection.ALL, "beyond the last one of the snapshot");
+    replace(chunk + "1.hdf5", other.resolve("snapdir_000/snapshot_000.1.hdf5"));
+    assertFails(SnapshotSelection.ALL, "from another output");
+    replace(chunk + "0.hdf5", other.resolve("snapdir_000/snapshot_000.0.hdf5"));
+    assertFails(SnapshotSelection.ALL, "of another time");
+    Files.move(folder.resolve("groups_001"), other.resolve("moved"));
+    assertFails(SnapshotSelection.ALL, "snapshot 1 is missing its group catalogue");
+  }
+
+  @Test
+  void aFolderWithNoSimulationSaysWhatIsLookedFor() {
+    assertFails(SnapshotSelection.ALL, "no snapshots of GADGET-4, AREPO or SWIFT");
+  }
+
+  /** The figures were counted in the files with h5py. */
+  @ParameterizedTest
+  @CsvSource({"gadget4, 24, 1360, 176916, 3019707910", "swift, 8, 466, 70369, 1195643791"})
+  void realOutput(String run, int snapshots, int haloes, int members, long sumOfIds) {
+    String data = System.getenv().getOrDefault("ACCRETE_TEST_DATA", "");
+    assumeTrue(!data.isEmpty(), "skipped: ACCRETE_TEST_DATA does not name the real data's folder");
+    Map<String, Set<String>> rows = read(Path.of(data, run), SnapshotSelection.ALL);
+    assertEquals(snapshots, column(rows, "scale", 0).count());
+    assertEquals(haloes, column(rows, "position", 0).count());
+    assertEquals(members, column(rows, "catalogue", 2).sum());
+    assertEquals(members, column(rows, "member", 0).count());
+    assertEquals(sumOfIds, column(rows, "member", 0).sum());
+    assertArrayEquals(
+        column(rows, "catalogue", 0).sorted().toArray(),
+        column(rows, "member", 2).distinct().sorted().toArray());
+  }
+
+  private static LongStream column(Map<String, Set<String>> rows, String relation, int column) {
+    return rows.getOrDefault(relation, Set.of()).stream()
+        .mapToLong(row -> Long.parseLong(row.split("\\|", -1)[column]));
+  }
+
+  private void replace(String name, Path source) throws IOException {
+    Files.copy(source, folder.resolve(name), StandardCopyOption.REPLACE_EXISTING);
+  }
+
+  private List<Path> files() throws IOException {
+    try (Stream<Path> all = Files.walk(folder)) {
+      return all.filter(Files::isRegularFile).toList();
+    }
+  }
+
+  private void assertFails(SnapshotSelection selection, String phrase) {
+    InputError error = assertThrows(InputError.class, () -> read(folder, selection), phrase);
+    assertTrue(String.valueOf(error.getMessage()).contains(phrase), error::getMessage);
+  }
+
+  /** The relations that have rows. No row may come twice. */
+  private static Map<String, Set<String>> read(Path run, SnapshotSelection selection) {
+    Map<String, Set<String>> relations = new TreeMap<>();
+    for (RowSource source : SnapshotFiles.open(SimulationFolder.find(run, selection, _ -> {}))) {
+      source.readAll(block -> {
+        Set<String> rows =
+            relations.computeIfAbsent(source.heading().relation(), _ -> new HashSet<>());
+        TestInputs.print(block).forEach(row -> assertTrue(rows.add(row), row));
+      });
+    }
+    return relations;
+  }
+}

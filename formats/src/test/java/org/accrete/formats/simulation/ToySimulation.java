@@ -1,0 +1,279 @@
+package org.accrete.formats.simulation;
+
+import io.jhdf.HdfFile;
+import io.jhdf.WritableHdfFile;
+import io.jhdf.api.DatasetCreationOptions;
+import io.jhdf.api.WritableGroup;
+import java.io.IOException;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Array;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * Writes random haloes in one code's layout, and remembers the rows that they stand for. Chunks are
+ * cut at random, so some are empty and some haloes span several.
+ */
+final class ToySimulation {
+  /** The layouts. */
+  enum Code {
+    GADGET4,
+    GADGET4_GROUPS_ONLY,
+    AREPO,
+    SWIFT
+  }
+
+  private static final int TYPES = 6;
+  private static final List<Integer> USED_TYPES = List.of(0, 1, 4);
+  private static final long NO_GROUP = Integer.MAX_VALUE;
+
+  /** By relation, rows with bars between the values. */
+  final Map<String, Set<String>> expected = new TreeMap<>();
+
+  private final Path folder;
+  private final Code code;
+  private final int chunks;
+  private final Random random;
+
+  /** By HDF5 group and dataset, the rows of the snapshot being written. */
+  private final Map<String, Map<String, List<Object>>> tables = new TreeMap<>();
+
+  private int snapshot;
+  private long nextId;
+
+  /** With 0 chunks, each output is one file with no number. */
+  ToySimulation(Path folder, Code code, int chunks, long seed) {
+    this.folder = folder;
+    this.code = code;
+    this.chunks = chunks;
+    random = new Random(seed);
+  }
+
+  /**
+   * Adds a snapshot with so many groups, whose subhaloes have up to {@code size} particles a type.
+   */
+  ToySimulation add(int number, int groups, int size) throws IOException {
+    snapshot = number;
+    tables.clear();
+    for (int group = 0; group < groups; group++) {
+      addGroup(size);
+    }
+    addParticles(20, -1, false);
+    expect("scale", snapshot, scaleFactor());
+    String digits = (code == Code.SWIFT ? "%04d" : "%03d").formatted(number);
+    String catalogue =
+        code == Code.SWIFT
+            ? "fof"
+            : code == Code.GADGET4_GROUPS_ONLY ? "fof_tab" : "fof_subhalo_tab";
+    write("snapdir_" + digits, (code == Code.GADGET4 ? "snapshot_" : "snap_") + digits, true);
+    write("groups_" + digits, catalogue + "_" + digits, false);
+    return this;
+  }
+
+  private void addGroup(int size) {
+    if (code == Code.SWIFT) {
+      long number = 1000L - rows("Groups");
+      long length = LongStream.of(addParticles(size, number, false)).sum();
+      put("Groups", "GroupIDs", number, "Sizes", length, "Masses", length + 0.5);
+      expect("catalogue", id(number), snapshot, length, length + 0.5, id(number));
+      return;
+    }
+    long[] start = particleCounts();
+    boolean isHalo = code == Code.GADGET4_GROUPS_ONLY;
+    int subhaloes = isHalo ? 0 : random.nextInt(4);
+    long host = rows("Subhalo");
+    for (int each = 0; each < subhaloes; each++) {
+      long[] offsets = particleCounts();
+      addParticles(size, rows("Subhalo"), true);
+      addHalo("Subhalo", offsets, host, true);
+    }
+    addParticles(size, isHalo ? rows("Group") : -1, false);
+    addHalo("Group", start, rows("Group"), isHalo);
+    put("Group", "GroupNsubs", subhaloes);
+  }
+
+  private void addHalo(String kind, long[] offsets, long host, boolean loaded) {
+    long[] ends = particleCounts();
+    int[] lengths =
+        IntStream.range(0, TYPES).map(type -> (int) (ends[type] - offsets[type])).toArray();
+    int length = IntStream.of(lengths).sum();
+    long id = id(rows(kind));
+    float vmax = random.nextInt(5) == 0 ? Float.NaN : length + 0.25f;
+    put(
+        kind,
+        kind + "Len",
+        length,
+        kind + "LenType",
+        lengths,
+        kind + "Mass",
+        length + 0.5f,
+        kind + "Vmax",
+        vmax);
+    put(kind, kind + "MassType", IntStream.of(lengths).mapToDouble(each -> each + 0.75).toArray());
+    if (code != Code.AREPO) {
+      put(kind, kind + "OffsetType", offsets);
+    }
+    if (loaded) {
+      expect("catalogue", id, snapshot, length, length + 0.5, id(host));
+      expect("stellar", id, lengths[4] + 0.75);
+      if (!Float.isNaN(vmax)) {
+        expect("velocity", id, vmax);
+      }
+    }
+  }
+
+  /** Returns how many of each used type there were. Halo -1 is none. */
+  private long[] addParticles(int most, long halo, boolean ranked) {
+    return USED_TYPES.stream()
+        .mapToLong(type -> {
+          int count = halo < 0 ? 1 + random.nextInt(most) : random.nextInt(most);
+          IntStream.rangeClosed(1, count)
+              .forEach(rank -> addParticle(type, halo, ranked ? rank : 0));
+          return count;
+        })
+        .toArray();
+  }
+
+  private void addParticle(int type, long halo, int rank) {
+    // AREPO's ids are given all 64 bits, and GADGET-4's the upper half of 32.
+    long id = code == Code.AREPO ? ++nextId * 0x9E3779B97F4A7C15L : ++nextId + Integer.MAX_VALUE;
+    String group = "PartType" + type;
+    put(group, "ParticleIDs", code == Code.GADGET4 ? (Object) (int) id : (Object) id);
+    if (code == Code.SWIFT) {
+      put(group, "FOFGroupIDs", halo < 0 ? NO_GROUP : halo);
+    }
+    if (type == 4) {
+      boolean wind = code == Code.AREPO && random.nextInt(4) == 0;
+      put(group, "Masses", 1.5f, "GFM_StellarFormationTime", wind ? -0.1f : 0.1f);
+      if (!wind) {
+        expect("star", id, snapshot, 1.5);
+      }
+    }
+    if (halo >= 0) {
+      expect("member", id, snapshot, id(halo));
+    }
+    if (rank > 0) {
+      expect("ranked", id, snapshot, id(halo), rank);
+    }
+  }
+
+  private void write(String directory, String stem, boolean particles) throws IOException {
+    int files = Math.max(1, chunks);
+    Map<String, int[]> cuts = new TreeMap<>();
+    for (String group : tables.keySet()) {
+      int[] ends =
+          IntStream.concat(IntStream.of(0, rows(group)), random.ints(files - 1, 0, rows(group) + 1))
+              .sorted()
+              .toArray();
+      cuts.put(group, ends);
+    }
+    Path parent = Files.createDirectories(chunks == 0 ? folder : folder.resolve(directory));
+    for (int chunk = 0; chunk < files; chunk++) {
+      Map<String, Integer> here = new HashMap<>();
+      try (WritableHdfFile file =
+          HdfFile.write(parent.resolve(stem + (chunks == 0 ? "" : "." + chunk) + ".hdf5"))) {
+        for (Map.Entry<String, int[]> cut : cuts.entrySet()) {
+          int from = cut.getValue()[chunk];
+          int to = cut.getValue()[chunk + 1];
+          here.put(cut.getKey(), to - from);
+          if (from < to && cut.getKey().startsWith("PartType") == particles) {
+            WritableGroup group = file.putGroup(cut.getKey());
+            table(cut.getKey())
+                .forEach((name, rows) -> writeDataset(group, name, rows.subList(from, to)));
+          }
+        }
+        WritableGroup header = file.putGroup("Header");
+        header(particles, files, here).forEach(header::putAttribute);
+        // jHDF's writer overwrites a last group that holds no dataset.
+        header.putDataset("Unused", new int[1]);
+      }
+    }
+  }
+
+  private Map<String, Object> header(boolean particles, int files, Map<String, Integer> here) {
+    Map<String, Object> header = new TreeMap<>(Map.of("Time", scaleFactor()));
+    header.put(particles || code == Code.SWIFT ? "NumFilesPerSnapshot" : "NumFiles", files);
+    if (code == Code.SWIFT) {
+      header.putAll(
+          Map.of("Code", "SWIFT", "Time", 13.8, "Scale-factor", new double[] {scaleFactor()}));
+    }
+    if (particles) {
+      header.put("NumPart_Total", particleCounts());
+      header.put(
+          "NumPart_ThisFile",
+          IntStream.range(0, TYPES).map(type -> here.getOrDefault("PartType" + type, 0)).toArray());
+      return header;
+    }
+    Map<String, String> counts =
+        switch (code) {
+          case SWIFT -> Map.of("Groups", "NumGroups");
+          case AREPO -> Map.of("Group", "Ngroups", "Subhalo", "Nsubgroups");
+          default -> Map.of("Group", "Ngroups", "Subhalo", "Nsubhalos");
+        };
+    counts.forEach((group, name) -> {
+      header.put(name + "_ThisFile", here.getOrDefault(group, 0));
+      header.put(name + "_Total", rows(group));
+    });
+    return header;
+  }
+
+  private static void writeDataset(WritableGroup group, String name, List<Object> rows) {
+    Class<?> element = MethodType.methodType(rows.getFirst().getClass()).unwrap().returnType();
+    Object array = Array.newInstance(element, rows.size());
+    IntStream.range(0, rows.size()).forEach(row -> Array.set(array, row, rows.get(row)));
+    group.putDataset(
+        name,
+        array,
+        name.equals("ParticleIDs")
+            ? DatasetCreationOptions.builder().unsigned().build()
+            : DatasetCreationOptions.DEFAULT);
+  }
+
+  private void put(String group, Object... namesAndValues) {
+    for (int at = 0; at < namesAndValues.length; at += 2) {
+      tables
+          .computeIfAbsent(group, _ -> new LinkedHashMap<>())
+          .computeIfAbsent((String) namesAndValues[at], _ -> new ArrayList<>())
+          .add(namesAndValues[at + 1]);
+    }
+  }
+
+  private Map<String, List<Object>> table(String group) {
+    return tables.getOrDefault(group, Map.of());
+  }
+
+  private int rows(String group) {
+    return table(group).values().stream().findFirst().map(List::size).orElse(0);
+  }
+
+  private long[] particleCounts() {
+    return IntStream.range(0, TYPES).mapToLong(type -> rows("PartType" + type)).toArray();
+  }
+
+  private double scaleFactor() {
+    return (snapshot + 1) / 128.0;
+  }
+
+  private long id(long number) {
+    return snapshot * 1_000_000_000_000L + number;
+  }
+
+  private void expect(String relation, Object... row) {
+    expected
+        .computeIfAbsent(relation, _ -> new HashSet<>())
+        .add(Stream.of(row).map(String::valueOf).collect(Collectors.joining("|")));
+  }
+}
