@@ -64,10 +64,12 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
                 "--host-id=" + node.host(),
                 "--threads=" + settings.threads(),
                 "--memory=" + settings.memoryBytes(),
-                "--disk=" + settings.diskBytes(),
                 "--expect-nodes=" + config.nodes().size(),
                 "--partitions=" + settings.partitions(),
                 "--credentials=" + folder.credentials()));
+    if (settings.diskBytes() > 0) {
+      arguments.add("--disk=" + settings.diskBytes());
+    }
     settings.allowedFolders().forEach(allowed -> arguments.add("--allow=" + allowed));
     if (settings.tls()) {
       arguments.add("--tls");
