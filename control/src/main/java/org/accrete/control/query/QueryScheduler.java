@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.control.state.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -171,7 +172,8 @@ final class QueryScheduler {
         .all(CachedIndex.class)
         .forEach(cachedIndex -> sealed.put(cachedIndex.name(), state.table(cachedIndex.table())));
     work.tables().forEach((name, table) -> sealed.put(name, state.table(table)));
-    return new PlanningContext(
+    long memoryBytes = state.all(Member.class).stream().filter(Member::live).mapToLong(member -> member.identity().memoryBytes()).sum();
+return new PlanningContext(
         rebalancer.partitions(),
         state.view().live().size(),
         stored,
@@ -179,7 +181,7 @@ final class QueryScheduler {
         sealed,
         work.errors(),
         work.hubs(),
-        context.thresholds());
+        context.thresholds().withPartitionBytes(memoryBytes / rebalancer.partitions()));
   }
 
   /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */

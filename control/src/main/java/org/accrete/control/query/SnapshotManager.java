@@ -1,5 +1,7 @@
 package org.accrete.control.query;
 
+import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -159,7 +161,7 @@ final class SnapshotManager {
       if (role instanceof Seal.Visible visible) {
         hasOutputs = true;
         SnapshotWatermark.Latest latest = watermark.latest().get(visible.relation());
-        if (latest != null && (latest.stage() != stage.id() || !isAtHand(latest.table()))) {
+        if (latest != null && !canMerge(stage, index, latest)) {
           return Optional.empty();
         } else if (latest != null) {
           previous.put(index, latest.table());
@@ -176,8 +178,18 @@ final class SnapshotManager {
     return Optional.of(firstTable);
   }
 
-  /**
-   * Requests that waited together get one snapshot, or a client's repeats would push out the very
+  /** Another stage's table will do only if each key's row is in the same partition as the store's. */
+private boolean canMerge(RunningStage stage, int index, SnapshotWatermark.Latest latest) {
+  Store store = stage.plan().stores().get(index);
+  return isAtHand(latest.table())
+      && (latest.stage() == stage.id()
+          || (store.seal().orElseThrow().role() instanceof Seal.Preview
+              && store.route() instanceof Route.Hashed
+              && store.route().equals(state.table(latest.table()).route())));
+}
+
+/**
+ * Requests that waited together get one snapshot, or a client's repeats would push out the very
    * one that it is given.
    *
    * @param served the last sequence when the request came

@@ -24,17 +24,13 @@ public sealed interface Source {
   record Literal(byte[] block, List<Binding> bindings) implements Source {}
 
   /**
-   * Contracts links where they lie. A partition cuts its links into plots, and reads a row of
-   * (vertex, tree) for each vertex of each plot. A tree is a connected component of one plot, and
-   * is named by its best vertex.
-   *
-   * @param links scans or literals, whose two bindings are a link's ends
-   * @param order {@code MIN} or {@code MAX}
-   * @param plotLinks the most links in a plot, which bounds memory and what a rewind repeats
-   */
-  record LocalComponents(
-      List<Source> links, Type type, Store.Merge order, int chunkLinks, List<Binding> bindings)
-      implements Source {}
+ * Contracts links where they lie. It reads rows of (vertex, a vertex no earlier in the {@link
+ * EliminationOrder}) that have the same vertices and components as the partition's links, and are no more.
+ *
+ * @param links scans or literals, whose two bindings are a link's ends
+ * @param chunkLinks the most links that are contracted together, which bounds memory and what a rewind repeats
+ */
+record LocalComponents(List<Source> links, Type type, int chunkLinks, List<Binding> bindings) implements Source {}
 
   /** The scans and literals that it reads. */
   default List<Source> underlying() {

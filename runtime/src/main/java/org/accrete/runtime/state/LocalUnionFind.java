@@ -3,57 +3,63 @@ package org.accrete.runtime.state;
 import java.util.List;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.plan.Store;
+import org.accrete.core.plan.EliminationOrder;
 import org.accrete.core.table.KeyColumns;
 
 /**
- * The connected components of some links, by Rem's union-find. Vertices are numbered as they first
- * appear, and a parent's number is never above its child's. First all links are {@linkplain #unite
- * united}, then the trees are {@linkplain #nameSome named}, and then they can be read.
+ * Replaces some links by a star for each of their connected components, using Rem's union-find.
+ * Vertices are numbered as they first appear, and a parent's number is never above its child's.
+ * First all links are {@linkplain #unite united}, then the stars are {@linkplain #finishSome
+ * finished}, and then they can be read.
  */
 final class LocalUnionFind implements AutoCloseable {
   private final ScratchBuffers scratch;
-  private final boolean symbolic;
-  private final int sign;
-  private final Ranking ranking;
+  private final EliminationOrder order;
   private final Rows vertices;
   private final RowHashIndex index;
   private final NativeArray parents;
 
-  /** By the number of a tree's root, its best vertex. */
-  private final NativeArray labels;
+  /** By a root's number: the number of its component's centre, plus one; 0 if it is alone. */
+  private final NativeArray centres;
+
+  /** The numbers of the vertices that have a row: all but the centres of other vertices. */
+  private final NativeArray members;
 
   /** For the links being united, tail and head in turn: the vertices, and their numbers. */
   private final long[][] endValues;
 
   private final int[] ends;
-  private int labelled;
+  private int centred;
+  private int listed;
+  private int size;
 
-  LocalUnionFind(Type type, Store.Merge order, int links, ScratchBuffers scratch) {
+  LocalUnionFind(Type type, ScratchBuffers scratch) {
     this.scratch = scratch;
-    symbolic = type == Type.SYMBOL;
-    sign = order == Store.Merge.MIN ? 1 : -1;
-    ranking = Ranking.of(type, order);
+    order = new EliminationOrder(type, scratch.symbols);
     vertices = new Rows(scratch.memory, 1);
     index = new RowHashIndex(vertices, KeyColumns.leading(List.of(type), 1), scratch);
     parents = new NativeArray(scratch.memory);
-    labels = new NativeArray(scratch.memory);
+    centres = new NativeArray(scratch.memory);
+    members = new NativeArray(scratch.memory);
     endValues = new long[1][scratch.vectorRows];
     ends = new int[scratch.vectorRows];
-    try {
-      index.reserve(links);
-      parents.reserveInts(links);
-    } catch (MemoryExhausted e) {
-      close();
-      throw e;
-    }
   }
 
-  int size() {
+  /** Makes room for about the vertices of so many links. */
+  void reserve(int links) {
+    index.reserve(links);
+    parents.reserveInts(links);
+  }
+
+  int vertices() {
     return vertices.size();
+  }
+
+  /** The rows of the finished stars. There are no more of them than there were links. */
+  int size() {
+    return size;
   }
 
   /**
@@ -61,17 +67,18 @@ final class LocalUnionFind implements AutoCloseable {
    * the numbers do not depend on how the links are cut into calls.
    */
   void unite(long[] from, long[] to, int count) {
-    int known = size();
+    int known = vertices();
     long[] inOrder = endValues[0];
     for (int i = 0; i < count; i++) {
       inOrder[2 * i] = from[i];
       inOrder[2 * i + 1] = to[i];
     }
     index.findOrAdd(endValues, 2 * count, ends);
-    parents.reserveInts(size());
-    for (int vertex = known; vertex < size(); vertex++) {
+    parents.reserveInts(vertices());
+    for (int vertex = known; vertex < vertices(); vertex++) {
       parents.setInt(vertex, vertex);
     }
+
     // This pass has no branches, so its cache misses overlap.
     long[] apart = scratch.mismatches;
     for (int i = 0; i < count; i++) {
@@ -98,34 +105,51 @@ final class LocalUnionFind implements AutoCloseable {
     }
   }
 
-  /** Takes a vector of vertices to their roots, and says how many: none if all are there. */
-  int labelSome() {
-    int count = Math.min(scratch.vectorRows, size() - labelled);
+  /** Deals with a vector of vertices, and says how many: none if the stars are finished. */
+  int finishSome() {
     index.close();
-    labels.reserve(size());
-    vertices.read(0, labelled, count, scratch.values);
-    for (int i = 0; i < count; i++, labelled++) {
-      int root = parents.getInt(parents.getInt(labelled));
-      parents.setInt(labelled, root);
-      if (root == labelled || isBetter(scratch.values[i], labels.get(root))) {
-        labels.set(root, scratch.values[i]);
+    return centred < vertices() ? findCentres() : listMembers();
+  }
+
+  /** A star's centre is the vertex that is eliminated last. */
+  private int findCentres() {
+    int count = Math.min(scratch.vectorRows, vertices() - centred);
+    centres.reserveInts(vertices());
+    for (int i = 0; i < count; i++, centred++) {
+      int root = parents.getInt(parents.getInt(centred));
+      parents.setInt(centred, root);
+      if (root != centred) {
+        int centre = centreOf(root);
+        long vertex = vertices.get(centred, 0);
+        boolean isLater = order.later(vertex, vertices.get(centre, 0)) == vertex;
+        centres.setInt(root, 1 + (isLater ? centred : centre));
       }
     }
     return count;
   }
 
-  private boolean isBetter(long vertex, long name) {
-    return symbolic
-        ? sign * Integer.signum(scratch.symbols.compare(vertex, name)) < 0
-        : ranking.rank(vertex) < ranking.rank(name);
+  private int listMembers() {
+    int count = Math.min(scratch.vectorRows, vertices() - listed);
+    members.reserveInts(size + count);
+    for (int i = 0; i < count; i++, listed++) {
+      if (centres.getInt(parents.getInt(listed)) != 1 + listed) {
+        members.setInt(size++, listed);
+      }
+    }
+    return count;
   }
 
-  /** Copies consecutive vertices, and their trees' names. */
+  private int centreOf(int root) {
+    int centre = centres.getInt(root);
+    return centre == 0 ? root : centre - 1;
+  }
+
+  /** Copies consecutive rows of (vertex, centre). */
   void read(int from, int count, long[][] columns) {
-    vertices.read(0, from, count, columns[0]);
-    long[] trees = columns[1];
     for (int i = 0; i < count; i++) {
-      trees[i] = labels.get(parents.getInt(from + i));
+      int vertex = members.getInt(from + i);
+      columns[0][i] = vertices.get(vertex, 0);
+      columns[1][i] = vertices.get(centreOf(parents.getInt(vertex)), 0);
     }
   }
 
@@ -134,6 +158,7 @@ final class LocalUnionFind implements AutoCloseable {
     vertices.close();
     index.close();
     parents.close();
-    labels.close();
+    centres.close();
+    members.close();
   }
 }

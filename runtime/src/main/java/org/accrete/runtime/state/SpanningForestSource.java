@@ -2,38 +2,50 @@ package org.accrete.runtime.state;
 
 import java.util.List;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.EliminationOrder;
 import org.accrete.core.plan.Source;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One partition's rows of a {@link Source.LocalComponents}, worked out a {@link LocalUnionFind} at
- * a time.
+ * One partition's rows of a {@link Source.LocalComponents}, worked out a chunk of links at a time.
+ * A chunk whose first links hardly share a vertex would not shrink, and is passed on link by link.
  *
  * <p>Invariant: the row at a position depends on nothing but the links and their order. So nothing
- * here is checkpointed: a cursor that was rewound, or restored elsewhere, has its plot worked out
- * again. A plot has two positions for each link, which is room for all its vertices.
+ * here is checkpointed: a cursor that was rewound, or restored elsewhere, has its chunk worked out
+ * again. A chunk has a position for each link, and its rows take the first of those.
  */
 public final class SpanningForestSource implements FactSource, AutoCloseable {
+  private static final int CHUNK_TO_SAMPLE = 32;
+  private static final int FEWEST_SAMPLED = 1024;
+
+  /** A chunk is contracted if one in this many of its sample's ends has been seen before. */
+  private static final int ENDS_PER_REPEAT = 128;
+
   private final Source.LocalComponents source;
   private final List<FactSource> links;
   private final ScratchBuffers scratch;
-  private final long plotPositions;
+  private final EliminationOrder order;
+  private final long chunkLinks;
   private final long size;
+
+  private long chunkStart = -1;
+
+  /** Absent if the chunk is passed on link by link. */
   private @Nullable LocalUnionFind unionFind;
-  private long plotStart;
+
   private long nextLink;
   private int effort;
   private int joined;
 
-  /** There is a feed for each of the source's links. */
+  /** There is a {@link FactSource} for each of the source's links. */
   public SpanningForestSource(
       Source.LocalComponents source, List<FactSource> links, ScratchBuffers scratch) {
     this.source = source;
     this.links = links;
     this.scratch = scratch;
-    size = 2 * links.stream().mapToLong(FactSource::size).sum();
-    long plots = Math.max(1, Math.ceilDiv(size / 2, source.chunkLinks()));
-    plotPositions = 2 * Math.ceilDiv(size / 2, plots);
+    order = new EliminationOrder(source.type(), scratch.symbols);
+    size = links.stream().mapToLong(FactSource::size).sum();
+    chunkLinks = Math.ceilDiv(size, Math.max(1, Math.ceilDiv(size, source.chunkLinks())));
   }
 
   @Override
@@ -43,13 +55,19 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
 
   @Override
   public int read(long from, int limit, long[][] columns) {
-    LocalUnionFind current = plotAt(from - from % plotPositions);
-    joined = nextLink < plotEnd() / 2 ? uniteSome(current) : 0;
-    effort = joined > 0 ? joined : current.labelSome();
+    enterChunk(from - from % chunkLinks);
+    LocalUnionFind current = unionFind;
+    joined = 0;
+    effort = 0;
+    if (current == null) {
+      return passOn(from, (int) Math.min(limit, chunkEnd() - from), columns);
+    }
+    joined = nextLink < chunkEnd() ? uniteSome(current) : 0;
+    effort = joined > 0 ? joined : current.finishSome();
     if (effort > 0) {
       return 0;
     }
-    int first = (int) (from - plotStart);
+    int first = (int) (from - chunkStart);
     int count = Math.min(limit, current.size() - first);
     current.read(first, count, columns);
     return count;
@@ -57,11 +75,12 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
 
   @Override
   public long after(long from, int rows) {
-    if (unionFind == null || rows == 0 || from + rows < plotStart + unionFind.size()) {
+    if (unionFind == null || rows == 0 || from + rows < chunkStart + unionFind.size()) {
       return from + rows;
     }
+    long end = chunkEnd();
     close();
-    return plotEnd();
+    return end;
   }
 
   @Override
@@ -74,40 +93,69 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
     return unionFind != null;
   }
 
-  private LocalUnionFind plotAt(long start) {
-    if (unionFind == null || plotStart != start) {
+  private void enterChunk(long start) {
+    if (chunkStart != start) {
       close();
-      plotStart = start;
-      unionFind =
-          new LocalUnionFind(source.type(), source.order(), (int) (plotEnd() - start) / 2, scratch);
-      nextLink = start / 2;
+      chunkStart = start;
+      nextLink = start;
+      unionFind = new LocalUnionFind(source.type(), scratch);
     }
-    return unionFind;
   }
 
-  private long plotEnd() {
-    return Math.min(size, plotStart + plotPositions);
+  private long chunkEnd() {
+    return Math.min(size, chunkStart + chunkLinks);
   }
 
   private int uniteSome(LocalUnionFind into) {
-    int feed = 0;
-    long from = nextLink;
-    while (from >= links.get(feed).size()) {
-      from -= links.get(feed++).size();
-    }
-    List<Binding> ends = source.links().get(feed).bindings();
-    int tail = ends.getFirst().column();
-    int head = ends.getLast().column();
-    long[][] columns = scratch.columns(Math.max(tail, head) + 1);
-    int limit = (int) Math.min(scratch.vectorRows / 2, plotEnd() / 2 - nextLink);
-    int count = links.get(feed).read(from, limit, columns);
-    into.unite(columns[tail], columns[head], count);
+    long sampled = Math.max(FEWEST_SAMPLED, chunkLinks / CHUNK_TO_SAMPLE);
+    long sampleEnd = chunkStart + sampled;
+    long end = nextLink < sampleEnd ? Math.min(sampleEnd, chunkEnd()) : chunkEnd();
+    long[][] ends = new long[2][];
+    int count = readLinks(nextLink, (int) Math.min(scratch.vectorRows / 2, end - nextLink), ends);
+    into.unite(ends[0], ends[1], count);
     nextLink += count;
+
+    boolean sampleIsOver = nextLink == Math.min(sampleEnd, chunkEnd());
+    long endsSeen = 2 * (nextLink - chunkStart);
+    if (sampleIsOver && (endsSeen - into.vertices()) * ENDS_PER_REPEAT < endsSeen) {
+      into.close();
+      unionFind = null;
+    } else if (sampleIsOver) {
+      into.reserve((int) (chunkEnd() - chunkStart));
+    }
     return count;
+  }
+
+  private int passOn(long from, int limit, long[][] columns) {
+    long[][] ends = new long[2][];
+    int count = readLinks(from, limit, ends);
+    for (int i = 0; i < count; i++) {
+      long later = order.later(ends[0][i], ends[1][i]);
+      columns[0][i] = ends[0][i] ^ ends[1][i] ^ later;
+      columns[1][i] = later;
+    }
+    return count;
+  }
+
+  /** Points {@code ends} at some links' tails and heads, and says how many links those are. */
+  private int readLinks(long position, int limit, long[][] ends) {
+    int input = 0;
+    long from = position;
+    while (from >= links.get(input).size()) {
+      from -= links.get(input++).size();
+    }
+    List<Binding> bindings = source.links().get(input).bindings();
+    int tail = bindings.getFirst().column();
+    int head = bindings.getLast().column();
+    long[][] columns = scratch.columns(Math.max(tail, head) + 1);
+    ends[0] = columns[tail];
+    ends[1] = columns[head];
+    return links.get(input).read(from, limit, columns);
   }
 
   @Override
   public void close() {
+    chunkStart = -1;
     if (unionFind != null) {
       unionFind.close();
       unionFind = null;

@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.plan.EliminationOrder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.accrete.core.columns.ByteSink;
@@ -20,12 +21,12 @@ import org.accrete.core.table.KeyColumns;
  * checkpoint ends with the pairs made up to the moment when its last vertex was written.
  */
 final class UnionFindStore implements StoreState {
-  private static final long SALT = 0x13198A2E03707344L;
+  
   private static final int PARENTS = 0;
   private static final int PAIRS = 1;
 
   private final List<Type> types;
-  private final long portableBits;
+  private final EliminationOrder order;
   private final ScratchBuffers scratch;
   private final RowStore parents;
   private final RowStore pairs;
@@ -35,7 +36,7 @@ final class UnionFindStore implements StoreState {
   UnionFindStore(List<Type> types, ScratchBuffers scratch) {
     this.types = types;
     this.scratch = scratch;
-    portableBits = types.getLast().portableBits();
+    order = new EliminationOrder(types.getLast(), scratch.symbols);
     parents = new RowStore(types, Store.Merge.COLLECT, scratch);
     pairs = new RowStore(types, Store.Merge.SET, scratch);
     index = new RowHashIndex(parents.facts(), KeyColumns.leading(types, 1), scratch);
@@ -60,21 +61,16 @@ final class UnionFindStore implements StoreState {
       long offered = offers[chosen[i]];
       long held = rows.get(found[chosen[i]], 1);
       if (offered != held) {
-        long earlier = precedes(offered, held) ? offered : held;
-        rows.set(found[chosen[i]], 1, earlier);
-        columns[0][made] = offered ^ held ^ earlier;
-        columns[1][made++] = earlier;
+        long later = order.later(offered, held);
+rows.set(found[chosen[i]], 1, later);
+columns[0][made] = offered ^ held ^ later;
+columns[1][made++] = later;
       }
     }
     pairs.merge(columns, made);
   }
 
-  /** Only symbols can differ and have the same hash. */
-  private boolean precedes(long left, long right) {
-    long leftRank = Hashing.extend(SALT, left & portableBits);
-    long rightRank = Hashing.extend(SALT, right & portableBits);
-    return leftRank == rightRank ? scratch.symbols.compare(left, right) < 0 : leftRank < rightRank;
-  }
+  
 
   @Override
   public Rows facts() {

@@ -1,5 +1,9 @@
 package org.accrete.runtime.state;
 
+import org.accrete.core.plan.EliminationOrder;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -26,23 +30,34 @@ class UnionFindStoreTest {
 
   private final ScratchBuffers scratch =
       new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR);
-  private final Random random = new Random(1);
+  private static final EliminationOrder ORDER = new EliminationOrder(Type.NUMBER, new SymbolDictionary());
+private final Random random = new Random(1);
 
   private record Link(long from, long to) {}
 
   @Test
-  void onePlotNamesEachComponentByItsLeastVertex() {
-    List<Link> links = links(400);
-    long[] least = leastLinked(links);
-    List<Link> rows = fire(forest(links, 1000), Integer.MAX_VALUE, 1);
-    rows.forEach(row -> assertEquals(least[(int) row.from()], row.to()));
-    assertEquals(
-        links.stream()
-            .flatMapToLong(link -> LongStream.of(link.from(), link.to()))
-            .distinct()
-            .count(),
-        rows.size());
-  }
+  void aChunkBecomesAStarAroundEachComponentsLastVertex() {
+ List<Link> links = links(900);
+ List<Link> rows = fire(forest(links, 1000), Integer.MAX_VALUE, 1);
+ assertArrayEquals(leastLinked(links), leastLinked(rows));
+ assertEquals(vertices(links), vertices(rows));
+ assertEquals(rows.size(), rows.stream().map(Link::from).distinct().count());
+ Set<Long> centres = rows.stream().map(Link::to).collect(Collectors.toSet());
+ rows.forEach(row -> assertTrue(row.from() == row.to() || !centres.contains(row.from())));
+ rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
+}
+
+@Test
+void aChunkWhoseLinksDoNotMeetIsOnlyOriented() {
+ List<Link> links = LongStream.range(0, 2000).mapToObj(at -> new Link(2 * at, 2 * at + 1)).toList();
+ List<Link> rows = fire(forest(links, 2000), Integer.MAX_VALUE, 1);
+ assertArrayEquals(leastLinked(links), leastLinked(rows));
+ rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
+}
+
+private static Set<Long> vertices(List<Link> links) {
+ return links.stream().flatMap(link -> Stream.of(link.from(), link.to())).collect(Collectors.toSet());
+}
 
   @Test
   void aForestThatIsRestoredAnywhereGoesOnWithTheSameRows() {
@@ -155,7 +170,7 @@ class UnionFindStoreTest {
     List<Binding> ends = List.of(new Binding(0, 0), new Binding(1, 1));
     Source.LocalComponents source =
         new Source.LocalComponents(
-            List.of(new Source.Scan(1, false, ends)), Type.NUMBER, Merge.MIN, plotLinks, ends);
+            List.of(new Source.Scan(1, false, ends)), Type.NUMBER, plotLinks, ends);
     return new SequentialPending(new SpanningForestSource(source, List.of(rows), scratch));
   }
 

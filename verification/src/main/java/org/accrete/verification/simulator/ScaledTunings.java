@@ -40,7 +40,7 @@ final class ScaledTunings {
     long largeRows = scenario.isRace() ? 100_000 : random.oneOf(0, 100_000);
     PlannerThresholds thresholds =
         new PlannerThresholds(
-            copiedRows, hubRows, wholeRows, propagatedEdges, largeRows, largeRows);
+            copiedRows, hubRows, wholeRows, propagatedEdges, largeRows, largeRows, 2048 * hubRows);
     boolean small = !shape.isLarge();
     int scale = scenario.isBulky() ? 100 : 1;
     return new Tuning(

@@ -15,23 +15,17 @@ import org.accrete.core.plan.Store;
 
 /** What a {@link Source.LocalComponents} means in one partition. */
 final class InterpretedForest {
-  /** An order of vertices that has nothing to do with their own. */
-  static final Comparator<Value> SCRAMBLED =
-      Comparator.comparingLong((Value vertex) -> Hashing.bytes(vertex.toString().getBytes(UTF_8)))
-          .thenComparing(Comparator.naturalOrder());
+  
 
   private InterpretedForest() {}
 
-  static List<List<Value>> rows(Source.LocalComponents localComponents, List<List<Value>> links) {
+  static List<List<Value>> rows(Source.LocalComponents localComponents, List<List<Value>> links, Comparator<Value> order) {
     List<List<Value>> rows = new ArrayList<>();
     for (int first = 0; first < links.size(); first += localComponents.chunkLinks()) {
       int end = Math.min(links.size(), first + localComponents.chunkLinks());
       for (List<Value> tree : trees(links.subList(first, end))) {
-        Value name =
-            localComponents.order() == Store.Merge.MIN
-                ? Collections.min(tree)
-                : Collections.max(tree);
-        tree.forEach(vertex -> rows.add(List.of(vertex, name)));
+        Value centre = Collections.max(tree, order);
+tree.stream().filter(vertex -> tree.size() == 1 || !vertex.equals(centre)).forEach(vertex -> rows.add(List.of(vertex, centre)));
       }
     }
     return rows;

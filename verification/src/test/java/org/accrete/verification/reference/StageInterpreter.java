@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import org.accrete.core.plan.EliminationOrder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -93,7 +94,7 @@ final class StageInterpreter {
           read(each, partition, 0).forEach(row -> links.add(pick(row, ends)));
         }
         joined += links.size();
-        yield InterpretedForest.rows(localComponents, links);
+        yield InterpretedForest.rows(localComponents, links, this::compareForElimination);
       }
     };
   }
@@ -202,8 +203,19 @@ final class StageInterpreter {
   }
 
   /** Fires the pair if the parents differ, and gives the one that is kept. */
-  private Value link(Place place, Value held, Value offered) {
-    List<Value> pair = Stream.of(held, offered).sorted(InterpretedForest.SCRAMBLED).toList();
+  private int compareForElimination(Value left, Value right) {
+  int byRank = Long.compareUnsigned(rank(left), rank(right));
+  return byRank != 0 ? byRank : left.compareTo(right);
+}
+
+private long rank(Value vertex) {
+  Type type = vertex instanceof Value.Symbol ? Type.SYMBOL : vertex instanceof Value.Real ? Type.FLOAT : Type.NUMBER;
+Value rank = evaluate(EliminationOrder.rank(new Expression.Register(0, type)), List.of(vertex));
+return ((Value.Whole) rank).value().longValue();
+}
+
+private Value link(Place place, Value held, Value offered) {
+    List<Value> pair = Stream.of(held, offered).sorted(this::compareForElimination).toList();
     if (!held.equals(offered)) {
       waiting.add(() -> fire(place, pair));
     }

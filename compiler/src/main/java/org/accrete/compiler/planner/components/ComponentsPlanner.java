@@ -1,6 +1,7 @@
 package org.accrete.compiler.planner.components;
 
 import java.util.List;
+import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -9,12 +10,11 @@ import org.accrete.compiler.planner.worklist.Worklist;
 /**
  * Plans the propagation of labels over symmetric links as the search for connected components that
  * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
- * wide, and on a path with rising labels is quadratic. So a large graph is united into {@link
- * UnionFindPlanner}, after setting its {@link AfforestSampling} component aside where that pays:
+ * wide, and on a path with rising labels is quadratic. So a large graph goes through {@link VertexElimination}, after setting its {@link AfforestSampling} component aside where that pays:
  * where its index will serve later queries, or uniting would gain little.
  */
 final class ComponentsPlanner {
-  private static final double VERTICES_PER_LINK_IN_A_PLOT = 4;
+  private static final double VERTICES_PER_LINK_IN_A_CHUNK = 4;
 
   /** The links that a giant leaves count as few up to this many times {@code propagatedEdges}. */
   private static final int FEW_LINKS_TO_PROPAGATED = 64;
@@ -45,7 +45,9 @@ final class ComponentsPlanner {
       problem.propagate(worklist);
       return;
     } else if (!isWhole && links.rows() / FEW_LINKS_TO_PROPAGATED <= propagatedEdges) {
-      new UnionFindPlanner(worklist, problem, links).advanceInFewStages();
+      // A stage costs more than these joins, and the forest is shallow whatever the graph.
+List<String> forest = new VertexElimination(worklist, problem, links).forest();
+if (worklist.needAll(forest)) { problem.propagateOver(worklist, forest); }
       return;
     }
     Optional<AfforestSampling> afforest =
@@ -57,16 +59,24 @@ final class ComponentsPlanner {
     if (isLarge.isPresent() && isLarge.get()) {
       solve(afforest.orElseThrow().setAside(), false);
     } else if (isLarge.isPresent()) {
-      new UnionFindPlanner(worklist, problem, links).advance();
-    }
-  }
+      eliminate(problem, links); } }
 
-  /** Whether links in no order would seldom meet in a plot, so that uniting them gains little. */
+private void eliminate(ComponentsProblem problem, RelationStats links) {
+  if (problem.seeds().isEmpty()) {
+    ForestLabelling.advance(worklist, problem, new VertexElimination(worklist, problem, links));
+  } else {
+    ComponentsProblem own = problem.withOwnIds();
+    worklist.defineLater(own.labels().name(), () -> eliminate(own, links));
+    problem.spreadSeeds(worklist, own.labels().name());
+  }
+}
+
+  /** Whether links in no order would seldom meet in a chunk, so that uniting them gains little. */
   private boolean isThinlySpread(RelationStats links) {
-    long inPlot =
+    long inChunk =
         Math.min(
             links.rows() / 2 / worklist.context().partitions(),
-            UnionFindPlanner.plotLinks(worklist));
-    return inPlot * VERTICES_PER_LINK_IN_A_PLOT < links.distinct(List.of(0));
+            VertexElimination.chunkLinks(worklist));
+    return inChunk * VERTICES_PER_LINK_IN_A_CHUNK < links.distinct(List.of(0));
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.components;
 
+import org.accrete.core.plan.Seal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -81,25 +82,37 @@ record ComponentsProblem(
     return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
   }
 
-  /** Defines the best seed of each group, given each vertex's group, if there are seeds. */
-  Optional<String> defineSeedsOfGroups(Worklist worklist, String groups) {
-    Register group = vertex("group");
-    Clause seeding =
-        seedsIn(
-            Atom.of(groups, vertex("vertex"), group), Atom.of(name("group_seeds"), group, label()));
-    return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
-  }
+  /** How snapshots treat a table that gives vertices other vertices of their components. */
+Seal.Role previewRole() {
+  return seeds.isEmpty() && labels.role() instanceof Seal.Output(String relation, _)
+      ? new Seal.Preview(relation, labels.merge())
+      : new Seal.Temporary();
+}
 
-  /** Defines the best seeds of the vertices that a relation lacks, if there are seeds. */
-  Optional<String> defineSeedsOutside(Worklist worklist, String vertices) {
-    Register vertex = vertex("vertex");
-    Clause seeding =
-        seedsWhere(
-            vertices, Atom.of(name("unlinked"), vertex, label()), Goal.absent(vertices, vertex));
-    return seeds.map(_ -> worklist.define(Definition.of(labels.merge(), List.of(seeding))));
-  }
+/** The problem of giving each vertex the best id in its component. */
+ComponentsProblem withOwnIds() {
+  Type vertex = labels.types().getFirst();
+  Definition own = new Definition(name("own"), List.of(vertex, vertex), labels.merge(), new Definition.Free(), List.of());
+  return new ComponentsProblem(own, links, Optional.empty());
+}
 
-  /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
+/** Defines the labels from the seeds, given a relation that names each vertex's component. */
+void spreadSeeds(Worklist worklist, String components) {
+  Register vertex = vertex("vertex");
+  Register component = vertex("component");
+  Register label = label();
+  Atom member = Atom.of(components, vertex, component);
+  Clause offer = seedsIn(member, Atom.of(name("component_seeds"), component, label));
+  String offered = worklist.define(Definition.of(labels.merge(), List.of(offer)));
+  Clause alone = seedsWhere(components, Atom.of(name("unlinked"), vertex, label), Goal.absent(components, vertex));
+  String unlinked = worklist.define(Definition.of(labels.merge(), List.of(alone)));
+  conclude(
+      worklist,
+      clause(Atom.of(labels.name(), vertex, label), new Goal.Match(member), Goal.match(offered, component, label)),
+      Clause.copying(labels.name(), unlinked, labels.types()));
+}
+
+/** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
   void conclude(Worklist worklist, Clause... clauses) {
     worklist.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
   }

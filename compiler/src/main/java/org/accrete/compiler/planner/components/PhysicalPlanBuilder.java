@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.components;
 
+import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
@@ -29,7 +30,10 @@ record PhysicalPlanBuilder(StageBuilder stage, Worklist worklist, Type vertexTyp
   static final int GIANT = 3;
   static final List<Integer> FIRST = List.of(0);
   static final Route BY_VERTEX = new Route.Hashed(FIRST);
-  private static final int FOUND = 4;
+  /** A test that every row passes, which {@link #pipe} leaves out. */
+static final Step NO_STEP = new Step.Filter(Expressions.number(1));
+
+private static final int FOUND = 4;
   private static final List<String> NAMES =
       List.of("vertex", "parent", "label", "giant", "found", "found");
 
@@ -90,7 +94,8 @@ record PhysicalPlanBuilder(StageBuilder stage, Worklist worklist, Type vertexTyp
   void pipe(Source source, Step... steps) {
     List<Type> registers =
         List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER);
-    stage.add(new Pipeline(Clause.NO_RULE, registers, source, List.of(steps)), NAMES);
+    List<Step> needed = Stream.of(steps).filter(step -> !step.equals(NO_STEP)).toList();
+stage.add(new Pipeline(Clause.NO_RULE, registers, source, needed), NAMES);
   }
 
   /** Adds a pipeline for each of the relation's feeds. */
@@ -150,6 +155,7 @@ record PhysicalPlanBuilder(StageBuilder stage, Worklist worklist, Type vertexTyp
   Step keep(int left, ScalarOperator comparison, int right) {
     return new Step.Filter(
         Expressions.numeric(
-            comparison, new Register(left, vertexType), new Register(right, vertexType)));
-  }
+            comparison, vertex(left), vertex(right))); }
+
+Register vertex(int register) { return new Register(register, vertexType); }
 }

@@ -1,0 +1,42 @@
+package org.accrete.core.plan;
+
+import java.util.List;
+import org.accrete.core.columns.Hashing;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+
+/**
+ * The order in which the components operator eliminates vertices: by a hash, as an unsigned number.
+ * A vertex's parent always comes later. Ordered by id, a path with rising ids would make a tree as
+ * deep as itself; in a random order every tree is shallow.
+ */
+public final class EliminationOrder {
+  /** Makes the order independent of the hash that chooses a vertex's partition. */
+  private static final long SALT = 0x13198A2E03707344L;
+
+  private static final long SALTED = Hashing.extend(Hashing.SEED, SALT);
+
+  private final long portableBits;
+  private final SymbolDictionary symbols;
+
+  public EliminationOrder(Type type, SymbolDictionary symbols) {
+    portableBits = type.portableBits();
+    this.symbols = symbols;
+  }
+
+  /** The hash by which the vertex is ordered. */
+  public static Expression rank(Expression vertex) {
+    return new Expression.Hash(List.of(new Expression.Constant(SALT, Type.NUMBER), vertex));
+  }
+
+  /** Whichever of two vertices is eliminated later. */
+  public long later(long left, long right) {
+    long leftRank = Hashing.extend(SALTED, left & portableBits);
+    long rightRank = Hashing.extend(SALTED, right & portableBits);
+    if (leftRank == rightRank) {
+      // Only symbols can differ and have the same hash.
+      return left == right || symbols.compare(left, right) > 0 ? left : right;
+    }
+    return Long.compareUnsigned(leftRank, rightRank) > 0 ? left : right;
+  }
+}
