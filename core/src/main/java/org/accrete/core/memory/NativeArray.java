@@ -6,6 +6,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One zero-filled stretch of memory off the heap, read as longs or as twice as many ints. */
 public final class NativeArray implements AutoCloseable {
+  /** An array of this size grows in smaller steps, since its spare room is no longer trifling. */
+  private static final int LARGE_LONGS = 1 << 22;
+
   private final Memory memory;
   private @Nullable MemorySegment segment;
   private long address;
@@ -83,7 +86,7 @@ public final class NativeArray implements AutoCloseable {
   /** Makes room for this many longs, and keeps the contents. */
   public void reserve(int needed) {
     if (needed > longs) {
-      int size = Math.max(needed, longs + longs / 2);
+      int size = Math.max(needed, longs + longs / (longs < LARGE_LONGS ? 2 : 8));
       MemorySegment grown = memory.allocate((long) size * Long.BYTES);
       if (segment != null) {
         grown.copyFrom(segment);

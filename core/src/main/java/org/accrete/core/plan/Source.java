@@ -24,13 +24,16 @@ public sealed interface Source {
   record Literal(byte[] block, List<Binding> bindings) implements Source {}
 
   /**
- * Contracts links where they lie. It reads rows of (vertex, a vertex no earlier in the {@link
- * EliminationOrder}) that have the same vertices and components as the partition's links, and are no more.
- *
- * @param links scans or literals, whose two bindings are a link's ends
- * @param chunkLinks the most links that are contracted together, which bounds memory and what a rewind repeats
- */
-record LocalComponents(List<Source> links, Type type, int chunkLinks, List<Binding> bindings) implements Source {}
+   * Contracts links where they lie. It reads rows of (vertex, a vertex no earlier in the {@link
+   * EliminationOrder}) that have the same vertices and components as the partition's links, and are
+   * no more.
+   *
+   * @param links scans or literals, whose two bindings are a link's ends
+   * @param chunkLinks the most links that are contracted together, which bounds memory and what a
+   *     rewind repeats
+   */
+  record LocalComponents(List<Source> links, Type type, int chunkLinks, List<Binding> bindings)
+      implements Source {}
 
   /** The scans and literals that it reads. */
   default List<Source> underlying() {

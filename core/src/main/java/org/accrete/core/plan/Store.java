@@ -41,7 +41,8 @@ public record Store(
     TOTAL,
     /**
      * It links two vertices. A key keeps the value that comes last in the {@link EliminationOrder}.
-     * The store does not fire those facts, but each pair of values that met under one key, the earlier one first. So what it holds and what it fires connect all that its rows did.
+     * The store does not fire those facts, but each pair of values that met under one key, the
+     * earlier one first. So what it holds and what it fires connect all that its rows did.
      */
     LINK,
     /** It is appended, and repeats are removed at sealing. Cannot be fired or probed. */

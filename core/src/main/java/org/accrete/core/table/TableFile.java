@@ -19,7 +19,8 @@ public final class TableFile {
   /** What {@link #find} gives for a key that is not there. */
   public static final int ABSENT = -1;
 
-  private final MemorySegment file;
+  private final Part part;
+private final MemorySegment file;
   private final BlockVerifier verifier;
   private final TableHeader header;
   private final SymbolDictionary symbols;
@@ -39,7 +40,8 @@ public final class TableFile {
   private long touched;
 
   private TableFile(Part part, MemorySegment file, SymbolDictionary symbols) {
-    this.file = file;
+    this.part = part;
+this.file = file;
     this.symbols = symbols;
     verifier = new BlockVerifier(part, file);
     header = TableHeader.read(file, verifier);
@@ -64,8 +66,10 @@ public final class TableFile {
     if (!file.isNative()) {
       throw new IllegalArgumentException("a table file must be in native memory");
     }
-    return new TableFile(part, file, symbols);
-  }
+    return new TableFile(part, file, symbols); }
+
+/** Another reader of the same bytes, for another thread. It verifies them anew. */
+public TableFile reopen() { return new TableFile(part, file, symbols); }
 
   /**
    * Whether all that has been read so far was read from intact blocks: see {@link BlockVerifier}.

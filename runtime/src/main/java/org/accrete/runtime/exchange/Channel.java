@@ -16,7 +16,7 @@ import org.accrete.runtime.state.Ranking;
  */
 public record Channel(
     List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {
-  boolean improves() {
+  public boolean improves() {
     return merge == Store.Merge.MIN || merge == Store.Merge.MAX;
   }
 

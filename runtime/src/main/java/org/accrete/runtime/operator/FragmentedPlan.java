@@ -1,5 +1,6 @@
 package org.accrete.runtime.operator;
 
+import java.util.HashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -9,6 +10,7 @@ import java.util.Optional;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Route;
@@ -16,6 +18,7 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
+import org.accrete.core.plan.Table;
 import org.accrete.runtime.exchange.Channel;
 
 /**
@@ -133,6 +136,50 @@ public final class FragmentedPlan {
   public boolean fires(int store) {
     return firingSources.stream()
         .anyMatch(firingSource -> firesStore(firingSource.source(), store));
+  }
+
+  /**
+   * An index in which the facts of a {@code min} or {@code max} store are looked up by their whole
+   * key, in their own partition.
+   *
+   * @param storeColumns for each of the index's key columns in turn, the store's column
+   */
+  public record KeyedProbe(Table table, List<Integer> storeColumns) {}
+
+  /**
+   * Empty too if rules search the store, or it has symbols, since those need its rows in memory.
+   */
+  public Optional<KeyedProbe> keyedProbe(int number) {
+    Store store = plan.stores().get(number);
+    if (!channels.get(number).improves()
+        || !store.lookups().isEmpty()
+        || store.types().contains(Type.SYMBOL)) {
+      return Optional.empty();
+    }
+    return firingSources.stream()
+        .filter(each -> firesStore(each.source(), number))
+        .flatMap(each -> each.fragments().stream())
+        .flatMap(fragment ->
+            fragment.steps().stream()
+                .flatMap(step ->
+                    step instanceof Step.Probe probe
+                        ? Stream.of(keyedProbe(fragment, probe))
+                        : Stream.empty()))
+        .filter(probe ->
+            probe.storeColumns().stream()
+                .sorted()
+                .toList()
+                .equals(IntStream.range(0, store.types().size() - 1).boxed().toList()))
+        .findFirst();
+  }
+
+  /** A key register that the fact did not fill gives the column -1. */
+  private KeyedProbe keyedProbe(PlanFragment fragment, Step.Probe probe) {
+    Map<Integer, Integer> columnByRegister = new HashMap<>();
+    fragment.entry().forEach(binding -> columnByRegister.put(binding.register(), binding.column()));
+    return new KeyedProbe(
+        plan.inputs().stream().filter(table -> table.id() == probe.table()).findAny().orElseThrow(),
+        probe.key().stream().map(register -> columnByRegister.getOrDefault(register, -1)).toList());
   }
 
   private FiringSource firingSourceOf(Source source) {

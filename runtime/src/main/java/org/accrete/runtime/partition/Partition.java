@@ -25,6 +25,7 @@ import org.accrete.runtime.operator.PartitionContext;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.state.Backlog;
 import org.accrete.runtime.state.Checkpointed;
+import org.accrete.runtime.state.DenseOption;
 import org.accrete.runtime.state.FactSource;
 import org.accrete.runtime.state.HeavyHitterSketch;
 import org.accrete.runtime.state.PendingFacts;
@@ -77,7 +78,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
     memory = scratch.memory;
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
-      StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), scratch);
+      Optional<DenseOption> dense =
+          fragmentedPlan.keyedProbe(stores.size()).flatMap(probe -> denseOption(probe));
+      StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), dense, scratch);
       sketches.add(
           HeavyHitterSketch.of(store, fragmentedPlan.fires(stores.size()), scratch.vectorRows()));
       stores.add(state);
@@ -97,6 +100,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
               ? stores.get(fired.store()).pending()
               : new SequentialPending(feed(firingSource.source(), scratch, symbols)));
     }
+  }
+
+  private Optional<DenseOption> denseOption(FragmentedPlan.KeyedProbe probe) {
+    return Optional.ofNullable(index(probe.table().id()))
+        .map(file -> new DenseOption(file, probe.storeColumns(), probe.table().key()));
   }
 
   private FactSource feed(Source source, ScratchBuffers scratch, SymbolDictionary symbols) {

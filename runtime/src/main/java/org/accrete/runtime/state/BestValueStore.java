@@ -4,13 +4,13 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.LongUnaryOperator;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.Rows;
+import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
-import org.accrete.core.table.KeyColumns;
 
 /**
  * One fact for each key, whose last column only improves.
@@ -27,12 +27,20 @@ final class BestValueStore implements StoreState {
   private final boolean symbolic;
   private final boolean fires;
   private final ScratchBuffers scratch;
-  private final Rows rows;
-  private final RowHashIndex index;
+  private final KeyedFacts facts;
   private final DirtyBitmap dirty;
   private final FiringQueue firingQueue;
 
   BestValueStore(List<Type> types, Store.Merge merge, boolean fires, ScratchBuffers scratch) {
+    this(types, merge, fires, Optional.empty(), scratch);
+  }
+
+  BestValueStore(
+      List<Type> types,
+      Store.Merge merge,
+      boolean fires,
+      Optional<DenseOption> dense,
+      ScratchBuffers scratch) {
     this.types = types;
     this.merge = merge;
     this.fires = fires;
@@ -42,12 +50,11 @@ final class BestValueStore implements StoreState {
     valueColumn = types.size() - 1;
     symbolic = types.getLast() == Type.SYMBOL;
     ranking = Ranking.of(symbolic ? Type.UNSIGNED : types.getLast(), merge);
-    rows = new Rows(scratch.memory, types.size());
-    index = new RowHashIndex(rows, KeyColumns.leading(types, valueColumn), scratch);
+    facts = new KeyedFacts(types, dense, scratch);
     dirty = new DirtyBitmap(scratch.memory);
     LongUnaryOperator ranks =
         symbolic ? id -> ranking.rank(scratch.symbols.prefix(id)) : ranking::rank;
-    firingQueue = new FiringQueue(rows, merge == Store.Merge.COUNT ? null : ranks, dirty, scratch);
+    firingQueue = new FiringQueue(facts, merge == Store.Merge.COUNT ? null : ranks, dirty, scratch);
   }
 
   @Override
@@ -56,6 +63,9 @@ final class BestValueStore implements StoreState {
     int[] chosen = scratch.chosen;
     long[] values = columns[valueColumn];
     int added = findOrAdd(columns, count);
+    if (facts.isDense()) {
+      firingQueue.prefetch(found, chosen, added);
+    }
     for (int i = 0; i < added; i++) {
       improve(found[chosen[i]], values[chosen[i]]);
     }
@@ -65,7 +75,7 @@ final class BestValueStore implements StoreState {
     }
     for (int i = 0; i < promising; i++) {
       int row = found[chosen[i]];
-      long old = rows.get(row, valueColumn);
+      long old = facts.value(row);
       if (isBetter(values[chosen[i]], old)) {
         set(row, values[chosen[i]]);
         if (fires) {
@@ -78,7 +88,7 @@ final class BestValueStore implements StoreState {
   /** Most values improve nothing, and are ruled out here without a branch. */
   private int choosePromising(long[] values, int count) {
     long[] held = scratch.values;
-    rows.gather(valueColumn, scratch.rows, count, held);
+    facts.gather(valueColumn, scratch.rows, count, held);
     if (symbolic) {
       Arrays.fill(held, 0, count, 1);
     } else {
@@ -93,7 +103,7 @@ final class BestValueStore implements StoreState {
   void increment(long[][] keys, int count) {
     findOrAdd(keys, count);
     for (int i = 0; i < count; i++) {
-      improve(scratch.rows[i], rows.get(scratch.rows[i], valueColumn) + 1);
+      improve(scratch.rows[i], facts.value(scratch.rows[i]) + 1);
     }
   }
 
@@ -102,7 +112,7 @@ final class BestValueStore implements StoreState {
     findOrAdd(keys, count);
     for (int i = 0; i < count; i++) {
       if (amounts[i] > 0) {
-        improve(scratch.rows[i], rows.get(scratch.rows[i], valueColumn) + amounts[i]);
+        improve(scratch.rows[i], facts.value(scratch.rows[i]) + amounts[i]);
       }
     }
   }
@@ -112,7 +122,7 @@ final class BestValueStore implements StoreState {
     long[] values = columns[valueColumn];
     findOrAdd(columns, count);
     for (int i = 0; i < count; i++) {
-      long rise = Math.max(0, values[i] - rows.get(scratch.rows[i], valueColumn));
+      long rise = Math.max(0, values[i] - facts.value(scratch.rows[i]));
       if (rise > 0) {
         improve(scratch.rows[i], values[i]);
       }
@@ -121,8 +131,8 @@ final class BestValueStore implements StoreState {
   }
 
   private int findOrAdd(long[][] keys, int count) {
-    int added = index.findOrAdd(keys, count, scratch.rows);
-    dirty.reserve(rows.size());
+    int added = facts.findOrAdd(keys, count, scratch.rows);
+    dirty.reserve(facts.numbers());
     if (fires) {
       firingQueue.reserve();
     }
@@ -138,7 +148,7 @@ final class BestValueStore implements StoreState {
   }
 
   private void set(int row, long value) {
-    rows.set(row, valueColumn, value);
+    facts.setValue(row, value);
     dirty.mark(row);
   }
 
@@ -150,8 +160,8 @@ final class BestValueStore implements StoreState {
   }
 
   @Override
-  public Rows facts() {
-    return rows;
+  public RowList facts() {
+    return facts.list();
   }
 
   @Override
@@ -161,7 +171,7 @@ final class BestValueStore implements StoreState {
 
   @Override
   public void beginCheckpoint() {
-    dirty.beginPass(rows.size());
+    dirty.beginPass(facts.numbers());
   }
 
   @Override
@@ -173,7 +183,7 @@ final class BestValueStore implements StoreState {
     }
     out.putInt(count);
     for (int column = 0; column < types.size(); column++) {
-      rows.gather(column, changed, count, scratch.values);
+      facts.gather(column, changed, count, scratch.values);
       scratch.packValues(out, types.get(column), count);
     }
     for (int i = 0; i < count; i++) {
@@ -185,7 +195,11 @@ final class BestValueStore implements StoreState {
 
   @Override
   public void markAllDirty() {
-    dirty.markAll(rows.size());
+    for (int fact = 0; fact < facts.numbers(); fact++) {
+      if (facts.exists(fact)) {
+        dirty.mark(fact);
+      }
+    }
   }
 
   /**
@@ -197,15 +211,15 @@ final class BestValueStore implements StoreState {
     long[][] columns = unpackSaved(section, count);
     int[] found = scratch.rows;
     if (merge == Store.Merge.COUNT) {
-      index.find(columns, count, found);
+      facts.find(columns, count, found);
     } else {
       findOrAdd(columns, count);
       for (int i = 0; i < count; i++) {
-        rows.set(found[i], valueColumn, columns[valueColumn][i]);
+        facts.setValue(found[i], columns[valueColumn][i]);
       }
     }
     for (int i = 0; fires && i < count; i++) {
-      if (found[i] >= 0 && rows.get(found[i], valueColumn) == columns[valueColumn][i]) {
+      if (found[i] >= 0 && facts.value(found[i]) == columns[valueColumn][i]) {
         firingQueue.restore(found[i], (int) columns[valueColumn + 1][i]);
       }
     }
@@ -218,8 +232,7 @@ final class BestValueStore implements StoreState {
 
   @Override
   public void close() {
-    rows.close();
-    index.close();
+    facts.close();
     dirty.close();
     firingQueue.close();
   }

@@ -5,7 +5,7 @@ import java.util.ArrayList;
 import java.util.List;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Type;
-import org.accrete.core.memory.Rows;
+import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
 
 /**
@@ -33,7 +33,7 @@ abstract sealed class DerivedCounts<E extends StoreState> implements StoreState
   abstract void restoreEvidence(ByteBuffer section);
 
   @Override
-  public Rows facts() {
+  public RowList facts() {
     return counts.facts();
   }
 

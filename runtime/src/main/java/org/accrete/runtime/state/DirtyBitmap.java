@@ -23,12 +23,6 @@ final class DirtyBitmap implements AutoCloseable {
     any = true;
   }
 
-  void markAll(int facts) {
-    for (int fact = 0; fact < facts; fact++) {
-      mark(fact);
-    }
-  }
-
   /** Starts one pass over the first {@code facts} facts, unless none has changed since the last. */
   void beginPass(int facts) {
     next = 0;

@@ -2,7 +2,6 @@ package org.accrete.runtime.state;
 
 import java.util.function.LongUnaryOperator;
 import org.accrete.core.memory.NativeArray;
-import org.accrete.core.memory.Rows;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,7 +16,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private static final int PENDING = Integer.MAX_VALUE;
   private static final int FIRING = PENDING - 1;
 
-  private final Rows facts;
+  private final KeyedFacts facts;
   private final @Nullable LongUnaryOperator ranking;
   private final DirtyBitmap dirty;
   private final ScratchBuffers scratch;
@@ -39,7 +38,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /** With no ranking, facts fire in no particular order. */
   FiringQueue(
-      Rows facts, @Nullable LongUnaryOperator ranking, DirtyBitmap dirty, ScratchBuffers scratch) {
+      KeyedFacts facts,
+      @Nullable LongUnaryOperator ranking,
+      DirtyBitmap dirty,
+      ScratchBuffers scratch) {
     this.facts = facts;
     this.ranking = ranking;
     this.dirty = dirty;
@@ -50,7 +52,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /** Makes room for the facts that have just been added. */
   void reserve() {
-    stamps.reserveInts(facts.size());
+    stamps.reserveInts(facts.numbers());
   }
 
   /** Overlaps the cache misses that the chosen facts would meet if they {@link #improved}. */
@@ -200,7 +202,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     queue.close();
     pending = 0;
     long again = 0;
-    for (int fact = 0; fact < facts.size(); fact++) {
+    for (int fact = 0; fact < facts.numbers(); fact++) {
       int stamp = stamps.getInt(fact);
       if (stamp > point) {
         if (stamp != PENDING) {
@@ -218,7 +220,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   }
 
   private long rank(int fact) {
-    return rankOf(facts.get(fact, facts.width() - 1));
+    return rankOf(facts.value(fact));
   }
 
   private long rankOf(long value) {

@@ -1,6 +1,7 @@
 package org.accrete.runtime.state;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
@@ -22,8 +23,14 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
     };
   }
 
-  /** An empty store as planned. Rows that are merely collected are piled up for their seal. */
-  static StoreState of(Store store, boolean fires, ScratchBuffers scratch) {
+  /**
+   * An empty store as planned. Rows that are merely collected are sorted into runs for their seal.
+   */
+  static StoreState of(
+      Store store, boolean fires, Optional<DenseOption> dense, ScratchBuffers scratch) {
+    if (dense.isPresent()) {
+      return new BestValueStore(store.types(), store.merge(), fires, dense, scratch);
+    }
     boolean onlySealed = !fires && store.lookups().isEmpty() && store.seal().isPresent();
     return store.merge() == Store.Merge.COLLECT && onlySealed
         ? new AppendOnlyStore(store.types(), store.seal().orElseThrow().key(), scratch)

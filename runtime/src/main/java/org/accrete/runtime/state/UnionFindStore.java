@@ -1,13 +1,12 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.plan.EliminationOrder;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.accrete.core.columns.ByteSink;
-import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.EliminationOrder;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.KeyColumns;
 
@@ -21,7 +20,7 @@ import org.accrete.core.table.KeyColumns;
  * checkpoint ends with the pairs made up to the moment when its last vertex was written.
  */
 final class UnionFindStore implements StoreState {
-  
+
   private static final int PARENTS = 0;
   private static final int PAIRS = 1;
 
@@ -62,15 +61,13 @@ final class UnionFindStore implements StoreState {
       long held = rows.get(found[chosen[i]], 1);
       if (offered != held) {
         long later = order.later(offered, held);
-rows.set(found[chosen[i]], 1, later);
-columns[0][made] = offered ^ held ^ later;
-columns[1][made++] = later;
+        rows.set(found[chosen[i]], 1, later);
+        columns[0][made] = offered ^ held ^ later;
+        columns[1][made++] = later;
       }
     }
     pairs.merge(columns, made);
   }
-
-  
 
   @Override
   public Rows facts() {

@@ -1,9 +1,5 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.plan.EliminationOrder;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import static org.junit.jupiter.api.Assertions.assertArrayEquals;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -12,13 +8,17 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.EliminationOrder;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Store.Merge;
 import org.junit.jupiter.api.Test;
@@ -30,34 +30,38 @@ class UnionFindStoreTest {
 
   private final ScratchBuffers scratch =
       new ScratchBuffers(new NativeMemory(), new SymbolDictionary(), VECTOR);
-  private static final EliminationOrder ORDER = new EliminationOrder(Type.NUMBER, new SymbolDictionary());
-private final Random random = new Random(1);
+  private static final EliminationOrder ORDER =
+      new EliminationOrder(Type.NUMBER, new SymbolDictionary());
+  private final Random random = new Random(1);
 
   private record Link(long from, long to) {}
 
   @Test
   void aChunkBecomesAStarAroundEachComponentsLastVertex() {
- List<Link> links = links(900);
- List<Link> rows = fire(forest(links, 1000), Integer.MAX_VALUE, 1);
- assertArrayEquals(leastLinked(links), leastLinked(rows));
- assertEquals(vertices(links), vertices(rows));
- assertEquals(rows.size(), rows.stream().map(Link::from).distinct().count());
- Set<Long> centres = rows.stream().map(Link::to).collect(Collectors.toSet());
- rows.forEach(row -> assertTrue(row.from() == row.to() || !centres.contains(row.from())));
- rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
-}
+    List<Link> links = links(900);
+    List<Link> rows = fire(forest(links, 1000), Integer.MAX_VALUE, 1);
+    assertArrayEquals(leastLinked(links), leastLinked(rows));
+    assertEquals(vertices(links), vertices(rows));
+    assertEquals(rows.size(), rows.stream().map(Link::from).distinct().count());
+    Set<Long> centres = rows.stream().map(Link::to).collect(Collectors.toSet());
+    rows.forEach(row -> assertTrue(row.from() == row.to() || !centres.contains(row.from())));
+    rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
+  }
 
-@Test
-void aChunkWhoseLinksDoNotMeetIsOnlyOriented() {
- List<Link> links = LongStream.range(0, 2000).mapToObj(at -> new Link(2 * at, 2 * at + 1)).toList();
- List<Link> rows = fire(forest(links, 2000), Integer.MAX_VALUE, 1);
- assertArrayEquals(leastLinked(links), leastLinked(rows));
- rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
-}
+  @Test
+  void aChunkWhoseLinksDoNotMeetIsOnlyOriented() {
+    List<Link> links =
+        LongStream.range(0, 2000).mapToObj(at -> new Link(2 * at, 2 * at + 1)).toList();
+    List<Link> rows = fire(forest(links, 2000), Integer.MAX_VALUE, 1);
+    assertArrayEquals(leastLinked(links), leastLinked(rows));
+    rows.forEach(row -> assertEquals(row.to(), ORDER.later(row.from(), row.to())));
+  }
 
-private static Set<Long> vertices(List<Link> links) {
- return links.stream().flatMap(link -> Stream.of(link.from(), link.to())).collect(Collectors.toSet());
-}
+  private static Set<Long> vertices(List<Link> links) {
+    return links.stream()
+        .flatMap(link -> Stream.of(link.from(), link.to()))
+        .collect(Collectors.toSet());
+  }
 
   @Test
   void aForestThatIsRestoredAnywhereGoesOnWithTheSameRows() {
