@@ -108,15 +108,31 @@ final class UnionFindStore implements StoreState {
   @Override
   public void restore(ByteBuffer section) {
     if (section.getInt() == PAIRS) {
-      pairs.restore(section);
-    } else {
+      long known = pairs.size();
+pairs.restore(section);
+replaceOwnParents(known); } else {
       int count = section.getInt();
       merge(scratch.unpack(section, types, count), count);
     }
   }
 
-  @Override
-  public void close() {
+  /**
+ * A link from a vertex to itself makes it its own parent, and that is the one parent that will
+ * not do once there is another. The pair that was made then names the other.
+ */
+private void replaceOwnParents(long firstPair) {
+  long[][] pair = scratch.columns(2);
+  int count = firstPair < pairs.size() ? pairs.read(firstPair, scratch.vectorRows, pair) : 0;
+  index.find(pair, count, scratch.rows);
+  for (int i = 0; i < count; i++) {
+    int row = scratch.rows[i];
+    if (row != RowHashIndex.ABSENT && parents.facts().get(row, 1) == pair[0][i]) {
+      parents.facts().set(row, 1, pair[1][i]);
+    }
+  }
+}
+
+@Override public void close() {
     parents.close();
     pairs.close();
     index.close();
