@@ -181,7 +181,7 @@ return new PlanningContext(
         sealed,
         work.errors(),
         work.hubs(),
-        context.thresholds().withPartitionBytes(memoryBytes / rebalancer.partitions()));
+        context.thresholds().withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
   }
 
   /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
