@@ -1,5 +1,6 @@
 package org.accrete.runtime.state;
 
+import java.util.Arrays;
 import java.util.List;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.EliminationOrder;
@@ -25,7 +26,8 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
   private final List<FactSource> links;
   private final ScratchBuffers scratch;
   private final EliminationOrder order;
-  private final long chunkLinks;
+  private final int keys;
+private final long chunkLinks;
   private final long size;
 
   private long chunkStart = -1;
@@ -44,7 +46,8 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
     this.links = links;
     this.scratch = scratch;
     order = new EliminationOrder(source.type(), scratch.symbols);
-    size = links.stream().mapToLong(FactSource::size).sum();
+    keys = source.bindings().size() - 2;
+size = links.stream().mapToLong(FactSource::size).sum();
     chunkLinks = Math.ceilDiv(size, Math.max(1, Math.ceilDiv(size, source.chunkLinks())));
   }
 
@@ -98,7 +101,7 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
       close();
       chunkStart = start;
       nextLink = start;
-      unionFind = new LocalUnionFind(source.type(), scratch);
+      unionFind = keys == 0 ? new LocalUnionFind(source.type(), scratch) : null;
     }
   }
 
@@ -127,29 +130,29 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
   }
 
   private int passOn(long from, int limit, long[][] columns) {
-    long[][] ends = new long[2][];
-    int count = readLinks(from, limit, ends);
-    for (int i = 0; i < count; i++) {
-      long later = order.later(ends[0][i], ends[1][i]);
-      columns[0][i] = ends[0][i] ^ ends[1][i] ^ later;
-      columns[1][i] = later;
-    }
-    return count;
+  long[][] link = new long[keys + 2][];
+  int count = readLinks(from, limit, link);
+  for (int key = 0; key < keys; key++) { System.arraycopy(link[key], 0, columns[key], 0, count); }
+  long[] tails = link[keys];
+  long[] heads = link[keys + 1];
+  for (int i = 0; i < count; i++) {
+    long later = order.later(tails[i], heads[i]);
+    columns[keys][i] = tails[i] ^ heads[i] ^ later;
+    columns[keys + 1][i] = later;
   }
+  return count;
+}
 
-  /** Points {@code ends} at some links' tails and heads, and says how many links those are. */
-  private int readLinks(long position, int limit, long[][] ends) {
+  /** Points {@code link} at some links' keys, tails and heads, and says how many links those are. */
+  private int readLinks(long position, int limit, long[][] link) {
     int input = 0;
     long from = position;
     while (from >= links.get(input).size()) {
       from -= links.get(input++).size();
     }
     List<Binding> bindings = source.links().get(input).bindings();
-    int tail = bindings.getFirst().column();
-    int head = bindings.getLast().column();
-    long[][] columns = scratch.columns(Math.max(tail, head) + 1);
-    ends[0] = columns[tail];
-    ends[1] = columns[head];
+    long[][] columns = scratch.columns(bindings.stream().mapToInt(Binding::column).max().orElseThrow() + 1);
+Arrays.setAll(link, at -> columns[bindings.get(at).column()]);
     return links.get(input).read(from, limit, columns);
   }
 

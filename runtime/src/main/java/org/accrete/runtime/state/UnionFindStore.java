@@ -25,7 +25,12 @@ final class UnionFindStore implements StoreState {
   private static final int PAIRS = 1;
 
   private final List<Type> types;
-  private final EliminationOrder order;
+  
+/** The columns of a vertex and its parent. Any before them tell graphs apart. */
+private final int vertex;
+
+private final int parent;
+private final EliminationOrder order;
   private final ScratchBuffers scratch;
   private final RowStore parents;
   private final RowStore pairs;
@@ -35,10 +40,12 @@ final class UnionFindStore implements StoreState {
   UnionFindStore(List<Type> types, ScratchBuffers scratch) {
     this.types = types;
     this.scratch = scratch;
-    order = new EliminationOrder(types.getLast(), scratch.symbols);
+    parent = types.size() - 1;
+vertex = parent - 1;
+order = new EliminationOrder(types.getLast(), scratch.symbols);
     parents = new RowStore(types, Store.Merge.COLLECT, scratch);
     pairs = new RowStore(types, Store.Merge.SET, scratch);
-    index = new RowHashIndex(parents.facts(), KeyColumns.leading(types, 1), scratch);
+    index = new RowHashIndex(parents.facts(), KeyColumns.leading(types, parent), scratch);
   }
 
   @Override
@@ -46,11 +53,11 @@ final class UnionFindStore implements StoreState {
     Rows rows = parents.facts();
     int[] found = scratch.rows;
     int[] chosen = scratch.chosen;
-    long[] offers = columns[1];
+    long[] offers = columns[parent];
     int added = index.findOrAdd(columns, count, found);
-    rows.write(1, rows.size() - added, offers, chosen, added);
+    rows.write(parent, rows.size() - added, offers, chosen, added);
     long[] differences = scratch.values;
-    rows.gather(1, found, count, differences);
+    rows.gather(parent, found, count, differences);
     for (int i = 0; i < count; i++) {
       differences[i] ^= offers[i];
     }
@@ -58,12 +65,13 @@ final class UnionFindStore implements StoreState {
     int made = 0;
     for (int i = 0; i < disputed; i++) {
       long offered = offers[chosen[i]];
-      long held = rows.get(found[chosen[i]], 1);
+      long held = rows.get(found[chosen[i]], parent);
       if (offered != held) {
         long later = order.later(offered, held);
-        rows.set(found[chosen[i]], 1, later);
-        columns[0][made] = offered ^ held ^ later;
-        columns[1][made++] = later;
+        rows.set(found[chosen[i]], parent, later);
+for (int key = 0; key < vertex; key++) { columns[key][made] = columns[key][chosen[i]]; }
+columns[vertex][made] = offered ^ held ^ later;
+columns[parent][made++] = later;
       }
     }
     pairs.merge(columns, made);
@@ -121,13 +129,13 @@ replaceOwnParents(known); } else {
  * not do once there is another. The pair that was made then names the other.
  */
 private void replaceOwnParents(long firstPair) {
-  long[][] pair = scratch.columns(2);
+  long[][] pair = scratch.columns(types.size());
   int count = firstPair < pairs.size() ? pairs.read(firstPair, scratch.vectorRows, pair) : 0;
   index.find(pair, count, scratch.rows);
   for (int i = 0; i < count; i++) {
     int row = scratch.rows[i];
-    if (row != RowHashIndex.ABSENT && parents.facts().get(row, 1) == pair[0][i]) {
-      parents.facts().set(row, 1, pair[1][i]);
+    if (row != RowHashIndex.ABSENT && parents.facts().get(row, parent) == pair[vertex][i]) {
+      parents.facts().set(row, parent, pair[parent][i]);
     }
   }
 }

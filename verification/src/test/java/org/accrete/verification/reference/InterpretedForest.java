@@ -1,5 +1,6 @@
 package org.accrete.verification.reference;
 
+import java.util.stream.Stream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.util.ArrayList;
@@ -21,6 +22,10 @@ final class InterpretedForest {
 
   static List<List<Value>> rows(Source.LocalComponents localComponents, List<List<Value>> links, Comparator<Value> order) {
     List<List<Value>> rows = new ArrayList<>();
+int keys = localComponents.bindings().size() - 2;
+if (keys > 0) {
+  return links.stream().map(link -> Stream.concat(link.stream().limit(keys), link.stream().skip(keys).sorted(order)).toList()).toList();
+}
     for (int first = 0; first < links.size(); first += localComponents.chunkLinks()) {
       int end = Math.min(links.size(), first + localComponents.chunkLinks());
       for (List<Value> tree : trees(links.subList(first, end))) {

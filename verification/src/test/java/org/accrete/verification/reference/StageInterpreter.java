@@ -192,7 +192,7 @@ final class StageInterpreter {
     if (merge == Store.Merge.LINK) {
       held.put(
           key,
-          old == null ? fact : List.of(key.getFirst(), link(place, old.getLast(), fact.getLast())));
+          old == null ? fact : link(place, old, fact));
       return;
     }
     if (old == null
@@ -214,13 +214,15 @@ Value rank = evaluate(EliminationOrder.rank(new Expression.Register(0, type)), L
 return ((Value.Whole) rank).value().longValue();
 }
 
-private Value link(Place place, Value held, Value offered) {
-    List<Value> pair = Stream.of(held, offered).sorted(this::compareForElimination).toList();
-    if (!held.equals(offered)) {
-      waiting.add(() -> fire(place, pair));
-    }
-    return pair.getLast();
+/** Returns the fact that is kept. */
+private List<Value> link(Place place, List<Value> held, List<Value> offered) {
+  List<Value> pair = Stream.of(held.getLast(), offered.getLast()).sorted(this::compareForElimination).toList();
+  if (!held.equals(offered)) {
+    List<Value> keys = held.subList(0, held.size() - 2);
+    waiting.add(() -> fire(place, Stream.concat(keys.stream(), pair.stream()).toList()));
   }
+  return pair.getLast().equals(held.getLast()) ? held : offered;
+}
 
   private List<Value> count(Place place, List<Value> key, List<Value> arrived) {
     Set<Value> seen =

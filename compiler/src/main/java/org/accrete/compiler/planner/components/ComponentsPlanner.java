@@ -25,7 +25,7 @@ final class ComponentsPlanner {
     this.worklist = worklist;
   }
 
-  /** If there are no seeds, each vertex of a link is its own. */
+  /** All three relations may start with the same {@link KeyPrefix}. If there are no seeds, each vertex of a link is its own. */
   void define(Definition labels, String links, Optional<String> seeds) {
     solve(new ComponentsProblem(labels, links, seeds), true);
   }
@@ -51,7 +51,7 @@ if (worklist.needAll(forest)) { problem.propagateOver(worklist, forest); }
       return;
     }
     Optional<AfforestSampling> afforest =
-        isWhole && (links.isShared() || isThinlySpread(links))
+        isWhole && problem.keys().isEmpty() && (links.isShared() || isThinlySpread(links))
             ? AfforestSampling.suspected(worklist, problem, links)
             : Optional.empty();
     Optional<Boolean> isLarge =

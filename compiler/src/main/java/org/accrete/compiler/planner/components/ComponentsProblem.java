@@ -21,29 +21,33 @@ import org.accrete.core.plan.Store.Merge;
  * a vocabulary for writing the clauses that solve it.
  *
  * @param prefix of the names that are made up for it
- * @param labels the relation to be defined, with no clauses
- * @param links symmetric
+ * @param labels the relation to be defined, with no clauses: the keys, a vertex and its label
+ * @param links the keys and two vertices; symmetric in those
  * @param seeds if absent, each vertex of a link is its own first label
  */
 record ComponentsProblem(
-    String prefix, Definition labels, String links, Optional<String> seeds, Variables variables) {
-  ComponentsProblem(Definition labels, String links, Optional<String> seeds) {
-    this(labels.name(), labels.with(List.of()), links, seeds, new Variables());
-  }
+    String prefix, Definition labels, String links, Optional<String> seeds, Variables variables, KeyPrefix keys) {
+ComponentsProblem(Definition labels, String links, Optional<String> seeds) { this(labels, links, seeds, new Variables()); }
+
+private ComponentsProblem(Definition labels, String links, Optional<String> seeds, Variables variables) {
+  this(labels.name(), labels.with(List.of()), links, seeds, variables,
+      new KeyPrefix(labels.types().subList(0, labels.types().size() - 2).stream().map(type -> variables.named("key", type)).toList()));
+}
+
+Type vertexType() { return labels.types().get(labels.types().size() - 2); }
 
   /** The same problem, with names that are made up for it marked as of this version. */
   ComponentsProblem named(String version) {
     return new ComponentsProblem(
-        prefix + StageBuilder.VERSION + version, labels, links, seeds, variables);
-  }
+        prefix + StageBuilder.VERSION + version, labels, links, seeds, variables, keys); }
 
-  /** Names a relation that is made up for this problem. */
+/** Names a relation that is made up for this problem. */
   String name(String purpose) {
     return prefix + "." + purpose;
   }
 
   Register vertex(String name) {
-    return variables.named(name, labels.types().getFirst());
+    return variables.named(name, vertexType());
   }
 
   Register label() {
@@ -55,8 +59,9 @@ record ComponentsProblem(
   }
 
   Clause clause(Atom head, Goal... body) {
-    return new Clause(Clause.NO_RULE, variables, head, List.of(body));
-  }
+    return clause(head, List.of(body)); }
+
+private Clause clause(Atom head, List<Goal> body) { return new Clause(Clause.NO_RULE, variables, keys.atom(head), body.stream().map(keys::goal).toList()); }
 
   /** A clause over the seeds of the vertices that the given relation starts with. */
   Clause seedsIn(Atom vertices, Atom head, Goal... more) {
@@ -65,11 +70,7 @@ record ComponentsProblem(
         seeds
             .map(each -> Goal.match(each, vertices.at(0), label))
             .orElse(new Goal.Define(label, vertices.at(0)));
-    return new Clause(
-        Clause.NO_RULE,
-        variables,
-        head,
-        Lists.concat(List.of(new Goal.Match(vertices), seed), List.of(more)));
+    return clause(head, Lists.concat(List.of(new Goal.Match(vertices), seed), List.of(more)));
   }
 
   /** Derives the seeds that pass the tests. The relation starts with every vertex of a link. */
@@ -79,7 +80,7 @@ record ComponentsProblem(
             .map(each -> List.of(Goal.match(each, head.at(0), head.at(1))))
             .orElse(
                 List.of(Goal.match(vertices, head.at(0)), new Goal.Define(head.at(1), head.at(0))));
-    return new Clause(Clause.NO_RULE, variables, head, Lists.concat(seed, List.of(tests)));
+    return clause(head, Lists.concat(seed, List.of(tests)));
   }
 
   /** How snapshots treat a table that gives vertices other vertices of their components. */
@@ -91,8 +92,8 @@ Seal.Role previewRole() {
 
 /** The problem of giving each vertex the best id in its component. */
 ComponentsProblem withOwnIds() {
-  Type vertex = labels.types().getFirst();
-  Definition own = new Definition(name("own"), List.of(vertex, vertex), labels.merge(), new Definition.Free(), List.of());
+  
+  Definition own = new Definition(name("own"), keys.types(List.of(vertexType(), vertexType())), labels.merge(), new Definition.Free(), List.of());
   return new ComponentsProblem(own, links, Optional.empty());
 }
 

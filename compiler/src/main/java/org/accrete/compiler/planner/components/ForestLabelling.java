@@ -133,7 +133,7 @@ final class ForestLabelling {
           offer);
     }
     plan.pipe(
-        new Source.Fired(best, into(VERTEX, LABEL)),
+        plan.fired(best, into(VERTEX, LABEL)),
         toParent(plan, slice),
         inSlice,
         emit(children, VERTEX, PARENT),
@@ -145,7 +145,7 @@ final class ForestLabelling {
   /** The vertices with very many children. Their labels will go to every partition. */
   private List<Long> hubs(PhysicalPlanBuilder plan, VertexSlice slice) {
     return slice.thisAndEarlier().stream()
-        .flatMap(below -> plan.stats(parents(below)).hubs(SECOND).stream())
+        .flatMap(below -> plan.stats(parents(below)).hubs(problem.keys().columns(SECOND)).stream())
         .distinct()
         .toList();
   }
@@ -170,7 +170,7 @@ final class ForestLabelling {
       plan.pipe(inner, into(VERTEX), takeParentsLabel(plan, toParent(plan, slice), above, take));
     }
     plan.pipe(
-        new Source.Fired(labels, into(PARENT, LABEL)),
+        plan.fired(labels, into(PARENT, LABEL)),
         plan.probe(children(slice), PARENT, 0, VERTEX),
         take);
   }

@@ -1,5 +1,8 @@
 package org.accrete.compiler.planner.components;
 
+import java.util.ArrayList;
+import java.util.Collections;
+import org.accrete.compiler.planner.logical.Lists;
 import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
@@ -22,8 +25,8 @@ import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 
-/** Lays out stores and pipelines for tables of two columns, over one fixed set of registers. */
-record PhysicalPlanBuilder(StageBuilder stage, Worklist worklist, Type vertexType, Type labelType) {
+/** Lays out stores and pipelines for tables of two columns after a {@link KeyPrefix}, over one fixed set of registers. */
+record PhysicalPlanBuilder(StageBuilder stage, Worklist worklist, Type vertexType, Type labelType, KeyPrefix keys) {
   static final int VERTEX = 0;
   static final int PARENT = 1;
   static final int LABEL = 2;
@@ -43,22 +46,23 @@ private static final int FOUND = 4;
       ComponentsProblem problem,
       String name,
       Consumer<PhysicalPlanBuilder> layout) {
-    List<Type> types = problem.labels().types();
+    List<Register> keys = new ArrayList<>();
+for (Type type : problem.keys().types(List.of())) { keys.add(new Register(NAMES.size() + keys.size(), type)); }
     worklist.defineByPlan(
         name,
         stage ->
             layout.accept(
-                new PhysicalPlanBuilder(stage, worklist, types.getFirst(), types.getLast())));
+                new PhysicalPlanBuilder(stage, worklist, problem.vertexType(), problem.labels().types().getLast(), new KeyPrefix(keys))));
   }
 
   /** Adds a store that is sealed, unless its table is there already. */
   int store(Shape shape, Store.Merge merge, Route route, List<Integer> key, long rows) {
     Optional<Seal> seal =
-        Optional.of(new Seal(shape.name(), key, shape.role(), Optional.empty()))
+        Optional.of(new Seal(shape.name(), key.isEmpty() ? key : keys.columns(key), shape.role(), Optional.empty()))
             .filter(_ -> !worklist.context().sealed().containsKey(shape.name()));
     return stage.add(
         new Store(
-            StageBuilder.displayName(shape.name()), shape.types(), merge, route, List.of(), seal),
+            StageBuilder.displayName(shape.name()), keys.types(shape.types()), merge, keys.route(route), List.of(), seal),
         (double) rows);
   }
 
@@ -91,16 +95,23 @@ private static final int FOUND = 4;
     return new Shape(name, List.of(vertexType, labelType), new Seal.Temporary());
   }
 
-  void pipe(Source source, Step... steps) {
-    List<Type> registers =
-        List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER);
-    List<Step> needed = Stream.of(steps).filter(step -> !step.equals(NO_STEP)).toList();
-stage.add(new Pipeline(Clause.NO_RULE, registers, source, needed), NAMES);
-  }
+  /** The source must be one of this builder's. */
+void pipe(Source source, Step... steps) {
+  List<Type> registers = Lists.concat(List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER), keys.types(List.of()));
+  List<Step> needed = Stream.of(steps).filter(step -> !step.equals(NO_STEP)).map(keys::step).toList();
+  stage.add(new Pipeline(Clause.NO_RULE, registers, source, needed), Lists.concat(NAMES, Collections.nCopies(keys.variables().size(), "key")));
+}
 
-  /** Adds a pipeline for each of the relation's feeds. */
+Source fired(int store, List<Binding> bindings) { return new Source.Fired(store, keys.bindings(bindings)); }
+
+Source contracted(RelationStats links, List<Binding> ends, int chunkLinks) {
+  List<Binding> bindings = keys.bindings(ends);
+  return new Source.LocalComponents(stage.scan(links, bindings), vertexType, chunkLinks, bindings);
+}
+
+  /** Adds a pipeline for each of the relation's sources. */
   void pipe(RelationStats stats, List<Binding> bindings, Step... steps) {
-    stage.scan(stats, bindings).forEach(source -> pipe(source, steps));
+    stage.scan(stats, keys.bindings(bindings)).forEach(source -> pipe(source, steps));
   }
 
   /** Looks for a vertex in a table. A pipeline has room for two outcomes, numbered 0 and 1. */

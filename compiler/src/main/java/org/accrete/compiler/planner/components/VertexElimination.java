@@ -38,13 +38,16 @@ final class VertexElimination {
   private final Worklist worklist;
   private final ComponentsProblem problem;
   private final RelationStats links;
-  private final List<VertexSlice> slices;
+  private final long vertices;
+private final List<VertexSlice> slices;
 
   VertexElimination(Worklist worklist, ComponentsProblem problem, RelationStats links) {
     this.worklist = worklist;
     this.problem = problem;
     this.links = links.oneWay();
-    slices = VertexSlice.all(countSlices(links.distinct(FIRST)));
+    // Each vertex starts at least one of the symmetric links.
+vertices = (long) links.distinct(problem.keys().columns(FIRST));
+slices = VertexSlice.all(countSlices());
     for (VertexSlice slice : slices) {
       worklist.defineLater(parents(slice), () -> advance(slice));
       worklist.defineLater(fill(slice), () -> advance(slice));
@@ -75,8 +78,7 @@ final class VertexElimination {
   }
 
   /** Once the first slice is sealed the count stays, although machines come and go. */
-  private int countSlices(double vertices) {
-    double bytes = vertices * BYTES_PER_VERTEX / worklist.context().partitions();
+  private int countSlices() { double bytes = (double) vertices * BYTES_PER_VERTEX / worklist.context().partitions();
     long needed = (long) Math.ceil(bytes / worklist.context().thresholds().partitionBytes());
     return IntStream.rangeClosed(1, MOST_SLICES)
         .filter(count -> worklist.context().sealed().containsKey(parents(new VertexSlice(0, count))))
@@ -93,19 +95,16 @@ final class VertexElimination {
   }
 
   private void eliminate(PhysicalPlanBuilder plan, VertexSlice slice, List<String> inherited) {
-    long rows = (long) links.distinct(FIRST) / slice.count();
+    long rows = vertices / slice.count();
     // Where vertices are their own seeds, any vertex of a component is a label of all the others.
     PhysicalPlanBuilder.Shape shape = plan.links(parents(slice)).as(problem.previewRole());
     int parents = plan.store(shape, Merge.LINK, BY_VERTEX, FIRST, rows);
     List<Binding> ends = into(VERTEX, PARENT);
     Step inSlice = slice.holds(plan.vertex(VERTEX));
     Step offer = emit(parents, VERTEX, PARENT);
-    Source pairs = new Source.Fired(parents, ends);
+    Source pairs = plan.fired(parents, ends);
 
-    List<Source> scans = plan.stage().scan(links, ends);
-    plan.pipe(
-        new Source.LocalComponents(scans, plan.vertexType(), chunkLinks(worklist), ends),
-        inSlice,
+    plan.pipe(plan.contracted(links, ends, chunkLinks(worklist)), inSlice,
         offer);
     inherited.forEach(fill -> plan.pipe(plan.stats(fill), ends, inSlice, offer));
     plan.pipe(pairs, inSlice, offer);

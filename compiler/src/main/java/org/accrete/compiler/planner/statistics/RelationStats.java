@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.statistics;
 
+import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -90,11 +91,13 @@ public final class RelationStats {
         : Optional.of(sketches.bounds().get(column));
   }
 
-  /** Of a symmetric relation of two columns: all but the sources that only mirror others. */
+  /** Of a relation that is symmetric in its last two columns: all but the sources that only mirror others. */
   public RelationStats oneWay() {
-    List<RelationSource> kept = new ArrayList<>();
+    List<Integer> swapped = new ArrayList<>(Lists.upTo(types.size()));
+Collections.swap(swapped, types.size() - 2, types.size() - 1);
+List<RelationSource> kept = new ArrayList<>();
     for (RelationSource source : rowSources) {
-      if (!kept.contains(source) && !kept.contains(source.select(List.of(1, 0)))) {
+      if (!kept.contains(source) && !kept.contains(source.select(swapped))) {
         kept.add(source);
       }
     }
