@@ -175,6 +175,6 @@ final class StageLifecycle {
 
   private static StagePlan withoutSamples(StagePlan plan) {
     List<Table> inputs = plan.inputs().stream().map(StageLifecycle::withoutSample).toList();
-    return new StagePlan(plan.title(), inputs, plan.stores(), plan.pipelines());
+    return new StagePlan(plan.title(), inputs, plan.stores(), plan.pipelines(), plan.recovery());
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.runtime.assignment;
 
+import org.accrete.core.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -32,11 +33,8 @@ import org.jspecify.annotations.Nullable;
  * checkpoints, taking its snapshots and sealing it.
  */
 public final class OwnedPartition implements AutoCloseable {
-  /**
-   * In generations. Saving the rows of one pass costs more than sending the lost ones again, so
-   * only a pass that has gone on for this long is checkpointed.
-   */
-  private static final int MOVING_GRACE = 80;
+  /** In generations: how long a stage that is to be recomputed goes without checkpoints. */
+private static final int RECOMPUTE_GRACE = 200;
 
   private static final int SEALING_GRACE = 20;
 
@@ -107,7 +105,7 @@ public final class OwnedPartition implements AutoCloseable {
     } else {
       partition.moveTo(PartitionState.RUNNING);
       originalBackups.addAll(placedBackups());
-      postponeCheckpointsOfNewPass();
+if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE) { postponeCheckpoints(RECOMPUTE_GRACE); }
     }
     update(assignment);
   }
@@ -156,6 +154,9 @@ public final class OwnedPartition implements AutoCloseable {
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
       sealer.job().ifPresent(SealJob::markUnconfirmed);
+if (!assignment.fragmentedPlan.isOnePass()) {
+// Only one pass is redone for the lost partitions alone. Any other would start over at each crash.
+checkpointSender.resume(context.scheduler().nanos()); }
     }
     assignment = latest;
     List<NodeId> backups = placedBackups();
@@ -197,7 +198,7 @@ public final class OwnedPartition implements AutoCloseable {
     if (restorer != null && !restorer.step()) {
       restorer = null;
       partition.moveTo(PartitionState.RUNNING);
-      postponeCheckpointsOfNewPass();
+if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHING) { postponeCheckpoints(RECOMPUTE_GRACE); }
     }
   }
 
@@ -219,8 +220,8 @@ public final class OwnedPartition implements AutoCloseable {
     if (partition.state() == PartitionState.RUNNING) {
       partition.moveTo(PartitionState.AT_FIXPOINT);
       postponeCheckpoints(SEALING_GRACE);
-      if (assignment.fragmentedPlan.onlyMovesRows()) {
-        // Sealing them is the quicker way to get the same rows onto a second disk.
+      if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE && (assignment.order.rewinds().size() == 1 || assignment.fragmentedPlan.onlyMovesRows())) {
+ // Sealing is the quicker way to get the same rows onto a second disk.
         checkpointSender.skipFullCheckpoints();
       }
     }
@@ -273,11 +274,7 @@ public final class OwnedPartition implements AutoCloseable {
     return Optional.ofNullable(snapshot);
   }
 
-  private void postponeCheckpointsOfNewPass() {
-    if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHING) {
-      postponeCheckpoints(MOVING_GRACE);
-    }
-  }
+  
 
   private void postponeCheckpoints(int generations) {
     checkpointSender.postpone(

@@ -111,7 +111,10 @@ public final class CheckpointSender {
     }
   }
 
-  /** From now on it only adds to a checkpoint that the backups have already. */
+  /** Undoes {@link #postpone} and {@link #skipFullCheckpoints}. */
+public void resume(long nowNanos) { skipsFullCheckpoints = false; retryNanos = nowNanos; }
+
+/** From now on it only adds to a checkpoint that the backups have already. */
   public void skipFullCheckpoints() {
     skipsFullCheckpoints = true;
     if (checkpointsCompleted == 0) {

@@ -102,7 +102,8 @@ void pipe(Source source, Step... steps) {
   stage.add(new Pipeline(Clause.NO_RULE, registers, source, needed), Lists.concat(NAMES, Collections.nCopies(keys.variables().size(), "key")));
 }
 
-Source fired(int store, List<Binding> bindings) { return new Source.Fired(store, keys.bindings(bindings)); }
+/** Every recursion here follows a forest whose vertices are in a random order. */
+Source fired(int store, List<Binding> bindings) { stage.markShallow(store); return new Source.Fired(store, keys.bindings(bindings)); }
 
 Source contracted(RelationStats links, List<Binding> ends, int chunkLinks) {
   List<Binding> bindings = keys.bindings(ends);

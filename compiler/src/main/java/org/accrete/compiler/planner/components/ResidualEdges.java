@@ -88,7 +88,7 @@ record ResidualEdges(
         new Step.Filter(Expressions.numeric(ScalarOperator.BIT_OR, found(0), found(1))),
         emit(touching, VERTEX, PARENT),
         emit(touching, PARENT, VERTEX));
-    Source fired = new Source.Fired(touching, ends);
+    Source fired = builder.fired(touching, ends);
     builder.pipe(fired, findFrom, findTo, ifFound(0), ifFound(1), emit(store, VERTEX, PARENT));
     builder.pipe(
         fired,

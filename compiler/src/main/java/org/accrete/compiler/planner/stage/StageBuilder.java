@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.stage;
 
+import java.util.Set;
+import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -36,7 +38,8 @@ public final class StageBuilder {
   private final Map<Long, String> inputNames = new HashMap<>();
   private final List<Store> stores = new ArrayList<>();
   private final List<Double> expectedRows = new ArrayList<>();
-  private final List<Pipeline> pipelines = new ArrayList<>();
+  private final Set<Integer> shallowStores = new HashSet<>();
+private final List<Pipeline> pipelines = new ArrayList<>();
   private final List<Names> names = new ArrayList<>();
 
   /** What a pipeline calls its registers, and the table it scans, which may have several names. */
@@ -73,7 +76,10 @@ public final class StageBuilder {
                 : ""));
   }
 
-  public void read(Table table, String name) {
+  /** Says that the recursion through a store is only a few dozen steps deep, whatever the data. */
+public void markShallow(int store) { shallowStores.add(store); }
+
+public void read(Table table, String name) {
     inputs.put(table.id(), table);
     inputNames.put(table.id(), displayName(name));
   }
@@ -127,8 +133,9 @@ public final class StageBuilder {
             .map(Store::name)
             .distinct()
             .collect(joining(", "));
-    return new StagePlan(
-        title, List.copyOf(inputs.values()), List.copyOf(stores), List.copyOf(pipelines));
+    boolean isDeep = pipelines.stream().anyMatch(each -> each.source() instanceof Source.Fired fired && !shallowStores.contains(fired.store()));
+return new StagePlan(
+        title, List.copyOf(inputs.values()), List.copyOf(stores), List.copyOf(pipelines), isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE);
   }
 
   public String inputName(long table) {

@@ -114,8 +114,7 @@ enum Flaw {
 
   /** This one was made: it takes the fixpoint that links have reached to be the only one. */
   LINKS_STOP_AT_THE_SEAL(
-      edit("Partition", "if (linking.isEmpty()) {", "if (true) {"),
-      edit("Partition", "|| stores.get(store) instanceof UnionFindStore;", ";")),
+      edit("Partition", "AT_FIXPOINT && uniqueFixpoint", "AT_FIXPOINT")),
 
   PARTS_ARE_NOT_SYNCED(edit("PartFiles", "disk.sync(name(part));", "")),
 
