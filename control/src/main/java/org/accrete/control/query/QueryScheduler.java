@@ -1,6 +1,5 @@
 package org.accrete.control.query;
 
-import org.accrete.control.state.Member;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -20,6 +19,7 @@ import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -172,8 +172,12 @@ final class QueryScheduler {
         .all(CachedIndex.class)
         .forEach(cachedIndex -> sealed.put(cachedIndex.name(), state.table(cachedIndex.table())));
     work.tables().forEach((name, table) -> sealed.put(name, state.table(table)));
-    long memoryBytes = state.all(Member.class).stream().filter(Member::live).mapToLong(member -> member.identity().memoryBytes()).sum();
-return new PlanningContext(
+    long memoryBytes =
+        state.all(Member.class).stream()
+            .filter(Member::live)
+            .mapToLong(member -> member.identity().memoryBytes())
+            .sum();
+    return new PlanningContext(
         rebalancer.partitions(),
         state.view().live().size(),
         stored,
@@ -181,7 +185,9 @@ return new PlanningContext(
         sealed,
         work.errors(),
         work.hubs(),
-        context.thresholds().withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
+        context
+            .thresholds()
+            .withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
   }
 
   /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */

@@ -1,7 +1,5 @@
 package org.accrete.control.query;
 
-import org.accrete.core.plan.Store;
-import org.accrete.core.plan.Route;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -25,7 +23,9 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Store;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.Heading;
 import org.accrete.core.table.Part;
@@ -178,18 +178,20 @@ final class SnapshotManager {
     return Optional.of(firstTable);
   }
 
-  /** Another stage's table will do only if each key's row is in the same partition as the store's. */
-private boolean canMerge(RunningStage stage, int index, SnapshotWatermark.Latest latest) {
-  Store store = stage.plan().stores().get(index);
-  return isAtHand(latest.table())
-      && (latest.stage() == stage.id()
-          || (store.seal().orElseThrow().role() instanceof Seal.Preview
-              && store.route() instanceof Route.Hashed
-              && store.route().equals(state.table(latest.table()).route())));
-}
+  /**
+   * Another stage's table will do only if each key's row is in the same partition as the store's.
+   */
+  private boolean canMerge(RunningStage stage, int index, SnapshotWatermark.Latest latest) {
+    Store store = stage.plan().stores().get(index);
+    return isAtHand(latest.table())
+        && (latest.stage() == stage.id()
+            || (store.seal().orElseThrow().role() instanceof Seal.Preview
+                && store.route() instanceof Route.Hashed
+                && store.route().equals(state.table(latest.table()).route())));
+  }
 
-/**
- * Requests that waited together get one snapshot, or a client's repeats would push out the very
+  /**
+   * Requests that waited together get one snapshot, or a client's repeats would push out the very
    * one that it is given.
    *
    * @param served the last sequence when the request came

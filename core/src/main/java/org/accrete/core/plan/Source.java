@@ -28,7 +28,8 @@ public sealed interface Source {
    * EliminationOrder}) that have the same vertices and components as the partition's links, and are
    * no more.
    *
-   * @param links scans or literals, whose last two bindings are a link's ends. Any others are keys that tell graphs apart; they come first in each row, and such links are not contracted.
+   * @param links scans or literals, whose last two bindings are a link's ends. Any others are keys
+   *     that tell graphs apart; they come first in each row, and such links are not contracted.
    * @param chunkLinks the most links that are contracted together, which bounds memory and what a
    *     rewind repeats
    */

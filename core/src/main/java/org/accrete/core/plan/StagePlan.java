@@ -12,18 +12,26 @@ import java.util.stream.Stream;
  * @param inputs every table that a pipeline reads
  */
 public record StagePlan(
-    String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines, Recovery recovery) {
-/** How the stage prepares for the loss of a node. */
-public enum Recovery {
-  /** It has few steps that wait for each other, so while it is young, doing lost work again costs less than saving it. */
-  RECOMPUTE,
+    String title,
+    List<Table> inputs,
+    List<Store> stores,
+    List<Pipeline> pipelines,
+    Recovery recovery) {
+  /** How the stage prepares for the loss of a node. */
+  public enum Recovery {
+    /**
+     * It has few steps that wait for each other, so while it is young, doing lost work again costs
+     * less than saving it.
+     */
+    RECOMPUTE,
 
-  /** It is a recursion of unknown depth, and is checkpointed from the start. */
-  CHECKPOINT
-}
+    /** It is a recursion of unknown depth, and is checkpointed from the start. */
+    CHECKPOINT
+  }
 
-public StagePlan(String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) { this(title, inputs, stores, pipelines, Recovery.CHECKPOINT); }
-
+  public StagePlan(String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
+    this(title, inputs, stores, pipelines, Recovery.CHECKPOINT);
+  }
 
   public boolean recursive() {
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);

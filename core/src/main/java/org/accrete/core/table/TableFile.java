@@ -20,7 +20,7 @@ public final class TableFile {
   public static final int ABSENT = -1;
 
   private final Part part;
-private final MemorySegment file;
+  private final MemorySegment file;
   private final BlockVerifier verifier;
   private final TableHeader header;
   private final SymbolDictionary symbols;
@@ -41,7 +41,7 @@ private final MemorySegment file;
 
   private TableFile(Part part, MemorySegment file, SymbolDictionary symbols) {
     this.part = part;
-this.file = file;
+    this.file = file;
     this.symbols = symbols;
     verifier = new BlockVerifier(part, file);
     header = TableHeader.read(file, verifier);
@@ -66,10 +66,13 @@ this.file = file;
     if (!file.isNative()) {
       throw new IllegalArgumentException("a table file must be in native memory");
     }
-    return new TableFile(part, file, symbols); }
+    return new TableFile(part, file, symbols);
+  }
 
-/** Another reader of the same bytes, for another thread. It verifies them anew. */
-public TableFile reopen() { return new TableFile(part, file, symbols); }
+  /** Another reader of the same bytes, for another thread. It verifies them anew. */
+  public TableFile reopen() {
+    return new TableFile(part, file, symbols);
+  }
 
   /**
    * Whether all that has been read so far was read from intact blocks: see {@link BlockVerifier}.

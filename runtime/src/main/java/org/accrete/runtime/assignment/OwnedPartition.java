@@ -1,6 +1,5 @@
 package org.accrete.runtime.assignment;
 
-import org.accrete.core.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -10,6 +9,7 @@ import java.util.function.Consumer;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.wire.Codec;
@@ -34,7 +34,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OwnedPartition implements AutoCloseable {
   /** In generations: how long a stage that is to be recomputed goes without checkpoints. */
-private static final int RECOMPUTE_GRACE = 200;
+  private static final int RECOMPUTE_GRACE = 200;
 
   private static final int SEALING_GRACE = 20;
 
@@ -105,7 +105,9 @@ private static final int RECOMPUTE_GRACE = 200;
     } else {
       partition.moveTo(PartitionState.RUNNING);
       originalBackups.addAll(placedBackups());
-if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE) { postponeCheckpoints(RECOMPUTE_GRACE); }
+      if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE) {
+        postponeCheckpoints(RECOMPUTE_GRACE);
+      }
     }
     update(assignment);
   }
@@ -154,9 +156,11 @@ if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE) { postpo
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
       sealer.job().ifPresent(SealJob::markUnconfirmed);
-if (!assignment.fragmentedPlan.isOnePass()) {
-// Only one pass is redone for the lost partitions alone. Any other would start over at each crash.
-checkpointSender.resume(context.scheduler().nanos()); }
+      if (!assignment.fragmentedPlan.isOnePass()) {
+        // Only one pass is redone for the lost partitions alone. Any other would start over at each
+        // crash.
+        checkpointSender.resume(context.scheduler().nanos());
+      }
     }
     assignment = latest;
     List<NodeId> backups = placedBackups();
@@ -198,7 +202,9 @@ checkpointSender.resume(context.scheduler().nanos()); }
     if (restorer != null && !restorer.step()) {
       restorer = null;
       partition.moveTo(PartitionState.RUNNING);
-if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHING) { postponeCheckpoints(RECOMPUTE_GRACE); }
+      if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHING) {
+        postponeCheckpoints(RECOMPUTE_GRACE);
+      }
     }
   }
 
@@ -220,8 +226,10 @@ if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHIN
     if (partition.state() == PartitionState.RUNNING) {
       partition.moveTo(PartitionState.AT_FIXPOINT);
       postponeCheckpoints(SEALING_GRACE);
-      if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE && (assignment.order.rewinds().size() == 1 || assignment.fragmentedPlan.onlyMovesRows())) {
- // Sealing is the quicker way to get the same rows onto a second disk.
+      if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE
+          && (assignment.order.rewinds().size() == 1
+              || assignment.fragmentedPlan.onlyMovesRows())) {
+        // Sealing is the quicker way to get the same rows onto a second disk.
         checkpointSender.skipFullCheckpoints();
       }
     }
@@ -273,8 +281,6 @@ if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHIN
     }
     return Optional.ofNullable(snapshot);
   }
-
-  
 
   private void postponeCheckpoints(int generations) {
     checkpointSender.postpone(

@@ -112,9 +112,12 @@ public final class CheckpointSender {
   }
 
   /** Undoes {@link #postpone} and {@link #skipFullCheckpoints}. */
-public void resume(long nowNanos) { skipsFullCheckpoints = false; retryNanos = nowNanos; }
+  public void resume(long nowNanos) {
+    skipsFullCheckpoints = false;
+    retryNanos = nowNanos;
+  }
 
-/** From now on it only adds to a checkpoint that the backups have already. */
+  /** From now on it only adds to a checkpoint that the backups have already. */
   public void skipFullCheckpoints() {
     skipsFullCheckpoints = true;
     if (checkpointsCompleted == 0) {

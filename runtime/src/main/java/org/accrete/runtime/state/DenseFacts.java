@@ -84,10 +84,12 @@ final class DenseFacts implements AutoCloseable {
     }
   }
 
-  TableFile index() { return keys.file(); }
+  TableFile index() {
+    return keys.file();
+  }
 
-/** Reads one of the store's columns, with the calling thread's reader of the {@link #index}. */
-void gather(TableFile reader, int column, int[] facts, int count, long[] out) {
+  /** Reads one of the store's columns, with the calling thread's reader of the {@link #index}. */
+  void gather(TableFile reader, int column, int[] facts, int count, long[] out) {
     int inKey = keys.storeColumns().indexOf(column);
     if (inKey >= 0) {
       reader.gather(keys.tableColumns().get(inKey), facts, count, out);

@@ -1,6 +1,5 @@
 package org.accrete.runtime.state;
 
-import org.accrete.core.table.TableFile;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.columns.SelectionVectors;
@@ -8,6 +7,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.table.KeyColumns;
+import org.accrete.core.table.TableFile;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -199,7 +199,7 @@ final class KeyedFacts implements AutoCloseable {
 
     private @Nullable TableFile reader;
 
-/** The dense facts that were last read, and how many come before them. */
+    /** The dense facts that were last read, and how many come before them. */
     private int[] block = {};
 
     private int before;
@@ -231,7 +231,7 @@ final class KeyedFacts implements AutoCloseable {
       if (fromHashed < count) {
         seek(firstRow + fromHashed - hashed.size(), count - fromHashed);
         reader = reader == null ? dense.index().reopen() : reader;
-dense.gather(reader, column, block, block.length, out);
+        dense.gather(reader, column, block, block.length, out);
         System.arraycopy(out, 0, out, fromHashed, block.length);
       }
       if (fromHashed > 0) {

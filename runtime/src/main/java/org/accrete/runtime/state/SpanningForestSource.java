@@ -27,7 +27,7 @@ public final class SpanningForestSource implements FactSource, AutoCloseable {
   private final ScratchBuffers scratch;
   private final EliminationOrder order;
   private final int keys;
-private final long chunkLinks;
+  private final long chunkLinks;
   private final long size;
 
   private long chunkStart = -1;
@@ -47,7 +47,7 @@ private final long chunkLinks;
     this.scratch = scratch;
     order = new EliminationOrder(source.type(), scratch.symbols);
     keys = source.bindings().size() - 2;
-size = links.stream().mapToLong(FactSource::size).sum();
+    size = links.stream().mapToLong(FactSource::size).sum();
     chunkLinks = Math.ceilDiv(size, Math.max(1, Math.ceilDiv(size, source.chunkLinks())));
   }
 
@@ -130,20 +130,24 @@ size = links.stream().mapToLong(FactSource::size).sum();
   }
 
   private int passOn(long from, int limit, long[][] columns) {
-  long[][] link = new long[keys + 2][];
-  int count = readLinks(from, limit, link);
-  for (int key = 0; key < keys; key++) { System.arraycopy(link[key], 0, columns[key], 0, count); }
-  long[] tails = link[keys];
-  long[] heads = link[keys + 1];
-  for (int i = 0; i < count; i++) {
-    long later = order.later(tails[i], heads[i]);
-    columns[keys][i] = tails[i] ^ heads[i] ^ later;
-    columns[keys + 1][i] = later;
+    long[][] link = new long[keys + 2][];
+    int count = readLinks(from, limit, link);
+    for (int key = 0; key < keys; key++) {
+      System.arraycopy(link[key], 0, columns[key], 0, count);
+    }
+    long[] tails = link[keys];
+    long[] heads = link[keys + 1];
+    for (int i = 0; i < count; i++) {
+      long later = order.later(tails[i], heads[i]);
+      columns[keys][i] = tails[i] ^ heads[i] ^ later;
+      columns[keys + 1][i] = later;
+    }
+    return count;
   }
-  return count;
-}
 
-  /** Points {@code link} at some links' keys, tails and heads, and says how many links those are. */
+  /**
+   * Points {@code link} at some links' keys, tails and heads, and says how many links those are.
+   */
   private int readLinks(long position, int limit, long[][] link) {
     int input = 0;
     long from = position;
@@ -151,8 +155,9 @@ size = links.stream().mapToLong(FactSource::size).sum();
       from -= links.get(input++).size();
     }
     List<Binding> bindings = source.links().get(input).bindings();
-    long[][] columns = scratch.columns(bindings.stream().mapToInt(Binding::column).max().orElseThrow() + 1);
-Arrays.setAll(link, at -> columns[bindings.get(at).column()]);
+    long[][] columns =
+        scratch.columns(bindings.stream().mapToInt(Binding::column).max().orElseThrow() + 1);
+    Arrays.setAll(link, at -> columns[bindings.get(at).column()]);
     return links.get(input).read(from, limit, columns);
   }
 

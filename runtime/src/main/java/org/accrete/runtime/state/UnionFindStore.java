@@ -25,12 +25,12 @@ final class UnionFindStore implements StoreState {
   private static final int PAIRS = 1;
 
   private final List<Type> types;
-  
-/** The columns of a vertex and its parent. Any before them tell graphs apart. */
-private final int vertex;
 
-private final int parent;
-private final EliminationOrder order;
+  /** The columns of a vertex and its parent. Any before them tell graphs apart. */
+  private final int vertex;
+
+  private final int parent;
+  private final EliminationOrder order;
   private final ScratchBuffers scratch;
   private final RowStore parents;
   private final RowStore pairs;
@@ -41,8 +41,8 @@ private final EliminationOrder order;
     this.types = types;
     this.scratch = scratch;
     parent = types.size() - 1;
-vertex = parent - 1;
-order = new EliminationOrder(types.getLast(), scratch.symbols);
+    vertex = parent - 1;
+    order = new EliminationOrder(types.getLast(), scratch.symbols);
     parents = new RowStore(types, Store.Merge.COLLECT, scratch);
     pairs = new RowStore(types, Store.Merge.SET, scratch);
     index = new RowHashIndex(parents.facts(), KeyColumns.leading(types, parent), scratch);
@@ -69,9 +69,11 @@ order = new EliminationOrder(types.getLast(), scratch.symbols);
       if (offered != held) {
         long later = order.later(offered, held);
         rows.set(found[chosen[i]], parent, later);
-for (int key = 0; key < vertex; key++) { columns[key][made] = columns[key][chosen[i]]; }
-columns[vertex][made] = offered ^ held ^ later;
-columns[parent][made++] = later;
+        for (int key = 0; key < vertex; key++) {
+          columns[key][made] = columns[key][chosen[i]];
+        }
+        columns[vertex][made] = offered ^ held ^ later;
+        columns[parent][made++] = later;
       }
     }
     pairs.merge(columns, made);
@@ -117,30 +119,32 @@ columns[parent][made++] = later;
   public void restore(ByteBuffer section) {
     if (section.getInt() == PAIRS) {
       long known = pairs.size();
-pairs.restore(section);
-replaceOwnParents(known); } else {
+      pairs.restore(section);
+      replaceOwnParents(known);
+    } else {
       int count = section.getInt();
       merge(scratch.unpack(section, types, count), count);
     }
   }
 
   /**
- * A link from a vertex to itself makes it its own parent, and that is the one parent that will
- * not do once there is another. The pair that was made then names the other.
- */
-private void replaceOwnParents(long firstPair) {
-  long[][] pair = scratch.columns(types.size());
-  int count = firstPair < pairs.size() ? pairs.read(firstPair, scratch.vectorRows, pair) : 0;
-  index.find(pair, count, scratch.rows);
-  for (int i = 0; i < count; i++) {
-    int row = scratch.rows[i];
-    if (row != RowHashIndex.ABSENT && parents.facts().get(row, parent) == pair[vertex][i]) {
-      parents.facts().set(row, parent, pair[parent][i]);
+   * A link from a vertex to itself makes it its own parent, and that is the one parent that will
+   * not do once there is another. The pair that was made then names the other.
+   */
+  private void replaceOwnParents(long firstPair) {
+    long[][] pair = scratch.columns(types.size());
+    int count = firstPair < pairs.size() ? pairs.read(firstPair, scratch.vectorRows, pair) : 0;
+    index.find(pair, count, scratch.rows);
+    for (int i = 0; i < count; i++) {
+      int row = scratch.rows[i];
+      if (row != RowHashIndex.ABSENT && parents.facts().get(row, parent) == pair[vertex][i]) {
+        parents.facts().set(row, parent, pair[parent][i]);
+      }
     }
   }
-}
 
-@Override public void close() {
+  @Override
+  public void close() {
     parents.close();
     pairs.close();
     index.close();

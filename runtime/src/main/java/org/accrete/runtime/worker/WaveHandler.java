@@ -149,7 +149,11 @@ final class WaveHandler {
       OwnedPartition owned, SealJob sealJob, Wave wave, StageAssignment assignment) {
     if (!sealJob.isDurable()) {
       Optional<Throwable> failure = sealJob.failure();
-      if (failure.orElse(null) instanceof MemoryExhausted exhausted) { throw exhausted; } else if (failure.orElse(null) instanceof CorruptBlock corrupt) { throw corrupt; }
+      if (failure.orElse(null) instanceof MemoryExhausted exhausted) {
+        throw exhausted;
+      } else if (failure.orElse(null) instanceof CorruptBlock corrupt) {
+        throw corrupt;
+      }
       return failure.map(e -> WaveReport.failed(diagnose(e, assignment))).orElse(WaveReport.NONE);
     }
     boolean gathered = wave.gather() == Gather.SEALED;

@@ -142,22 +142,22 @@ class UnionFindStoreTest {
   }
 
   @Test
-void aVertexThatWasSavedAsItsOwnParentIsRestoredWithTheOneThatItGotLater() {
-  long parent = ORDER.later(1, 2);
-  long vertex = 3 - parent;
-  StoreState store = StoreState.of(Merge.LINK, TYPES, true, scratch);
-  StoreState backup = StoreState.of(Merge.LINK, TYPES, true, scratch);
-  for (long offered : List.of(vertex, parent)) {
-    merge(store, new Link(vertex, offered));
-    store.beginCheckpoint();
-    for (ByteSink out = new ByteSink(); store.save(out); ) {
-      backup.restore(ColumnCodec.reader(out.take()));
+  void aVertexThatWasSavedAsItsOwnParentIsRestoredWithTheOneThatItGotLater() {
+    long parent = ORDER.later(1, 2);
+    long vertex = 3 - parent;
+    StoreState store = StoreState.of(Merge.LINK, TYPES, true, scratch);
+    StoreState backup = StoreState.of(Merge.LINK, TYPES, true, scratch);
+    for (long offered : List.of(vertex, parent)) {
+      merge(store, new Link(vertex, offered));
+      store.beginCheckpoint();
+      for (ByteSink out = new ByteSink(); store.save(out); ) {
+        backup.restore(ColumnCodec.reader(out.take()));
+      }
     }
+    assertEquals(List.of(new Link(vertex, parent)), facts(backup));
   }
-  assertEquals(List.of(new Link(vertex, parent)), facts(backup));
-}
 
-/** Feeds the stores the pairs, and then their own, each to the store of its first vertex. */
+  /** Feeds the stores the pairs, and then their own, each to the store of its first vertex. */
   private static void hook(List<Link> pairs, List<UnionFindStore> stores) {
     List<Link> waiting = new ArrayList<>(pairs);
     while (!waiting.isEmpty()) {

@@ -15,13 +15,14 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** Has Spin search every interleaving of {@code model/recovery.pml}. */
+/** Has Spin search every interleaving of the models in {@code model/}. */
 class RecoveryModelTest {
   @TempDir Path folder;
 
-  @Test
-  void noInterleavingFinishesWithAFactMissing() throws Exception {
-    String verdict = search("INTACT");
+  @ParameterizedTest
+  @ValueSource(strings = {"recovery.pml", "elimination.pml"})
+  void noInterleavingFinishesWithAFactMissing(String model) throws Exception {
+    String verdict = search(model, "INTACT");
     assertTrue(verdict.contains("errors: 0"), verdict);
     assertFalse(verdict.contains("not completed") || verdict.contains("too small"), verdict);
   }
@@ -29,26 +30,38 @@ class RecoveryModelTest {
   @ParameterizedTest
   @ValueSource(strings = {"ONE_WAVE", "NO_HISTORY", "NO_REFIRE", "NO_DRAIN"})
   void eachSafeguardIsNeeded(String flaw) throws Exception {
-    String verdict = search(flaw);
+    String verdict = search("recovery.pml", flaw);
     assertTrue(verdict.contains("assertion violated (((fact"), verdict);
   }
 
   @Test
   void theStageCanFinishAfterTheLastFault() throws Exception {
-    String verdict = search("NEVER_FINISHES");
+    String verdict = search("recovery.pml", "NEVER_FINISHES");
     assertTrue(verdict.contains("assertion violated (epoch"), verdict);
   }
 
-  private String search(String variant) throws IOException, InterruptedException {
+  @Test
+  void aSealedPartitionMustTakeNewLinks() throws Exception {
+    String verdict = search("elimination.pml", "DROPS_ROWS");
+    assertTrue(
+        verdict.contains("assertion violated (((") && verdict.contains("sealedParent"), verdict);
+  }
+
+  @Test
+  void eliminationCanFinishAfterAFault() throws Exception {
+    String verdict = search("elimination.pml", "NEVER_FINISHES");
+    assertTrue(verdict.contains("assertion violated (faults"), verdict);
+  }
+
+  private String search(String model, String variant) throws IOException, InterruptedException {
     boolean installed =
         Pattern.compile(File.pathSeparator)
             .splitAsStream(System.getenv().getOrDefault("PATH", ""))
             .anyMatch(place -> Files.isExecutable(Path.of(place, "spin")));
     assumeTrue(installed, "the model is not checked: install spin and a C compiler");
-    Files.copy(Path.of("model", "recovery.pml"), folder.resolve("recovery.pml"));
+    Files.copy(Path.of("model", model), folder.resolve(model));
     Process spin =
-        new ProcessBuilder(
-                "spin", "-D" + variant, "-run", "-O2", "-DSAFETY", "-m100000", "recovery.pml")
+        new ProcessBuilder("spin", "-D" + variant, "-run", "-O2", "-DSAFETY", "-m100000", model)
             .directory(folder.toFile())
             .redirectErrorStream(true)
             .start();

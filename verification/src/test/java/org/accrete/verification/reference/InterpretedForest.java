@@ -1,8 +1,5 @@
 package org.accrete.verification.reference;
 
-import java.util.stream.Stream;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -10,27 +7,32 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import org.accrete.core.columns.Hashing;
+import java.util.stream.Stream;
 import org.accrete.core.plan.Source;
-import org.accrete.core.plan.Store;
 
 /** What a {@link Source.LocalComponents} means in one partition. */
 final class InterpretedForest {
-  
 
   private InterpretedForest() {}
 
-  static List<List<Value>> rows(Source.LocalComponents localComponents, List<List<Value>> links, Comparator<Value> order) {
+  static List<List<Value>> rows(
+      Source.LocalComponents localComponents, List<List<Value>> links, Comparator<Value> order) {
     List<List<Value>> rows = new ArrayList<>();
-int keys = localComponents.bindings().size() - 2;
-if (keys > 0) {
-  return links.stream().map(link -> Stream.concat(link.stream().limit(keys), link.stream().skip(keys).sorted(order)).toList()).toList();
-}
+    int keys = localComponents.bindings().size() - 2;
+    if (keys > 0) {
+      return links.stream()
+          .map(link ->
+              Stream.concat(link.stream().limit(keys), link.stream().skip(keys).sorted(order))
+                  .toList())
+          .toList();
+    }
     for (int first = 0; first < links.size(); first += localComponents.chunkLinks()) {
       int end = Math.min(links.size(), first + localComponents.chunkLinks());
       for (List<Value> tree : trees(links.subList(first, end))) {
         Value centre = Collections.max(tree, order);
-tree.stream().filter(vertex -> tree.size() == 1 || !vertex.equals(centre)).forEach(vertex -> rows.add(List.of(vertex, centre)));
+        tree.stream()
+            .filter(vertex -> tree.size() == 1 || !vertex.equals(centre))
+            .forEach(vertex -> rows.add(List.of(vertex, centre)));
       }
     }
     return rows;

@@ -100,7 +100,9 @@ class PlansAgreeTest {
             limit(random),
             limit(random),
             limit(random),
-            limit(random), limit(random), 1024L << random.nextInt(8));
+            limit(random),
+            limit(random),
+            1024L << random.nextInt(8));
     InterpretedQuery query = new InterpretedQuery(1 + random.nextInt(5), thresholds, random);
     example.inputs().forEach((name, rows) -> give(query, example, name, rows, random));
     try {

@@ -1,6 +1,5 @@
 package org.accrete.verification.reference;
 
-import org.accrete.core.plan.EliminationOrder;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,6 +20,7 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
+import org.accrete.core.plan.EliminationOrder;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Hub;
@@ -190,9 +190,7 @@ final class StageInterpreter {
     List<Value> old = held.get(key);
     int better = merge == Store.Merge.MIN ? -1 : 1;
     if (merge == Store.Merge.LINK) {
-      held.put(
-          key,
-          old == null ? fact : link(place, old, fact));
+      held.put(key, old == null ? fact : link(place, old, fact));
       return;
     }
     if (old == null
@@ -204,25 +202,29 @@ final class StageInterpreter {
 
   /** Fires the pair if the parents differ, and gives the one that is kept. */
   private int compareForElimination(Value left, Value right) {
-  int byRank = Long.compareUnsigned(rank(left), rank(right));
-  return byRank != 0 ? byRank : left.compareTo(right);
-}
-
-private long rank(Value vertex) {
-  Type type = vertex instanceof Value.Symbol ? Type.SYMBOL : vertex instanceof Value.Real ? Type.FLOAT : Type.NUMBER;
-Value rank = evaluate(EliminationOrder.rank(new Expression.Register(0, type)), List.of(vertex));
-return ((Value.Whole) rank).value().longValue();
-}
-
-/** Returns the fact that is kept. */
-private List<Value> link(Place place, List<Value> held, List<Value> offered) {
-  List<Value> pair = Stream.of(held.getLast(), offered.getLast()).sorted(this::compareForElimination).toList();
-  if (!held.equals(offered)) {
-    List<Value> keys = held.subList(0, held.size() - 2);
-    waiting.add(() -> fire(place, Stream.concat(keys.stream(), pair.stream()).toList()));
+    int byRank = Long.compareUnsigned(rank(left), rank(right));
+    return byRank != 0 ? byRank : left.compareTo(right);
   }
-  return pair.getLast().equals(held.getLast()) ? held : offered;
-}
+
+  private long rank(Value vertex) {
+    Type type =
+        vertex instanceof Value.Symbol
+            ? Type.SYMBOL
+            : vertex instanceof Value.Real ? Type.FLOAT : Type.NUMBER;
+    Value rank = evaluate(EliminationOrder.rank(new Expression.Register(0, type)), List.of(vertex));
+    return ((Value.Whole) rank).value().longValue();
+  }
+
+  /** Returns the fact that is kept. */
+  private List<Value> link(Place place, List<Value> held, List<Value> offered) {
+    List<Value> pair =
+        Stream.of(held.getLast(), offered.getLast()).sorted(this::compareForElimination).toList();
+    if (!held.equals(offered)) {
+      List<Value> keys = held.subList(0, held.size() - 2);
+      waiting.add(() -> fire(place, Stream.concat(keys.stream(), pair.stream()).toList()));
+    }
+    return pair.getLast().equals(held.getLast()) ? held : offered;
+  }
 
   private List<Value> count(Place place, List<Value> key, List<Value> arrived) {
     Set<Value> seen =

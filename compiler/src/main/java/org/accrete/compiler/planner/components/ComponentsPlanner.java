@@ -1,7 +1,6 @@
 package org.accrete.compiler.planner.components;
 
 import java.util.List;
-import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -10,7 +9,8 @@ import org.accrete.compiler.planner.worklist.Worklist;
 /**
  * Plans the propagation of labels over symmetric links as the search for connected components that
  * it is. Propagation itself joins every link at least once, takes as many hops as the graph is
- * wide, and on a path with rising labels is quadratic. So a large graph goes through {@link VertexElimination}, after setting its {@link AfforestSampling} component aside where that pays:
+ * wide, and on a path with rising labels is quadratic. So a large graph goes through {@link
+ * VertexElimination}, after setting its {@link AfforestSampling} component aside where that pays:
  * where its index will serve later queries, or uniting would gain little.
  */
 final class ComponentsPlanner {
@@ -25,7 +25,10 @@ final class ComponentsPlanner {
     this.worklist = worklist;
   }
 
-  /** All three relations may start with the same {@link KeyPrefix}. If there are no seeds, each vertex of a link is its own. */
+  /**
+   * All three relations may start with the same {@link KeyPrefix}. If there are no seeds, each
+   * vertex of a link is its own.
+   */
   void define(Definition labels, String links, Optional<String> seeds) {
     solve(new ComponentsProblem(labels, links, seeds), true);
   }
@@ -46,8 +49,10 @@ final class ComponentsPlanner {
       return;
     } else if (!isWhole && links.rows() / FEW_LINKS_TO_PROPAGATED <= propagatedEdges) {
       // A stage costs more than these joins, and the forest is shallow whatever the graph.
-List<String> forest = new VertexElimination(worklist, problem, links).forest();
-if (worklist.needAll(forest)) { problem.propagateOver(worklist, forest); }
+      List<String> forest = new VertexElimination(worklist, problem, links).forest();
+      if (worklist.needAll(forest)) {
+        problem.propagateOver(worklist, forest);
+      }
       return;
     }
     Optional<AfforestSampling> afforest =
@@ -59,17 +64,19 @@ if (worklist.needAll(forest)) { problem.propagateOver(worklist, forest); }
     if (isLarge.isPresent() && isLarge.get()) {
       solve(afforest.orElseThrow().setAside(), false);
     } else if (isLarge.isPresent()) {
-      eliminate(problem, links); } }
-
-private void eliminate(ComponentsProblem problem, RelationStats links) {
-  if (problem.seeds().isEmpty()) {
-    ForestLabelling.advance(worklist, problem, new VertexElimination(worklist, problem, links));
-  } else {
-    ComponentsProblem own = problem.withOwnIds();
-    worklist.defineLater(own.labels().name(), () -> eliminate(own, links));
-    problem.spreadSeeds(worklist, own.labels().name());
+      eliminate(problem, links);
+    }
   }
-}
+
+  private void eliminate(ComponentsProblem problem, RelationStats links) {
+    if (problem.seeds().isEmpty()) {
+      ForestLabelling.advance(worklist, problem, new VertexElimination(worklist, problem, links));
+    } else {
+      ComponentsProblem own = problem.withOwnIds();
+      worklist.defineLater(own.labels().name(), () -> eliminate(own, links));
+      problem.spreadSeeds(worklist, own.labels().name());
+    }
+  }
 
   /** Whether links in no order would seldom meet in a chunk, so that uniting them gains little. */
   private boolean isThinlySpread(RelationStats links) {

@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.components;
 
-import org.accrete.core.plan.Seal;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -14,6 +13,7 @@ import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 
 /**
@@ -26,22 +26,41 @@ import org.accrete.core.plan.Store.Merge;
  * @param seeds if absent, each vertex of a link is its own first label
  */
 record ComponentsProblem(
-    String prefix, Definition labels, String links, Optional<String> seeds, Variables variables, KeyPrefix keys) {
-ComponentsProblem(Definition labels, String links, Optional<String> seeds) { this(labels, links, seeds, new Variables()); }
+    String prefix,
+    Definition labels,
+    String links,
+    Optional<String> seeds,
+    Variables variables,
+    KeyPrefix keys) {
+  ComponentsProblem(Definition labels, String links, Optional<String> seeds) {
+    this(labels, links, seeds, new Variables());
+  }
 
-private ComponentsProblem(Definition labels, String links, Optional<String> seeds, Variables variables) {
-  this(labels.name(), labels.with(List.of()), links, seeds, variables,
-      new KeyPrefix(labels.types().subList(0, labels.types().size() - 2).stream().map(type -> variables.named("key", type)).toList()));
-}
+  private ComponentsProblem(
+      Definition labels, String links, Optional<String> seeds, Variables variables) {
+    this(
+        labels.name(),
+        labels.with(List.of()),
+        links,
+        seeds,
+        variables,
+        new KeyPrefix(
+            labels.types().subList(0, labels.types().size() - 2).stream()
+                .map(type -> variables.named("key", type))
+                .toList()));
+  }
 
-Type vertexType() { return labels.types().get(labels.types().size() - 2); }
+  Type vertexType() {
+    return labels.types().get(labels.types().size() - 2);
+  }
 
   /** The same problem, with names that are made up for it marked as of this version. */
   ComponentsProblem named(String version) {
     return new ComponentsProblem(
-        prefix + StageBuilder.VERSION + version, labels, links, seeds, variables, keys); }
+        prefix + StageBuilder.VERSION + version, labels, links, seeds, variables, keys);
+  }
 
-/** Names a relation that is made up for this problem. */
+  /** Names a relation that is made up for this problem. */
   String name(String purpose) {
     return prefix + "." + purpose;
   }
@@ -59,9 +78,13 @@ Type vertexType() { return labels.types().get(labels.types().size() - 2); }
   }
 
   Clause clause(Atom head, Goal... body) {
-    return clause(head, List.of(body)); }
+    return clause(head, List.of(body));
+  }
 
-private Clause clause(Atom head, List<Goal> body) { return new Clause(Clause.NO_RULE, variables, keys.atom(head), body.stream().map(keys::goal).toList()); }
+  private Clause clause(Atom head, List<Goal> body) {
+    return new Clause(
+        Clause.NO_RULE, variables, keys.atom(head), body.stream().map(keys::goal).toList());
+  }
 
   /** A clause over the seeds of the vertices that the given relation starts with. */
   Clause seedsIn(Atom vertices, Atom head, Goal... more) {
@@ -84,36 +107,47 @@ private Clause clause(Atom head, List<Goal> body) { return new Clause(Clause.NO_
   }
 
   /** How snapshots treat a table that gives vertices other vertices of their components. */
-Seal.Role previewRole() {
-  return seeds.isEmpty() && labels.role() instanceof Seal.Output(String relation, _)
-      ? new Seal.Preview(relation, labels.merge())
-      : new Seal.Temporary();
-}
+  Seal.Role previewRole() {
+    return seeds.isEmpty() && labels.role() instanceof Seal.Output(String relation, _)
+        ? new Seal.Preview(relation, labels.merge())
+        : new Seal.Temporary();
+  }
 
-/** The problem of giving each vertex the best id in its component. */
-ComponentsProblem withOwnIds() {
-  
-  Definition own = new Definition(name("own"), keys.types(List.of(vertexType(), vertexType())), labels.merge(), new Definition.Free(), List.of());
-  return new ComponentsProblem(own, links, Optional.empty());
-}
+  /** The problem of giving each vertex the best id in its component. */
+  ComponentsProblem withOwnIds() {
 
-/** Defines the labels from the seeds, given a relation that names each vertex's component. */
-void spreadSeeds(Worklist worklist, String components) {
-  Register vertex = vertex("vertex");
-  Register component = vertex("component");
-  Register label = label();
-  Atom member = Atom.of(components, vertex, component);
-  Clause offer = seedsIn(member, Atom.of(name("component_seeds"), component, label));
-  String offered = worklist.define(Definition.of(labels.merge(), List.of(offer)));
-  Clause alone = seedsWhere(components, Atom.of(name("unlinked"), vertex, label), Goal.absent(components, vertex));
-  String unlinked = worklist.define(Definition.of(labels.merge(), List.of(alone)));
-  conclude(
-      worklist,
-      clause(Atom.of(labels.name(), vertex, label), new Goal.Match(member), Goal.match(offered, component, label)),
-      Clause.copying(labels.name(), unlinked, labels.types()));
-}
+    Definition own =
+        new Definition(
+            name("own"),
+            keys.types(List.of(vertexType(), vertexType())),
+            labels.merge(),
+            new Definition.Free(),
+            List.of());
+    return new ComponentsProblem(own, links, Optional.empty());
+  }
 
-/** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
+  /** Defines the labels from the seeds, given a relation that names each vertex's component. */
+  void spreadSeeds(Worklist worklist, String components) {
+    Register vertex = vertex("vertex");
+    Register component = vertex("component");
+    Register label = label();
+    Atom member = Atom.of(components, vertex, component);
+    Clause offer = seedsIn(member, Atom.of(name("component_seeds"), component, label));
+    String offered = worklist.define(Definition.of(labels.merge(), List.of(offer)));
+    Clause alone =
+        seedsWhere(
+            components, Atom.of(name("unlinked"), vertex, label), Goal.absent(components, vertex));
+    String unlinked = worklist.define(Definition.of(labels.merge(), List.of(alone)));
+    conclude(
+        worklist,
+        clause(
+            Atom.of(labels.name(), vertex, label),
+            new Goal.Match(member),
+            Goal.match(offered, component, label)),
+        Clause.copying(labels.name(), unlinked, labels.types()));
+  }
+
+  /** Defines the labels by clauses that agree on each vertex, so that nothing needs merging. */
   void conclude(Worklist worklist, Clause... clauses) {
     worklist.define(Definition.of(Merge.SET, List.of(clauses)).as(labels.form()));
   }

@@ -19,7 +19,6 @@ import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Seal;
-import org.accrete.core.plan.Source;
 import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store.Merge;
 
@@ -49,7 +48,8 @@ final class ForestLabelling {
     this.elimination = elimination;
     slices = elimination.slices();
     merge = problem.labels().merge();
-    List<Long> ids = elimination.forest().stream().map(name -> worklist.context().table(name).id()).toList();
+    List<Long> ids =
+        elimination.forest().stream().map(name -> worklist.context().table(name).id()).toList();
     this.problem = problem.named(ids.toString().replaceAll("\\D+", "-"));
   }
 
@@ -72,7 +72,8 @@ final class ForestLabelling {
               List.of(bestBelow(slice), children(slice)), names(slice.later(), this::treeLabels)),
           plan -> descend(plan, slice));
     }
-    if (worklist.needAll(Lists.concat(names(slices, this::treeLabels), names(slices, this::roots)))) {
+    if (worklist.needAll(
+        Lists.concat(names(slices, this::treeLabels), names(slices, this::roots)))) {
       PhysicalPlanBuilder.build(worklist, problem, problem.labels().name(), this::labelAll);
     }
   }
@@ -163,7 +164,8 @@ final class ForestLabelling {
 
     var inner = plan.stats(bestBelow(slice));
     Step findParent = plan.find(parents(slice), VERTEX, 0);
-    plan.pipe(inner, into(VERTEX, LABEL), findParent, unlessFound(0), take, emit(roots, VERTEX, LABEL));
+    plan.pipe(
+        inner, into(VERTEX, LABEL), findParent, unlessFound(0), take, emit(roots, VERTEX, LABEL));
     Step isOwnParent = plan.keep(VERTEX, ScalarOperator.EQUAL, PARENT);
     plan.pipe(inner, into(VERTEX, LABEL), toParent(plan, slice), isOwnParent, take);
     for (VertexSlice above : slice.later()) {

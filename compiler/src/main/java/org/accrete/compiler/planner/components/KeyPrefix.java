@@ -33,7 +33,8 @@ record KeyPrefix(List<Register> variables) {
   }
 
   Atom atom(Atom own) {
-    return new Atom(own.relation(), columns(own.columns()), Lists.concat(variables, own.variables()));
+    return new Atom(
+        own.relation(), columns(own.columns()), Lists.concat(variables, own.variables()));
   }
 
   Goal goal(Goal own) {
@@ -66,7 +67,8 @@ record KeyPrefix(List<Register> variables) {
     return switch (own) {
       case Step.Probe(long table, var key, var bindings) ->
           new Step.Probe(table, registers(key), shiftedBindings(bindings));
-      case Step.Exists(long table, var key, int found) -> new Step.Exists(table, registers(key), found);
+      case Step.Exists(long table, var key, int found) ->
+          new Step.Exists(table, registers(key), found);
       case Step.Exchange(Route.Sliced(var key, var hubs, var spread)) ->
           new Step.Exchange(new Route.Sliced(registers(key), hubs, spread));
       case Step.Emit(int store, var values) -> new Step.Emit(store, registers(values));

@@ -2,14 +2,14 @@ package org.accrete.compiler.planner.components;
 
 import java.util.ArrayList;
 import java.util.Collections;
-import org.accrete.compiler.planner.logical.Lists;
-import java.util.stream.Stream;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
@@ -25,18 +25,23 @@ import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 
-/** Lays out stores and pipelines for tables of two columns after a {@link KeyPrefix}, over one fixed set of registers. */
-record PhysicalPlanBuilder(StageBuilder stage, Worklist worklist, Type vertexType, Type labelType, KeyPrefix keys) {
+/**
+ * Lays out stores and pipelines for tables of two columns after a {@link KeyPrefix}, over one fixed
+ * set of registers.
+ */
+record PhysicalPlanBuilder(
+    StageBuilder stage, Worklist worklist, Type vertexType, Type labelType, KeyPrefix keys) {
   static final int VERTEX = 0;
   static final int PARENT = 1;
   static final int LABEL = 2;
   static final int GIANT = 3;
   static final List<Integer> FIRST = List.of(0);
   static final Route BY_VERTEX = new Route.Hashed(FIRST);
-  /** A test that every row passes, which {@link #pipe} leaves out. */
-static final Step NO_STEP = new Step.Filter(Expressions.number(1));
 
-private static final int FOUND = 4;
+  /** A test that every row passes, which {@link #pipe} leaves out. */
+  static final Step NO_STEP = new Step.Filter(Expressions.number(1));
+
+  private static final int FOUND = 4;
   private static final List<String> NAMES =
       List.of("vertex", "parent", "label", "giant", "found", "found");
 
@@ -47,22 +52,39 @@ private static final int FOUND = 4;
       String name,
       Consumer<PhysicalPlanBuilder> layout) {
     List<Register> keys = new ArrayList<>();
-for (Type type : problem.keys().types(List.of())) { keys.add(new Register(NAMES.size() + keys.size(), type)); }
+    for (Type type : problem.keys().types(List.of())) {
+      keys.add(new Register(NAMES.size() + keys.size(), type));
+    }
     worklist.defineByPlan(
         name,
         stage ->
             layout.accept(
-                new PhysicalPlanBuilder(stage, worklist, problem.vertexType(), problem.labels().types().getLast(), new KeyPrefix(keys))));
+                new PhysicalPlanBuilder(
+                    stage,
+                    worklist,
+                    problem.vertexType(),
+                    problem.labels().types().getLast(),
+                    new KeyPrefix(keys))));
   }
 
   /** Adds a store that is sealed, unless its table is there already. */
   int store(Shape shape, Store.Merge merge, Route route, List<Integer> key, long rows) {
     Optional<Seal> seal =
-        Optional.of(new Seal(shape.name(), key.isEmpty() ? key : keys.columns(key), shape.role(), Optional.empty()))
+        Optional.of(
+                new Seal(
+                    shape.name(),
+                    key.isEmpty() ? key : keys.columns(key),
+                    shape.role(),
+                    Optional.empty()))
             .filter(_ -> !worklist.context().sealed().containsKey(shape.name()));
     return stage.add(
         new Store(
-            StageBuilder.displayName(shape.name()), keys.types(shape.types()), merge, keys.route(route), List.of(), seal),
+            StageBuilder.displayName(shape.name()),
+            keys.types(shape.types()),
+            merge,
+            keys.route(route),
+            List.of(),
+            seal),
         (double) rows);
   }
 
@@ -96,19 +118,29 @@ for (Type type : problem.keys().types(List.of())) { keys.add(new Register(NAMES.
   }
 
   /** The source must be one of this builder's. */
-void pipe(Source source, Step... steps) {
-  List<Type> registers = Lists.concat(List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER), keys.types(List.of()));
-  List<Step> needed = Stream.of(steps).filter(step -> !step.equals(NO_STEP)).map(keys::step).toList();
-  stage.add(new Pipeline(Clause.NO_RULE, registers, source, needed), Lists.concat(NAMES, Collections.nCopies(keys.variables().size(), "key")));
-}
+  void pipe(Source source, Step... steps) {
+    List<Type> registers =
+        Lists.concat(
+            List.of(vertexType, vertexType, labelType, vertexType, Type.NUMBER, Type.NUMBER),
+            keys.types(List.of()));
+    List<Step> needed =
+        Stream.of(steps).filter(step -> !step.equals(NO_STEP)).map(keys::step).toList();
+    stage.add(
+        new Pipeline(Clause.NO_RULE, registers, source, needed),
+        Lists.concat(NAMES, Collections.nCopies(keys.variables().size(), "key")));
+  }
 
-/** Every recursion here follows a forest whose vertices are in a random order. */
-Source fired(int store, List<Binding> bindings) { stage.markShallow(store); return new Source.Fired(store, keys.bindings(bindings)); }
+  /** Every recursion here follows a forest whose vertices are in a random order. */
+  Source fired(int store, List<Binding> bindings) {
+    stage.markShallow(store);
+    return new Source.Fired(store, keys.bindings(bindings));
+  }
 
-Source contracted(RelationStats links, List<Binding> ends, int chunkLinks) {
-  List<Binding> bindings = keys.bindings(ends);
-  return new Source.LocalComponents(stage.scan(links, bindings), vertexType, chunkLinks, bindings);
-}
+  Source contracted(RelationStats links, List<Binding> ends, int chunkLinks) {
+    List<Binding> bindings = keys.bindings(ends);
+    return new Source.LocalComponents(
+        stage.scan(links, bindings), vertexType, chunkLinks, bindings);
+  }
 
   /** Adds a pipeline for each of the relation's sources. */
   void pipe(RelationStats stats, List<Binding> bindings, Step... steps) {
@@ -165,9 +197,10 @@ Source contracted(RelationStats links, List<Binding> ends, int chunkLinks) {
 
   /** Compares two registers that hold vertices. */
   Step keep(int left, ScalarOperator comparison, int right) {
-    return new Step.Filter(
-        Expressions.numeric(
-            comparison, vertex(left), vertex(right))); }
+    return new Step.Filter(Expressions.numeric(comparison, vertex(left), vertex(right)));
+  }
 
-Register vertex(int register) { return new Register(register, vertexType); }
+  Register vertex(int register) {
+    return new Register(register, vertexType);
+  }
 }

@@ -39,15 +39,15 @@ final class VertexElimination {
   private final ComponentsProblem problem;
   private final RelationStats links;
   private final long vertices;
-private final List<VertexSlice> slices;
+  private final List<VertexSlice> slices;
 
   VertexElimination(Worklist worklist, ComponentsProblem problem, RelationStats links) {
     this.worklist = worklist;
     this.problem = problem;
     this.links = links.oneWay();
     // Each vertex starts at least one of the symmetric links.
-vertices = (long) links.distinct(problem.keys().columns(FIRST));
-slices = VertexSlice.all(countSlices());
+    vertices = (long) links.distinct(problem.keys().columns(FIRST));
+    slices = VertexSlice.all(countSlices());
     for (VertexSlice slice : slices) {
       worklist.defineLater(parents(slice), () -> advance(slice));
       worklist.defineLater(fill(slice), () -> advance(slice));
@@ -78,10 +78,12 @@ slices = VertexSlice.all(countSlices());
   }
 
   /** Once the first slice is sealed the count stays, although machines come and go. */
-  private int countSlices() { double bytes = (double) vertices * BYTES_PER_VERTEX / worklist.context().partitions();
+  private int countSlices() {
+    double bytes = (double) vertices * BYTES_PER_VERTEX / worklist.context().partitions();
     long needed = (long) Math.ceil(bytes / worklist.context().thresholds().partitionBytes());
     return IntStream.rangeClosed(1, MOST_SLICES)
-        .filter(count -> worklist.context().sealed().containsKey(parents(new VertexSlice(0, count))))
+        .filter(
+            count -> worklist.context().sealed().containsKey(parents(new VertexSlice(0, count))))
         .findFirst()
         .orElse(Math.clamp(needed, 1, MOST_SLICES));
   }
@@ -104,8 +106,7 @@ slices = VertexSlice.all(countSlices());
     Step offer = emit(parents, VERTEX, PARENT);
     Source pairs = plan.fired(parents, ends);
 
-    plan.pipe(plan.contracted(links, ends, chunkLinks(worklist)), inSlice,
-        offer);
+    plan.pipe(plan.contracted(links, ends, chunkLinks(worklist)), inSlice, offer);
     inherited.forEach(fill -> plan.pipe(plan.stats(fill), ends, inSlice, offer));
     plan.pipe(pairs, inSlice, offer);
 

@@ -11,7 +11,8 @@ package org.accrete.compiler.planner.context;
  * @param largeRows a stored relation larger than this is worth extra planning, such as a join index
  * @param mostDemanded caps the small numbers that single rewrites demand of the data, such as rows
  *     for each key; by default it caps none
- * @param partitionBytes the nodes' memory for each partition, by which a large graph is cut into slices
+ * @param partitionBytes the nodes' memory for each partition, by which a large graph is cut into
+ *     slices
  */
 public record PlannerThresholds(
     long broadcastRows,
@@ -19,21 +20,42 @@ public record PlannerThresholds(
     long singlePhaseAggregateRows,
     long propagatedEdges,
     long largeRows,
-    long maxRequiredRatio, long partitionBytes) {
+    long maxRequiredRatio,
+    long partitionBytes) {
   public static final PlannerThresholds DEFAULT =
       new PlannerThresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20, Long.MAX_VALUE);
 
   /** With as much memory as any plan could want. */
-public PlannerThresholds(long broadcastRows, long hubRows, long singlePhaseAggregateRows, long propagatedEdges, long largeRows, long maxRequiredRatio) {
- this(broadcastRows, hubRows, singlePhaseAggregateRows, propagatedEdges, largeRows, maxRequiredRatio, Long.MAX_VALUE);
-}
+  public PlannerThresholds(
+      long broadcastRows,
+      long hubRows,
+      long singlePhaseAggregateRows,
+      long propagatedEdges,
+      long largeRows,
+      long maxRequiredRatio) {
+    this(
+        broadcastRows,
+        hubRows,
+        singlePhaseAggregateRows,
+        propagatedEdges,
+        largeRows,
+        maxRequiredRatio,
+        Long.MAX_VALUE);
+  }
 
-/** The same, with no more than this much memory for each partition. */
-public PlannerThresholds withPartitionBytes(long most) {
- return new PlannerThresholds(broadcastRows, hubRows, singlePhaseAggregateRows, propagatedEdges, largeRows, maxRequiredRatio, Math.clamp(most, 1, partitionBytes));
-}
+  /** The same, with no more than this much memory for each partition. */
+  public PlannerThresholds withPartitionBytes(long most) {
+    return new PlannerThresholds(
+        broadcastRows,
+        hubRows,
+        singlePhaseAggregateRows,
+        propagatedEdges,
+        largeRows,
+        maxRequiredRatio,
+        Math.clamp(most, 1, partitionBytes));
+  }
 
-/** What a rewrite that usually demands this much of the data demands here. */
+  /** What a rewrite that usually demands this much of the data demands here. */
   public long requiredRatio(long usual) {
     return Math.min(usual, maxRequiredRatio);
   }

@@ -1,16 +1,16 @@
 package org.accrete.compiler.planner.stage;
 
-import java.util.Set;
-import java.util.HashSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.function.Function;
@@ -39,7 +39,7 @@ public final class StageBuilder {
   private final List<Store> stores = new ArrayList<>();
   private final List<Double> expectedRows = new ArrayList<>();
   private final Set<Integer> shallowStores = new HashSet<>();
-private final List<Pipeline> pipelines = new ArrayList<>();
+  private final List<Pipeline> pipelines = new ArrayList<>();
   private final List<Names> names = new ArrayList<>();
 
   /** What a pipeline calls its registers, and the table it scans, which may have several names. */
@@ -77,9 +77,11 @@ private final List<Pipeline> pipelines = new ArrayList<>();
   }
 
   /** Says that the recursion through a store is only a few dozen steps deep, whatever the data. */
-public void markShallow(int store) { shallowStores.add(store); }
+  public void markShallow(int store) {
+    shallowStores.add(store);
+  }
 
-public void read(Table table, String name) {
+  public void read(Table table, String name) {
     inputs.put(table.id(), table);
     inputNames.put(table.id(), displayName(name));
   }
@@ -133,9 +135,17 @@ public void read(Table table, String name) {
             .map(Store::name)
             .distinct()
             .collect(joining(", "));
-    boolean isDeep = pipelines.stream().anyMatch(each -> each.source() instanceof Source.Fired fired && !shallowStores.contains(fired.store()));
-return new StagePlan(
-        title, List.copyOf(inputs.values()), List.copyOf(stores), List.copyOf(pipelines), isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE);
+    boolean isDeep =
+        pipelines.stream()
+            .anyMatch(each ->
+                each.source() instanceof Source.Fired fired
+                    && !shallowStores.contains(fired.store()));
+    return new StagePlan(
+        title,
+        List.copyOf(inputs.values()),
+        List.copyOf(stores),
+        List.copyOf(pipelines),
+        isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE);
   }
 
   public String inputName(long table) {

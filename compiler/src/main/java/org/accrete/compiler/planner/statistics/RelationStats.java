@@ -1,11 +1,11 @@
 package org.accrete.compiler.planner.statistics;
 
-import java.util.Collections;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -91,11 +91,14 @@ public final class RelationStats {
         : Optional.of(sketches.bounds().get(column));
   }
 
-  /** Of a relation that is symmetric in its last two columns: all but the sources that only mirror others. */
+  /**
+   * Of a relation that is symmetric in its last two columns: all but the sources that only mirror
+   * others.
+   */
   public RelationStats oneWay() {
     List<Integer> swapped = new ArrayList<>(Lists.upTo(types.size()));
-Collections.swap(swapped, types.size() - 2, types.size() - 1);
-List<RelationSource> kept = new ArrayList<>();
+    Collections.swap(swapped, types.size() - 2, types.size() - 1);
+    List<RelationSource> kept = new ArrayList<>();
     for (RelationSource source : rowSources) {
       if (!kept.contains(source) && !kept.contains(source.select(swapped))) {
         kept.add(source);

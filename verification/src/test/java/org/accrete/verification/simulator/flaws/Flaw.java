@@ -113,8 +113,7 @@ enum Flaw {
           "new WorkerActivity(deltaScheduler.pending() == 0,")),
 
   /** This one was made: it takes the fixpoint that links have reached to be the only one. */
-  LINKS_STOP_AT_THE_SEAL(
-      edit("Partition", "AT_FIXPOINT && uniqueFixpoint", "AT_FIXPOINT")),
+  LINKS_STOP_AT_THE_SEAL(edit("Partition", "AT_FIXPOINT && uniqueFixpoint", "AT_FIXPOINT")),
 
   PARTS_ARE_NOT_SYNCED(edit("PartFiles", "disk.sync(name(part));", "")),
 
