@@ -1,6 +1,8 @@
 """Gets each request answered by some node. Repeating a request never repeats its effect."""
 
+import hmac
 import http.client
+import ipaddress
 import json
 import socket
 import ssl
@@ -30,7 +32,8 @@ class Connection:
     """Safe for any thread. Nodes that failed are asked last."""
 
     def __init__(self, whereabouts, patience):
-        self._headers = {"Authorization": "Bearer " + whereabouts.token}
+        self._token = whereabouts.token
+        self._bound = {}
         self._tls = whereabouts.certificate and _trusting(whereabouts.certificate)
         self._patience = patience
         self._lock = threading.Lock()
@@ -89,9 +92,13 @@ class Connection:
         else:
             link = http.client.HTTPConnection(address, timeout=silence)
         try:
-            link.request(method, "/api/v1/" + target, body, self._headers)
-            response = link.getresponse()
-            answer = response.read()
+            known = self._bound.get(address)
+            if known is not None:
+                response, answer = _exchange(link, method, "/api/v1/" + target, body, known)
+            # A node that has restarted refuses what was bound to its earlier process.
+            if known is None or response.status == 401:
+                bound = self._bound[address] = self._bind(link)
+                response, answer = _exchange(link, method, "/api/v1/" + target, body, bound)
         finally:
             link.close()
         if response.status != 200:
@@ -100,9 +107,29 @@ class Connection:
         self._suspect(address, False)
         return answer
 
+    def _bind(self, link):
+        """On loopback without TLS, a token good for one process only: see docs/api.md."""
+        if link.sock is None:
+            link.connect()
+        host, port = link.sock.getpeername()[:2]
+        if self._tls or not ipaddress.ip_address(host).is_loopback:
+            return self._token
+        try:
+            nonce = json.loads(_exchange(link, "GET", "/health", None, "")[1])["nonce"]
+        except (ValueError, KeyError, TypeError):
+            raise Unavailable("its answer is not Accrete's; check the address") from None
+        signature = hmac.new(self._token.encode(), f"{host}:{port} {nonce}".encode(), "sha256")
+        return f"{self._token.rpartition('.')[0]}.~{signature.hexdigest()}"
+
     def _suspect(self, address, suspected):
         with self._lock:
             (self._suspects.add if suspected else self._suspects.discard)(address)
+
+
+def _exchange(link, method, target, body, bearer):
+    link.request(method, target, body, {"Authorization": "Bearer " + bearer})
+    response = link.getresponse()
+    return response, response.read()
 
 
 def _refusal(status, body):

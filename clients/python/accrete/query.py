@@ -25,6 +25,10 @@ class Query:
         """A dict with `state`, `seconds`, `recoveries` and more: see docs/cli.md."""
         return self._connection.json("GET", path("queries", self.id))
 
+    def profile(self):
+        """A dict for each rule, the costliest first: `rule`, `line`, `seconds`, `rows`, `joined`."""
+        return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
+
     def wait(self, timeout=math.inf, *, progress=None):
         """Returns the `Answer`, or raises `QueryFailed`. On a `TimeoutError` the query goes on."""
         try:

@@ -62,18 +62,23 @@ class _Outputs(Mapping):
     def _fetch(self, name, output):
         fields = [(column["name"], blocks.DTYPES[column["type"]]) for column in output["columns"]]
         array = np.empty(output["rows"], fields)
-        limit = min(_PAGE_ROWS, blocks.MOST_VALUES // max(1, len(fields)))
 
         def read(turn, first):
-            page = {"from": first, "limit": limit, "format": "block", **self._selector}
-            target = path("queries", self._query, "outputs", name, **page)
-            block = self._connection.call("GET", target, turn=turn, costly=True)
-            rows, columns = blocks.decode(block)
-            for (field, _), column in zip(fields, columns):
-                array[field][first : first + rows] = column
-            return blocks.digest(rows, columns)
+            """Wide rows come in shorter pages, so this may take several."""
+            end = min(len(array), first + _PAGE_ROWS)
+            digest = 0
+            while first < end:
+                page = {"from": first, "limit": end - first, "format": "block", **self._selector}
+                target = path("queries", self._query, "outputs", name, **page)
+                block = self._connection.call("GET", target, turn=turn, costly=True)
+                rows, columns = blocks.decode(block)
+                for (field, _), column in zip(fields, columns):
+                    array[field][first : first + rows] = column
+                digest += blocks.digest(rows, columns)
+                first = first + rows if rows else end
+            return digest
 
-        digest = sum(in_parallel(read, range(0, len(array), limit))) % 2**64
+        digest = sum(in_parallel(read, range(0, len(array), _PAGE_ROWS))) % 2**64
         if digest != int(output["digest"], 16):
             raise AccreteError(f"{name} arrived with the wrong digest. Fetch it again.")
         return array
@@ -86,6 +91,10 @@ class Answer(_Outputs):
         super().__init__(connection, status["id"], status["outputs"])
         self.id = status["id"]
         self.status = status
+
+    def profile(self):
+        """As `Query.profile`."""
+        return self._connection.json("GET", path("queries", self.id, "profile"))["rules"]
 
     def __repr__(self):
         return f"<Answer of query {self.id}, {self.status['seconds']:.2f} s: {self._sizes()}>"

@@ -36,7 +36,10 @@ class Browser:
         self.driver.execute_script("location.hash = arguments[0]", page)
 
     def texts(self, selector):
-        script = "return [...document.querySelectorAll(arguments[0])].map(e => e.textContent)"
+        script = """
+          const roots = [document, document.querySelector(".code")?.shadowRoot].filter(Boolean);
+          return roots.flatMap(root => [...root.querySelectorAll(arguments[0])].map(e => e.textContent))
+        """
         return self.driver.execute_script(script, selector)
 
     def sees(self, selector, text=""):
@@ -54,6 +57,33 @@ class Browser:
         field = self.find(selector)
         field.clear()
         field.send_keys(text)
+
+    def write(self, program):
+        """Types over whatever is in the editor."""
+        self.sees(".cm-content")
+        self.find(".code").click()
+        keys = webdriver.ActionChains(self.driver)
+        control = webdriver.common.keys.Keys.CONTROL
+        keys.key_down(control).send_keys("a").key_up(control).send_keys(program).perform()
+
+    def resize(self, width):
+        metrics = {"width": width, "height": 900, "deviceScaleFactor": 1, "mobile": False}
+        self.driver.execute_cdp_cmd("Emulation.setDeviceMetricsOverride", metrics)
+
+    def download_to(self, folder):
+        behaviour = {"behavior": "allow", "downloadPath": str(folder)}
+        self.driver.execute_cdp_cmd("Browser.setDownloadBehavior", behaviour)
+
+    def clipped(self):
+        """The cells that stick out of their card or the window, and the page if it scrolls."""
+        script = """
+          const page = document.documentElement;
+          const out = [...document.querySelectorAll("td")].filter(cell =>
+            cell.getBoundingClientRect().right > cell.closest(".card").getBoundingClientRect().right
+              || cell.scrollWidth > cell.clientWidth + 1);
+          return [...out.map(cell => cell.textContent), ...(page.scrollWidth > page.clientWidth ? ["page"] : [])];
+        """
+        return self.driver.execute_script(script)
 
     def complaints(self):
         """Uncaught errors and breaches of the security policy. Refused requests are ordinary."""

@@ -1,5 +1,6 @@
 """The console, driven as a person would drive it. It is here because the client sets the scenes."""
 
+import csv
 import os
 import signal
 
@@ -41,14 +42,14 @@ def test_from_an_error_in_the_editor_to_an_answer(browser, cluster):
     cluster.load("lanes", {"edge": [(1, 2**63 - 1, 5)]})
     browser.sign_in(cluster)
     browser.click("New query")
-    browser.type(".code textarea", ".decl a(x: number)\na(x) :- missing(x).")
-    browser.sees(".marks mark", "missing")
+    browser.write(".decl a(x: number)\na(x) :- missing(x).")
+    browser.sees(".cm-lintRange-error", "missing")
     browser.sees(".verdict", "2:9")
 
     browser.click("shortest-paths")
     browser.driver.switch_to.alert.accept()
     browser.sees(".verdict", "Reads edge, source; gives distance")
-    assert browser.texts(".marks mark") == []
+    assert browser.texts(".cm-lintRange-error") == []
     browser.find("option[value=lanes]").click()
     browser.type("[name=facts]", "source(1)")
     browser.click("Explain")
@@ -70,7 +71,7 @@ def test_what_analysts_write_stays_text(browser, cluster, tmp_path):
     for place in ("h1", ".rule", ".final td"):
         browser.sees(place, attack)
     browser.click("Edit a copy")
-    browser.sees(".code .literal", attack)
+    browser.sees(".cm-content .literal", attack)
     assert browser.texts("main img") == []
 
 
@@ -78,14 +79,15 @@ def test_a_live_query_while_the_consoles_own_node_dies(browser, doomed):
     link = browser.sign_in(doomed)
     query = doomed.submit(ENDLESS)
     browser.click(f"{query.id} ·")
-    browser.sees(".plot.facts .line")
-    browser.sees(".plot.pending .line")
+    browser.sees(".plot.facts .note", "peak")
+    browser.sees(".plot.pending .note", "peak")
     # The program has one key, so one node has all the work.
     eventually(lambda: len(browser.texts(".load")) == 4 and len(browser.texts(".straggler")) == 1)
 
     browser.click("Take a snapshot")
     browser.sees(".partial", "PARTIAL")
-    assert browser.texts(".partial td") and not browser.texts(".final")
+    browser.sees(".partial td")
+    assert not browser.texts(".final")
 
     serving = next(node for node in doomed.status()["nodes"] if node["id"] in link)
     os.kill(serving["pid"], signal.SIGKILL)
@@ -97,3 +99,53 @@ def test_a_live_query_while_the_consoles_own_node_dies(browser, doomed):
     browser.driver.switch_to.alert.accept()
     browser.sees(".heading .badge", "cancelled")
     eventually(lambda: not browser.texts(".partial"))
+
+    browser.driver.switch_to.new_window("tab")
+    browser.sign_in(doomed)
+    browser.go(f"/queries/{query.id}")
+    browser.sees(".plot.pending .note", "peak")
+    assert browser.find(".plot.pending canvas").is_displayed()
+
+
+IDS = """
+.decl halo(n: number, id: number, descendant: number, host: number, name: symbol)
+.output halo
+halo(n, 9000000000000000000 + n, 9100000000000000000 + n, 9200000000000000000 + n, "a,b") :-
+  n = range(0, 45).
+"""
+
+
+def test_an_answer_is_paged_through_and_downloaded(browser, cluster, tmp_path):
+    answer = cluster.query(IDS)
+    browser.sign_in(cluster)
+    browser.download_to(tmp_path)
+    browser.go(f"/queries/{answer.id}")
+    seen = []
+    for position in ("1–20 of 45", "21–40 of 45", "41–45 of 45"):
+        browser.sees(".output", position)
+        seen += browser.texts(".final td:first-child")
+        browser.click("Next")
+    assert sorted(map(int, seen)) == list(range(45))
+
+    browser.click("Download")
+    eventually((tmp_path / "halo.csv").exists)
+    header, *rows = csv.reader((tmp_path / "halo.csv").read_text().splitlines())
+    assert header == ["n", "id", "descendant", "host", "name"]
+    assert sorted(rows) == sorted([str(value) for value in row] for row in answer["halo"])
+
+
+@pytest.mark.parametrize("width", [390, 1280])
+def test_no_page_is_too_wide_and_no_id_is_clipped(browser, cluster, width):
+    name = f"halos-{width}"
+    answer = cluster.query(IDS, save_as=name)
+    browser.resize(width)
+    browser.sign_in(cluster)
+    pages = {
+        "/": (".table a", name),
+        "/editor": (".library button", ""),
+        f"/queries/{answer.id}": (".final td", "92000000000000000"),
+    }
+    for page, sign in pages.items():
+        browser.go(page)
+        browser.sees(*sign)
+        assert browser.clipped() == [], page

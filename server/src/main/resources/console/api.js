@@ -1,6 +1,8 @@
 // The HTTP API. The page outlives the node that served it: a request that gets no answer goes to
 // the next node. The token stays in this tab's session storage, and never enters an address.
 
+import { bindToNode } from "./bound-token.js";
+
 export const UNAUTHENTICATED = 401;
 export const UNAVAILABLE = 503;
 
@@ -9,6 +11,7 @@ const COSTLY_SILENCE_MILLIS = 30_000;
 
 /** Those that failed come last. */
 const origins = new Set([location.origin]);
+const boundTokens = new Map();
 
 export class Refusal extends Error {
   constructor(status, { message, diagnostics = [] }) {
@@ -47,7 +50,8 @@ async function call(method, path, body, silence) {
   for (const [origin, limit] of attempts) {
     try {
       const signal = AbortSignal.timeout(limit);
-      return await ask(origin, path, token.get(), { method, body, signal });
+      const send = (bearer) => ask(origin, path, bearer, { method, body, signal });
+      return await withToken(origin, signal, send);
     } catch (error) {
       if (error instanceof Refusal && error.status !== UNAVAILABLE) throw error;
       if (error instanceof Refusal) reason = error.message;
@@ -56,6 +60,21 @@ async function call(method, path, body, silence) {
     }
   }
   throw new Refusal(UNAVAILABLE, { message: `The cluster cannot answer now: ${reason}.` });
+}
+
+/** A node that has restarted refuses the token that was bound to its earlier process. */
+async function withToken(origin, signal, send) {
+  const known = boundTokens.get(origin);
+  if (known?.token === token.get()) {
+    try {
+      return await send(known.bound);
+    } catch (error) {
+      if (error.status !== UNAUTHENTICATED) throw error;
+    }
+  }
+  const bound = await bindToNode(token.get(), origin, signal);
+  boundTokens.set(origin, { token: token.get(), bound });
+  return send(bound);
 }
 
 async function ask(origin, path, bearer, request) {

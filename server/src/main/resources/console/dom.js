@@ -1,13 +1,11 @@
 // Builds and updates elements. Strings only ever become text, so nothing a user wrote can be markup.
 
-const SVG_TAGS = new Set(["svg", "path"]);
+const STACKED = "data-stacked";
 
 /** h("td.number", {title: "..."}, children...). Attributes are optional; `onclick` is a listener. */
 export function h(selector, ...children) {
   const [tag, ...classes] = selector.split(".");
-  const element = SVG_TAGS.has(tag)
-    ? document.createElementNS("http://www.w3.org/2000/svg", tag)
-    : document.createElement(tag);
+  const element = document.createElement(tag);
   if (classes.length) element.classList.add(...classes);
   const attributes = children[0]?.constructor === Object ? children.shift() : {};
   for (const [name, value] of Object.entries(attributes)) {
@@ -42,10 +40,12 @@ export function card(title, ...content) {
 /** A heading that begins with # marks a column of numbers. */
 export function table(headings, rows, whenEmpty) {
   if (!rows.length) return h("p.quiet", whenEmpty);
-  const cell = (tag, i, content) => h(headings[i].startsWith("#") ? `${tag}.number` : tag, content);
+  const labels = headings.map((heading) => heading.replace(/^#/, ""));
+  const cell = (tag, i, content) =>
+    h(headings[i].startsWith("#") ? `${tag}.number` : tag, { "data-label": labels[i] }, content);
   const head = h(
     "tr",
-    headings.map((heading, i) => cell("th", i, heading.replace(/^#/, ""))),
+    labels.map((label, i) => cell("th", i, label)),
   );
   const body = rows.map((row) =>
     h(
@@ -53,7 +53,18 @@ export function table(headings, rows, whenEmpty) {
       row.map((content, i) => cell("td", i, content)),
     ),
   );
-  return h("div.scroll", h("table", h("thead", head), h("tbody", body)));
+  return h("div.table", h("table", h("thead", head), h("tbody", body)));
+}
+
+/**
+ * Shows each table that is too wide as a list of labelled values. A table is never scrolled or cut,
+ * because half of a 19-digit id looks like another id.
+ */
+export function fitTables() {
+  for (const frame of document.querySelectorAll(".table")) {
+    frame.removeAttribute(STACKED);
+    frame.toggleAttribute(STACKED, frame.scrollWidth > frame.clientWidth);
+  }
 }
 
 export function badge(state, text = state) {
@@ -89,7 +100,7 @@ function amend(old, wanted) {
     return;
   }
   for (const name of old.getAttributeNames()) {
-    if (!wanted.hasAttribute(name)) old.removeAttribute(name);
+    if (!wanted.hasAttribute(name) && name !== STACKED) old.removeAttribute(name);
   }
   for (const { name, value } of wanted.attributes) setAttribute(old, name, value);
   patch(old, [...wanted.childNodes]);

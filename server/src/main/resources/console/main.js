@@ -2,7 +2,8 @@
 // A page is {element, title, refresh(cluster)}; `refresh` is optional.
 
 import { redeem, survey, token, UNAUTHENTICATED, UNAVAILABLE } from "./api.js";
-import { badge, patch } from "./dom.js";
+import { datasetPage } from "./dataset.js";
+import { badge, fitTables, patch } from "./dom.js";
 import { editorPage } from "./editor/page.js";
 import { health, overviewPage } from "./overview.js";
 import { queryPage } from "./query/page.js";
@@ -11,6 +12,7 @@ import { signInPage } from "./sign-in.js";
 const REFRESH_MILLIS = 400;
 const HIDDEN_REFRESH_MILLIS = 3000;
 
+const main = document.querySelector("main");
 const trouble = document.getElementById("trouble");
 const summary = document.getElementById("health");
 let current;
@@ -26,7 +28,9 @@ async function route() {
     }
   }
   const [, query] = location.hash.match(/^#\/queries\/(\d+)$/) ?? [];
+  const [, dataset] = location.hash.match(/^#\/datasets\/([\w.-]+)$/) ?? [];
   if (!token.get()) show(signInPage(route));
+  else if (dataset) show(datasetPage(dataset));
   else if (query) show(queryPage(query));
   else show(location.hash === "#/editor" ? editorPage() : overviewPage());
 }
@@ -34,7 +38,7 @@ async function route() {
 async function show(page) {
   current = page;
   document.title = `${page.title} · Accrete`;
-  document.querySelector("main").replaceChildren(page.element);
+  main.replaceChildren(page.element);
   for (const link of document.querySelectorAll("nav a")) {
     link.classList.toggle("current", link.hash === (location.hash || "#/"));
   }
@@ -72,5 +76,11 @@ function report(message) {
   document.body.classList.toggle("stale", Boolean(message));
 }
 
+new MutationObserver(fitTables).observe(main, {
+  subtree: true,
+  childList: true,
+  characterData: true,
+});
+addEventListener("resize", fitTables);
 addEventListener("hashchange", route);
 route();

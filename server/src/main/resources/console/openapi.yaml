@@ -12,7 +12,7 @@ paths:
     get:
       summary: Whether this process answers
       security: []
-      responses: {"200": {description: The node's name}}
+      responses: {"200": {description: "The `node`'s name, and the `nonce` to which tokens are bound"}}
   /metrics:
     get:
       summary: This node and the cluster, in Prometheus's text format
@@ -41,6 +41,26 @@ paths:
       responses: &token
         "200": {description: The token, content: {application/json: {schema: {type: object, properties: {analyst: *string, token: *string}}}}}
         default: *problem
+  /api/v1/tokens/revoke:
+    post:
+      summary: Revoke one token, or all that an analyst has been given so far (operator only)
+      requestBody:
+        content: {application/json: {schema: {type: object, properties: {token: *string, analyst: *string}}}}
+      responses: {"200": {description: Revoked}, default: *problem}
+  /api/v1/limits:
+    get:
+      summary: The longest time limit and the largest quota that an analyst may ask for
+      responses: &limits
+        "200":
+          description: The ceilings. A quota of 0 stands for the default quota.
+          content: &ceilings
+            application/json:
+              schema: {type: object, properties: {max_time_seconds: {type: number}, max_quota_bytes: *integer}}
+        default: *problem
+    post:
+      summary: Set either ceiling, or both (operator only)
+      requestBody: {content: *ceilings}
+      responses: *limits
   /api/v1/invitations:
     post:
       summary: Make a link that signs one browser in to this node's console, within five minutes
@@ -239,6 +259,50 @@ paths:
       summary: A query's program
       responses:
         "200": {description: The program, content: {application/json: {schema: *program}}}
+        default: *problem
+  /api/v1/queries/{query}/profile:
+    parameters: [*query]
+    get:
+      summary: The workers' time, the rows derived and the tuples joined, by rule, the costliest first
+      responses:
+        "200":
+          description: The profile so far. An entry with no `line` is work that belongs to no rule.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  id: *string
+                  seconds: {type: number}
+                  busy_seconds: {type: number}
+                  rules:
+                    type: array
+                    items:
+                      type: object
+                      properties: {rule: *string, line: *integer, seconds: {type: number}, rows: *integer, joined: *integer}
+        default: *problem
+  /api/v1/queries/{query}/timeline:
+    parameters: [*query]
+    get:
+      summary: New facts, pending work and each node's load over time, in at most 120 samples
+      responses:
+        "200":
+          description: The samples. Each one's `busy` has a fraction for each of the `nodes`.
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  nodes: {type: array, items: *string}
+                  samples:
+                    type: array
+                    items:
+                      type: object
+                      properties:
+                        at_seconds: {type: number}
+                        facts_per_second: {type: number}
+                        pending: *integer
+                        busy: {type: array, items: {type: number}}
         default: *problem
   /api/v1/queries/{query}/snapshots:
     parameters: [*query]

@@ -1,9 +1,9 @@
 // The cluster at a glance: its nodes, the queue, past queries and data sets.
 
 import { get } from "./api.js";
+import { declaration } from "./dataset.js";
 import { badge, card, h, patch, table } from "./dom.js";
-import { hasEnded } from "./query/history.js";
-import { bytes, count, exact, seconds, several } from "./units.js";
+import { bytes, count, exact, hasEnded, seconds, several } from "./units.js";
 
 const PAST_QUERIES_SHOWN = 25;
 
@@ -77,12 +77,12 @@ function queryTable(queries, whenEmpty) {
 
 function datasetTable(datasets) {
   const rows = datasets.flatMap((dataset) =>
-    dataset.relations.map(({ name, columns, rows, bytes: size }, i) => [
-      i === 0 && h("strong", dataset.name),
+    dataset.relations.map((relation, i) => [
+      i === 0 && h("a", { href: `#/datasets/${dataset.name}` }, dataset.name),
       i === 0 && dataset.owner,
-      h("code", `${name}(${columns.map((each) => `${each.name}: ${each.type}`).join(", ")})`),
-      exact(rows),
-      bytes(size),
+      h("code", declaration(relation)),
+      exact(relation.rows),
+      bytes(relation.bytes),
     ]),
   );
   return table(["name", "owner", "relation", "#rows", "#size"], rows, "Nothing is loaded yet.");

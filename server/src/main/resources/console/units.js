@@ -19,3 +19,5 @@ export function seconds(value) {
   if (value < 3600) return `${Math.floor(whole / 60)} min ${whole % 60} s`;
   return `${Math.floor(whole / 3600)} h ${Math.floor((whole % 3600) / 60)} min`;
 }
+
+export const hasEnded = (query) => ["complete", "failed", "cancelled"].includes(query.state);

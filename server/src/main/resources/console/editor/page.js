@@ -28,10 +28,13 @@ export function editorPage() {
   const name = h("input", { name: "name", oninput: save });
   const dataset = h("select", { name: "dataset", onchange: save });
   const facts = h("textarea", { name: "facts", rows: 1, placeholder: "galaxy(42)", oninput: save });
-  const code = codeArea(() => {
-    typed = true;
-    edited();
-  });
+  const code = codeArea(
+    () => {
+      typed = true;
+      edited();
+    },
+    () => run.click(),
+  );
   const program = () => ({ name: name.value, text: code.text() });
   let timer;
   let listed = false;

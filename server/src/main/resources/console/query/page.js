@@ -3,41 +3,43 @@
 import { get, post } from "../api.js";
 import { badge, button, card, h, patch } from "../dom.js";
 import { draft } from "../editor/page.js";
-import { bytes, count, seconds } from "../units.js";
-import { hasEnded, historyOf } from "./history.js";
-import { plan } from "./plan.js";
-import { preview } from "./preview.js";
+import { bytes, count, hasEnded, seconds } from "../units.js";
+import { profile } from "./profile.js";
+import { results } from "./results.js";
 import { tracks } from "./tracks.js";
 
 export function queryPage(id) {
-  const [heading, complaints, body, stages] = [h("div.grow"), h("div"), h("div"), h("div")];
-  const results = preview(id);
-  const history = historyOf(id);
+  const [heading, errors, body, rules] = [h("div.grow"), h("div"), h("div"), h("div")];
+  const outputs = results(id);
+  const timeline = tracks();
   let query;
   let settled = false;
 
-  const edit = button("button", "Edit a copy", complaints, async () => {
+  const edit = button("button", "Edit a copy", errors, async () => {
     draft.set({ ...(await get(`queries/${id}/program`)), dataset: query?.dataset, facts: "" });
     location.hash = "#/editor";
   });
-  const cancel = button("button", "Cancel", complaints, async () => {
+  const cancel = button("button", "Cancel", errors, async () => {
     if (confirm(`Cancel query ${id}?`)) await post(`queries/${id}/cancel`);
   });
 
   async function refresh(cluster) {
     if (settled) return;
     query = await get(`queries/${id}`);
-    history.add(query, cluster);
+    const [series, costs] = await Promise.all([
+      get(`queries/${id}/timeline`),
+      get(`queries/${id}/profile`),
+    ]);
     cancel.hidden = hasEnded(query);
     patch(heading, title(query));
     patch(
       body,
       query.reason && h(query.state === "failed" ? "pre.notice.bad" : "pre.notice", query.reason),
       figures(query),
-      h("section.card", tracks(query, history.samples, cluster)),
     );
-    patch(stages, plan(query));
-    await results.update(query);
+    timeline.update(query, series, cluster);
+    patch(rules, profile(costs));
+    outputs.update(query);
     settled = hasEnded(query);
   }
 
@@ -45,13 +47,11 @@ export function queryPage(id) {
   const element = h(
     "div",
     h("div.row.heading", heading, edit, cancel),
-    complaints,
+    errors,
     body,
-    h(
-      "div.halves",
-      card("Plan, and tuples joined by rule", stages),
-      card("Results", results.element),
-    ),
+    timeline.element,
+    card("Results", outputs.element),
+    card("Time of all workers, rows derived and tuples joined, by rule", rules),
   );
   return { title: `Query ${id}`, element, refresh };
 }
@@ -59,7 +59,7 @@ export function queryPage(id) {
 function title({ id, program, state, dataset, owner, submitted_millis: submitted }) {
   const when = new Date(submitted).toLocaleString([], { dateStyle: "medium", timeStyle: "short" });
   return [
-    h("div.row", h("h1", program), badge(state)),
+    h("div.row.wrapping", h("h1", program), badge(state)),
     h("div.quiet", `Query ${id}${dataset ? ` on ${dataset}` : ""} · ${owner} · ${when}`),
   ];
 }

@@ -1,72 +1,78 @@
 // Stages, recoveries, plots and each node's load, one above another on one axis of time.
 
-import { h } from "../dom.js";
-import { count, seconds } from "../units.js";
-import { hasEnded } from "./history.js";
+import { h, patch } from "../dom.js";
+import { hasEnded, seconds } from "../units.js";
 import { loadMap } from "./load-map.js";
+import { plot } from "./plot.js";
 
-export function tracks(query, samples, cluster) {
-  const percent = (time) => Math.min(100, (100 * time) / Math.max(query.seconds, 0.001));
-  const span = (from, length) =>
-    `left: ${percent(from)}%; width: ${percent(from + length) - percent(from)}%`;
-  const bands = () =>
-    query.recoveries.map((each) =>
-      h("span.band", { style: span(each.at_seconds, each.lost_seconds) }),
+const PLOTS = [
+  { kind: "facts", label: "New facts a second", rgb: "79 107 216", field: "facts_per_second" },
+  { kind: "pending", label: "Pending work", rgb: "32 150 150", field: "pending" },
+];
+
+export function tracks() {
+  const [above, below] = [h("div"), h("div")];
+  const plots = PLOTS.map((each) => {
+    const [chart, overlay] = [plot(each.rgb), h("div.overlay")];
+    const element = h(
+      `div.track.plot.${each.kind}`,
+      { hidden: "" },
+      h("div.label", each.label),
+      h("div.lane", chart.lane, overlay),
+      chart.note,
     );
-  const track = (kind, label, content, note) =>
-    h(
-      `div.track.${kind}`,
-      h("div.label", label),
-      h("div.lane", content, bands()),
-      h("div.note", note),
-    );
+    return { ...each, chart, overlay, element };
+  });
 
-  const plot = (kind, label, value) => {
-    const peak = Math.max(...samples.map(value));
-    const latest = hasEnded(query) ? "" : h("strong", count(value(samples.at(-1))));
-    const points = samples.map((each) => [
-      percent(each.to),
-      100 - (96 * value(each)) / (peak || 1),
-    ]);
-    const note = [latest, h("div.quiet", `peak ${count(peak)}`)];
-    return track(`plot.${kind}`, label, curve(percent(samples[0].from), points), note);
-  };
-  const stage = ({ title, at_seconds: at, seconds: length, sealed }) =>
-    h(sealed ? "span.stage" : "span.stage.open", { style: span(at, length), title }, title);
-
-  return [
-    track("stages", "Stages", query.stages.map(stage)),
-    samples.length > 0 && [
-      plot("facts", "New facts a second", (sample) => sample.factsPerSecond),
-      plot("pending", "Pending work", (sample) => sample.pending),
-      loadMap(samples, cluster, !hasEnded(query), percent).map((row) => track(...row)),
-    ],
-    h("div.track.axis", h("div"), h("div.lane", ticks(query.seconds, percent))),
-    query.recoveries.map(({ cause, at_seconds: at, lost_seconds: lost }) =>
+  function update(query, timeline, cluster) {
+    const { samples } = timeline;
+    const running = !hasEnded(query);
+    const percent = (time) => Math.min(100, (100 * time) / Math.max(query.seconds, 0.001));
+    const span = (from, length) =>
+      `left: ${percent(from)}%; width: ${percent(from + length) - percent(from)}%`;
+    const bands = () =>
+      query.recoveries.map((each) =>
+        h("span.band", { style: span(each.at_seconds, each.lost_seconds) }),
+      );
+    const track = (kind, label, content, note) =>
       h(
-        "p.recovery",
-        h("strong", `Recovery at ${seconds(at)}`),
-        ` ${cause} · cost ${seconds(lost)}`,
-      ),
-    ),
-    !samples.length &&
-      h("p.quiet", "Plots and node loads are drawn while this page watches a query run."),
-  ];
+        `div.track.${kind}`,
+        h("div.label", label),
+        h("div.lane", content, bands()),
+        h("div.note", note),
+      );
+    const stage = ({ title, at_seconds: at, seconds: length, sealed }) =>
+      h(sealed ? "span.stage" : "span.stage.open", { style: span(at, length), title }, title);
+
+    patch(above, track("stages", "Stages", query.stages.map(stage)));
+    for (const { chart, overlay, element, field } of plots) {
+      element.hidden = samples.length < 2;
+      const times = samples.map((sample) => sample.at_seconds);
+      const values = samples.map((sample) => sample[field]);
+      chart.update(times, values, query.seconds, running);
+      patch(overlay, bands());
+    }
+    patch(
+      below,
+      samples.length > 1 && loadMap(timeline, query, cluster, percent).map((row) => track(...row)),
+      h("div.track.axis", h("div"), h("div.lane", ticks(query.seconds, percent))),
+      query.recoveries.map(recovery),
+    );
+  }
+
+  const elements = plots.map((each) => each.element);
+  return { element: h("section.card", above, elements, below), update };
 }
 
-function curve(start, points) {
-  const line = `M${start},${points[0][1]} L${points.join(" ")}`;
-  return h(
-    "svg",
-    { viewBox: "0 0 100 100", preserveAspectRatio: "none" },
-    h("path.area", { d: `${line} V100 H${start} Z` }),
-    h("path.line", { d: line }),
-  );
+function recovery({ cause, at_seconds: at, lost_seconds: lost }) {
+  const when = h("strong", `Recovery at ${seconds(at)}`);
+  return h("p.recovery", when, ` ${cause} · cost ${seconds(lost)}`);
 }
 
 function ticks(end, percent) {
+  const most = innerWidth < 860 ? 4 : 8;
   const steps = [0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1, 2, 5, 10, 15, 30, 60, 120, 300, 600, 1800];
-  const step = steps.find((each) => end / each < 8) ?? 3600 * Math.ceil(end / 3600 / 8);
+  const step = steps.find((each) => end / each < most) ?? 3600 * Math.ceil(end / 3600 / most);
   return Array.from({ length: Math.floor(end / step) + 1 }, (_, i) =>
     h("span", { style: `left: ${percent(i * step)}%` }, seconds(i * step)),
   );

@@ -7,7 +7,9 @@ import org.accrete.cli.command.RootCommand;
 import org.accrete.cli.command.cluster.ClusterCommand;
 import org.accrete.cli.command.cluster.ConsoleCommand;
 import org.accrete.cli.command.cluster.CredentialsCommand;
+import org.accrete.cli.command.cluster.LimitsCommand;
 import org.accrete.cli.command.cluster.NodeCommand;
+import org.accrete.cli.command.cluster.RevokeCommand;
 import org.accrete.cli.command.cluster.TokenCommand;
 import org.accrete.cli.command.data.DatasetsCommand;
 import org.accrete.cli.command.data.DropCommand;
@@ -18,6 +20,7 @@ import org.accrete.cli.command.query.CheckCommand;
 import org.accrete.cli.command.query.DemoCommand;
 import org.accrete.cli.command.query.ExplainCommand;
 import org.accrete.cli.command.query.FetchCommand;
+import org.accrete.cli.command.query.ProfileCommand;
 import org.accrete.cli.command.query.QueriesCommand;
 import org.accrete.cli.command.query.QueryCommand;
 import org.accrete.cli.command.query.RulesCommand;
@@ -46,6 +49,7 @@ final class Commands {
           QueryCommand.class,
           QueriesCommand.class,
           StatusCommand.class,
+          ProfileCommand.class,
           WaitCommand.class,
           CancelCommand.class,
           FetchCommand.class,
@@ -53,6 +57,8 @@ final class Commands {
           NodeCommand.class,
           CredentialsCommand.class,
           TokenCommand.class,
+          RevokeCommand.class,
+          LimitsCommand.class,
           CompletionCommand.class);
 
   private Commands() {}

@@ -24,6 +24,9 @@ public record ApiRequest(
   private static final String JSON = "application/json";
   private static final Duration BRIEF = Duration.ofMillis(400);
 
+  static final ApiRequest HEALTH =
+      new ApiRequest("GET", "/health", JSON, new byte[0], BRIEF, false);
+
   static ApiRequest get(String path) {
     return of("GET", path, JSON, new byte[0]);
   }

@@ -13,6 +13,8 @@ import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.Invitation;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Problem;
+import org.accrete.client.api.QueryLimits;
+import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.client.api.SnapshotInfo;
@@ -61,6 +63,18 @@ public final class Client {
   public AccessToken token(String analyst, @Nullable Integer days) {
     return connection.call(
         ApiRequest.post("tokens", new AccessToken.Request(analyst, days)), AccessToken.class);
+  }
+
+  public void revoke(AccessToken.Revoke which) {
+    connection.call(ApiRequest.post("tokens/revoke", which), 0);
+  }
+
+  public QueryLimits limits() {
+    return connection.call(ApiRequest.get("limits"), QueryLimits.class);
+  }
+
+  public QueryLimits setLimits(QueryLimits limits) {
+    return connection.call(ApiRequest.post("limits", limits), QueryLimits.class);
   }
 
   /** A link that signs one browser in to the console, with this client's token. */
@@ -136,6 +150,10 @@ public final class Client {
   /** A query that has already ended stays as it is. */
   public QueryStatus cancel(String query) {
     return connection.call(ApiRequest.post(path(query) + "/cancel"), QueryStatus.class);
+  }
+
+  public QueryProfile profile(String query) {
+    return connection.call(ApiRequest.get(path(query) + "/profile"), QueryProfile.class);
   }
 
   /** Deletes an ended query, with its answer. */

@@ -26,8 +26,7 @@ public final class ResultReader {
    * the count and the digest that the cluster announced.
    */
   public void read(Consumer<RowBlock> blocks, ProgressListener progress) {
-    int limit =
-        Math.min(OutputInfo.PAGE_ROWS, RowBlock.MAX_VALUES / Math.max(1, output.columns().size()));
+    int limit = OutputInfo.PAGE_ROWS;
     int pages = Math.toIntExact(Math.ceilDiv(output.rows(), limit));
     if (pages > 1) {
       connection.discoverNodes();
@@ -38,14 +37,18 @@ public final class ResultReader {
         pages,
         ParallelJobs.threads(),
         page -> {
-          ApiRequest request =
-              ApiRequest.get(path + "from=" + (long) page * limit + "&limit=" + limit);
-          RowBlock block =
-              RowBlock.decode(connection.call(request.asCostly(), page), new SymbolDictionary());
-          digest.addAndGet(Digest.of(block));
-          blocks.accept(block);
-          long soFar = rows.addAndGet(block.rows());
-          progress.update(soFar, (double) soFar / output.rows());
+          long end = Math.min(output.rows(), (page + 1L) * limit);
+          for (long from = (long) page * limit; from < end; ) {
+            ApiRequest request = ApiRequest.get(path + "from=" + from + "&limit=" + (end - from));
+            RowBlock block =
+                RowBlock.decode(connection.call(request.asCostly(), page), new SymbolDictionary());
+            digest.addAndGet(Digest.of(block));
+            blocks.accept(block);
+            long soFar = rows.addAndGet(block.rows());
+            progress.update(soFar, (double) soFar / output.rows());
+            // The count below reports a page that was empty too soon.
+            from = block.rows() == 0 ? end : from + block.rows();
+          }
         });
     if (rows.get() != output.rows() || !Digest.format(digest.get()).equals(output.digest())) {
       throw new ClusterError(

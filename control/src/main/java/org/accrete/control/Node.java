@@ -130,6 +130,7 @@ public final class Node implements Network.Receiver {
             new BlockUploader(leaderClient, scheduler, memory, storage),
             storage,
             dispatcher::manifest,
+            dispatcher::policy,
             dispatcher::wasRunning);
     plannerThread = consensus.map(_ -> new PlanningPool(scheduler, mailbox));
     lifecycle =

@@ -2,9 +2,11 @@ package org.accrete.control;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
@@ -42,6 +44,7 @@ final class StateDispatcher {
   private volatile Manifest manifest = Manifest.UNKNOWN;
   private volatile List<Long> running = List.of();
   private volatile boolean crowded;
+  private volatile Optional<ClusterPolicy> policy = Optional.empty();
   private List<ReplicaSet> replicaSet = List.of();
   private volatile Consumer<NodeId> departed = _ -> {};
   private boolean admitted;
@@ -75,6 +78,11 @@ final class StateDispatcher {
   /** Whether the query had a stage running when this node last heard. Safe for any thread. */
   boolean wasRunning(long query) {
     return running.contains(query);
+  }
+
+  /** Empty until this node is a member. Safe for any thread. */
+  Optional<ClusterPolicy> policy() {
+    return policy;
   }
 
   boolean isCrowded() {
@@ -123,6 +131,7 @@ final class StateDispatcher {
       router.update(all.stream().map(Member::id).toList(), next.liveIds(), hosts);
       replicaSet = next.placement().stream().filter(s -> s.holders().contains(self.id())).toList();
     }
+    policy = Optional.of(state.policy());
     running = state.all(RunningStage.class).stream().map(RunningStage::query).toList();
     crowded = running.size() > 1 && next.live().size() > FEW_NODES;
     manifest = ordersBuilder.manifest(state, dispatchedVersion);

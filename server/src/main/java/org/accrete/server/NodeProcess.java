@@ -169,7 +169,8 @@ public final class NodeProcess implements AutoCloseable {
             nodeRuntime.memory(),
             settings.expectedNodes(),
             allowed,
-            obstacle);
+            obstacle,
+            nodeRuntime.threads()::longestStep);
     api.complete(
         new HttpApi(nodeRuntime.node().service(), nodeRuntime.reader(), tokens, localNode));
   }

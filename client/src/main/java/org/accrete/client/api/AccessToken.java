@@ -7,4 +7,9 @@ public record AccessToken(String analyst, String token) {
 
   /** The request. A token with no {@code days} does not expire. */
   public record Request(String analyst, @Nullable Integer days) {}
+
+  /**
+   * {@code POST /api/v1/tokens/revoke}: one token, or all that an analyst has been given so far.
+   */
+  public record Revoke(@Nullable String token, @Nullable String analyst) {}
 }

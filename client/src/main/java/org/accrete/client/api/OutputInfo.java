@@ -13,7 +13,10 @@ import org.accrete.core.rows.IoDirective;
  */
 public record OutputInfo(
     long rows, String digest, List<Schema.Column> columns, List<IoDirective> directives) {
-  /** The most rows in a page. A page is shorter than its limit only at the relation's end. */
+  /**
+   * The most rows in a page. A page of wide rows is shorter, but is empty only at the relation's
+   * end.
+   */
   public static final int PAGE_ROWS = 1 << 16;
 
   /** A page in JSON, with every value as a string, and whether it belongs to the final answer. */

@@ -2,6 +2,7 @@ package org.accrete.control.api;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
@@ -20,6 +21,16 @@ public interface ClusterService {
 
   /** Moves a node's partitions to the others, or stops doing so. For the operator. */
   CompletableFuture<Void> drain(Caller caller, NodeId node, boolean draining);
+
+  CompletableFuture<ClusterPolicy> policy();
+
+  /** The policy as this node last heard it. Empty until the node has joined. */
+  Optional<ClusterPolicy> knownPolicy();
+
+  /**
+   * For the operator. Ceilings apply at once to running queries' time, and to their next stages.
+   */
+  CompletableFuture<ClusterPolicy> changePolicy(Caller caller, PolicyChange change);
 
   /** Returns the load's id. Nothing of it is visible before {@link #commitLoad}. */
   CompletableFuture<Long> beginLoad(Caller caller, LoadRequest request);
@@ -56,6 +67,11 @@ public interface ClusterService {
 
   /** Answers as soon as the query has ended, or else after {@code timeout} (a minute at most). */
   CompletableFuture<QueryReport> await(long query, Duration timeout);
+
+  /** What each rule has cost so far. */
+  CompletableFuture<Profile> profile(long query);
+
+  CompletableFuture<Timeline> timeline(long query);
 
   /** A query's text, whatever its state. */
   CompletableFuture<String> program(long query);

@@ -61,7 +61,12 @@ public record QueryReport(
       @Tag(6) List<Count> joinedByRule,
       @Tag(7) List<Count> rowsByRelation,
       @Tag(8) LoadStats loadStats,
-      @Tag(value = 9, buildSpecific = true) Optional<StageProgress> progress) {}
+      @Tag(value = 9, buildSpecific = true) Optional<StageProgress> progress) {
+    public Stage withoutCounts() {
+      return new Stage(
+          title, atSeconds, seconds, sealed, hubs, List.of(), List.of(), loadStats, progress);
+    }
+  }
 
   /** A number that belongs to a rule's text or a relation's name. */
   public record Count(@Tag(1) String name, @Tag(2) long count) {}

@@ -15,7 +15,7 @@ import org.accrete.core.wire.Tag;
  * @param facts by relation, encoded {@code RowBlock}s for this query alone; they take the place of
  *     the data set's relation of that name
  * @param saveAs the data set that the outputs become
- * @param timeLimitMillis from submission; 0 for none
+ * @param timeLimitMillis from submission; 0 for the cluster's ceiling
  * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the usual limit
  */
 public record QueryRequest(

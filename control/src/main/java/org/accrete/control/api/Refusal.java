@@ -14,6 +14,8 @@ public final class Refusal extends RuntimeException {
     BAD_REQUEST,
     /** No such data set, query, load or node. */
     NOT_FOUND,
+    /** The token is missing or no good. */
+    UNAUTHENTICATED,
     /** It belongs to another analyst. */
     FORBIDDEN,
     /** The nodes' copies of an input may differ: load it again, comparing every byte. */

@@ -21,6 +21,7 @@ import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
+import org.accrete.control.state.TimelineEntry;
 
 /**
  * Deletes what is no longer wanted. A table lives for as long as a data set, a load, a query, a
@@ -81,6 +82,7 @@ public final class CatalogGc {
     workingState.remove(outcome);
     workingState.remove(state.get(SubmissionEntry.class, outcome.query()));
     workingState.remove(state.get(QueryHistoryEntry.class, outcome.query()));
+    state.find(TimelineEntry.class, outcome.query()).ifPresent(workingState::remove);
     state.all(PublishedSnapshot.class, outcome.query()).forEach(workingState::remove);
   }
 
@@ -99,7 +101,7 @@ public final class CatalogGc {
             .toList();
     long freed = 0;
     for (int i = 0; i < candidates.size() && freed < bytes; i++) {
-      freed += submission(candidates.get(i)).request().bytes();
+      freed += state.recordBytes(candidates.get(i).query());
       forget(candidates.get(i));
     }
   }

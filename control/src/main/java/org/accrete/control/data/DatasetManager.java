@@ -19,11 +19,15 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.Heading;
 import org.accrete.core.table.Part;
 
 /** Data sets. One changes only by gaining whole tables, in one commit, or by being dropped. */
 public final class DatasetManager {
+  /** In all data sets together, a relation counting once more for every 16 columns. */
+  private static final int MOST_RELATIONS = 15_000;
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
   private final WorkingState workingState;
@@ -44,6 +48,7 @@ public final class DatasetManager {
       throw Refusal.badRequest(
           "'" + name + "' cannot name a data set; use up to 128 letters, digits, '_', '.' and '-'");
     }
+    checkRoom(caller, name, relations);
     if (!append && state.find(DatasetEntry.class, name).isEmpty()) {
       return;
     }
@@ -159,6 +164,26 @@ public final class DatasetManager {
 
   private long total(List<Long> tables, ToLongFunction<Part> measure) {
     return tables.stream().flatMap(table -> state.parts(table).stream()).mapToLong(measure).sum();
+  }
+
+  private void checkRoom(Caller caller, String name, List<Heading> added) {
+    Optional<DatasetEntry> target = state.find(DatasetEntry.class, name);
+    if (added.stream()
+        .allMatch(heading -> target.flatMap(found -> found.find(heading.relation())).isPresent())) {
+      return;
+    }
+    long own = 0;
+    long total = 0;
+    for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
+      long size =
+          dataset.relations().stream().mapToLong(each -> 1 + each.heading().arity() / 16).sum();
+      own += dataset.owner().equals(caller.analyst()) ? size : 0;
+      total += size;
+    }
+    if (!FairShare.allows(own, total, MOST_RELATIONS)) {
+      throw Refusal.failed(
+          "data sets hold %d relations, %d of them yours; drop some".formatted(total, own));
+    }
   }
 
   private Refusal unknown(String name) {

@@ -25,6 +25,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
+import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.Heading;
 import org.accrete.core.table.Part;
 
@@ -37,6 +38,7 @@ import org.accrete.core.table.Part;
  * and, in a later report version, two live hosts have vouched for each part.
  */
 public final class LoadManager {
+  private static final int MOST_OPEN_LOADS = 256;
   private static final long ABANDONED_AFTER_MILLIS = 15 * 60_000;
   private static final long TIMEOUT_MILLIS = 20_000;
 
@@ -83,6 +85,15 @@ public final class LoadManager {
       return new LeaderReply.Begun(earlier.get().id());
     }
     datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
+    List<LoadEntry> open =
+        state.all(LoadEntry.class).stream()
+            .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
+            .toList();
+    long own = open.stream().filter(load -> load.caller().equals(caller)).count();
+    if (!FairShare.allows(own, open.size(), MOST_OPEN_LOADS)) {
+      throw Refusal.unavailable(
+          "%d loads are open, %d of them yours; finish or abort some".formatted(open.size(), own));
+    }
     long id = workingState.issueTables(request.relations().size());
     workingState.put(new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));

@@ -2,6 +2,7 @@ package org.accrete.control.gateway;
 
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -10,14 +11,18 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.PolicyChange;
+import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Timeline;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.core.columns.RowBlock;
@@ -36,6 +41,7 @@ public final class Gateway implements ClusterService {
   private final BlockUploader uploader;
   private final Storage storage;
   private final Supplier<Manifest> manifest;
+  private final Supplier<Optional<ClusterPolicy>> policy;
   private final LongPredicate wasRunning;
 
   /** Makes a gateway. The manifest, and whether a query was running, are asked on any thread. */
@@ -44,12 +50,14 @@ public final class Gateway implements ClusterService {
       BlockUploader uploader,
       Storage storage,
       Supplier<Manifest> manifest,
+      Supplier<Optional<ClusterPolicy>> policy,
       LongPredicate wasRunning) {
     this.wasRunning = wasRunning;
     this.leaderClient = leaderClient;
     this.uploader = uploader;
     this.storage = storage;
     this.manifest = manifest;
+    this.policy = policy;
   }
 
   @Override
@@ -63,6 +71,25 @@ public final class Gateway implements ClusterService {
   @Override
   public CompletableFuture<Void> drain(Caller caller, NodeId node, boolean draining) {
     return order(new LeaderRequest.Drain(caller, node, draining));
+  }
+
+  @Override
+  public CompletableFuture<ClusterPolicy> policy() {
+    return ask(
+        new LeaderRequest.FindPolicy(), LeaderReply.Policy.class, LeaderReply.Policy::policy);
+  }
+
+  @Override
+  public Optional<ClusterPolicy> knownPolicy() {
+    return policy.get();
+  }
+
+  @Override
+  public CompletableFuture<ClusterPolicy> changePolicy(Caller caller, PolicyChange change) {
+    return ask(
+        new LeaderRequest.ChangePolicy(caller, change),
+        LeaderReply.Policy.class,
+        LeaderReply.Policy::policy);
   }
 
   @Override
@@ -134,6 +161,22 @@ public final class Gateway implements ClusterService {
               ? new Refusal(Refusal.Kind.STALLED, refusal.getMessage())
               : refusal;
         });
+  }
+
+  @Override
+  public CompletableFuture<Profile> profile(long query) {
+    return ask(
+        new LeaderRequest.FindProfile(query),
+        LeaderReply.RuleCosts.class,
+        LeaderReply.RuleCosts::profile);
+  }
+
+  @Override
+  public CompletableFuture<Timeline> timeline(long query) {
+    return ask(
+        new LeaderRequest.FindTimeline(query),
+        LeaderReply.Samples.class,
+        LeaderReply.Samples::timeline);
   }
 
   @Override

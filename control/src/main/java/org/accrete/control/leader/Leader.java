@@ -5,7 +5,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.PolicyChange;
 import org.accrete.control.data.CatalogGc;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.LoadManager;
@@ -24,6 +27,7 @@ import org.accrete.control.query.QueryManager;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.state.PolicyEntry;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageDecisions;
@@ -140,6 +144,11 @@ public final class Leader {
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
       case LeaderRequest.Await r -> queries.await(r.query(), r.patienceNanos());
       case LeaderRequest.FindProgram r -> DeferredReply.of(queries.program(r.query()));
+      case LeaderRequest.FindProfile r -> DeferredReply.of(queries.profile(r.query()));
+      case LeaderRequest.FindTimeline r -> DeferredReply.of(queries.timeline(r.query()));
+      case LeaderRequest.FindPolicy _ ->
+          DeferredReply.of(new LeaderReply.Policy(workingState.state().policy()));
+      case LeaderRequest.ChangePolicy r -> DeferredReply.of(changePolicy(r.caller(), r.change()));
       case LeaderRequest.ListQueries _ -> DeferredReply.of(queries.list());
       case LeaderRequest.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
       case LeaderRequest.Forget r ->
@@ -149,6 +158,18 @@ public final class Leader {
           DeferredReply.of(queries.snapshot(r.query(), r.sequence()));
       case LeaderRequest.FindResult r -> DeferredReply.of(queries.result(r.query()));
     };
+  }
+
+  private LeaderReply changePolicy(Caller caller, PolicyChange change) {
+    caller.mustOwn(Caller.OPERATOR.analyst(), "the cluster's policy");
+    ClusterPolicy policy = workingState.state().policy().with(change);
+    workingState.put(new PolicyEntry(policy));
+    workingState.logAfterCommit(
+        change
+            .revocation()
+            .map(each -> "the operator revoked a token of " + each.analyst())
+            .orElse("the operator changed the limits on queries"));
+    return new LeaderReply.Policy(policy);
   }
 
   private static DeferredReply done(Runnable action) {

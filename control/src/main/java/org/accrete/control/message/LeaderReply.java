@@ -1,11 +1,14 @@
 package org.accrete.control.message;
 
 import java.util.List;
+import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Timeline;
 
 /** The leader's answer to a {@link LeaderRequest}. */
 public sealed interface LeaderReply {
@@ -36,4 +39,10 @@ public sealed interface LeaderReply {
   record Text(String text) implements LeaderReply {}
 
   record Outputs(QueryResult result) implements LeaderReply {}
+
+  record RuleCosts(Profile profile) implements LeaderReply {}
+
+  record Samples(Timeline timeline) implements LeaderReply {}
+
+  record Policy(ClusterPolicy policy) implements LeaderReply {}
 }

@@ -5,6 +5,7 @@ import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.core.columns.Type;
@@ -62,4 +63,12 @@ public sealed interface LeaderRequest {
   record FindSnapshot(long query, long sequence) implements LeaderRequest {}
 
   record FindResult(long query) implements LeaderRequest {}
+
+  record FindProfile(long query) implements LeaderRequest {}
+
+  record FindTimeline(long query) implements LeaderRequest {}
+
+  record FindPolicy() implements LeaderRequest {}
+
+  record ChangePolicy(Caller caller, PolicyChange change) implements LeaderRequest {}
 }

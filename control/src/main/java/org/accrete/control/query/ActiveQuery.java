@@ -6,6 +6,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.program.Rule;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.plan.StagePlan;
@@ -34,6 +35,11 @@ final class ActiveQuery {
   boolean admitted;
 
   boolean heavy;
+
+  /** Made when the query is first seen running. */
+  @Nullable TimelineSampler sampler;
+
+  long timelineSavedAtMillis;
 
   /** The size of its running stage's plan, or 0. */
   int stageBytes;
@@ -79,10 +85,10 @@ final class ActiveQuery {
     };
   }
 
-  /** The text of a rule, by the number that a pipeline gives. */
-  Optional<String> rule(int number) {
+  /** A rule, by the number that a pipeline gives. */
+  Optional<Rule> rule(int number) {
     return number >= 0 && compiled.isDone() && !compiled.isCompletedExceptionally()
-        ? Optional.of(compiled.resultNow().program().rules().get(number).text())
+        ? Optional.of(compiled.resultNow().program().rules().get(number))
         : Optional.empty();
   }
 

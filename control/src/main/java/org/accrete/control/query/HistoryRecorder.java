@@ -1,16 +1,24 @@
 package org.accrete.control.query;
 
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.compiler.program.Rule;
+import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
+import org.accrete.control.api.Timeline;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.TimelineEntry;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.PipelineStats;
@@ -24,12 +32,18 @@ final class HistoryRecorder {
   private static final int LONGEST_CAUSE = 200;
   private static final int MOST_RECOVERIES = 1_000;
 
+  private static final int LONGEST_NAME = 400;
+  private static final int MOST_COUNTS_PER_STAGE = 32;
+  private static final long TIMELINE_SAVING_MILLIS = 30_000;
+
   private final LeaderContext context;
+  private final long termStartMillis;
   private final WorkingState workingState;
   private final Catalogue state;
 
   HistoryRecorder(LeaderContext context, WorkingState workingState) {
     this.context = context;
+    termStartMillis = workingState.millis();
     this.workingState = workingState;
     this.state = workingState.state();
   }
@@ -54,6 +68,7 @@ final class HistoryRecorder {
 
   /** Notes when the running stage has redone what each fault cost, the oldest first. */
   void observe(ActiveQuery run, RunningStage stage) {
+    sample(run, stage, false);
     boolean caughtUp =
         run.abandonedStage
             .map(lost ->
@@ -91,6 +106,7 @@ final class HistoryRecorder {
   }
 
   void stageEnded(ActiveQuery run, RunningStage stage, boolean sealed) {
+    sample(run, stage, true);
     if (sealed
         && run.abandonedStage.stream()
             .allMatch(lost -> lost.title().equals(stage.plan().title()))) {
@@ -107,17 +123,32 @@ final class HistoryRecorder {
     Map<String, Long> joined = new LinkedHashMap<>();
     Map<String, Long> rows = new LinkedHashMap<>();
     List<PipelineStats> pipelines = progress.map(StageProgress::pipelines).orElse(List.of());
+    List<Profile.RuleCost> costs = new ArrayList<>();
     for (int i = 0; i < pipelines.size(); i++) {
-      String rule = run.rule(plan.pipelines().get(i).rule()).orElse(plan.title());
-      joined.merge(rule, pipelines.get(i).joined(), Long::sum);
+      Optional<Rule> rule = run.rule(plan.pipelines().get(i).rule());
+      String text = shortened(rule.map(Rule::text).orElse(plan.title()));
+      PipelineStats stats = pipelines.get(i);
+      joined.merge(text, stats.joined(), Long::sum);
+      costs.add(
+          new Profile.RuleCost(
+              text,
+              rule.map(each -> each.position().line()).orElse(0),
+              stats.nanos(),
+              stats.derived(),
+              stats.joined()));
     }
+    long busyNanos =
+        progress.stream()
+            .flatMap(seen -> seen.nodes().stream())
+            .mapToLong(StageProgress.NodeLoad::busyNanos)
+            .sum();
     List<Long> rowsByStore = progress.map(StageProgress::rowsByStore).orElse(List.of());
     for (int i = 0; i < rowsByStore.size(); i++) {
       rows.merge(plan.stores().get(i).name(), rowsByStore.get(i), Math::max);
     }
     QueryReport.Stage status =
         new QueryReport.Stage(
-            plan.title(),
+            shortened(plan.title()),
             (stage.startedAtMillis() - run.submission.atMillis()) / 1e3,
             (workingState.millis() - stage.startedAtMillis()) / 1e3,
             sealed,
@@ -131,16 +162,73 @@ final class HistoryRecorder {
         .withStage(
             status,
             progress.map(StageProgress::joined).orElse(0L),
-            progress.map(StageProgress::bytesSent).orElse(0L));
+            progress.map(StageProgress::bytesSent).orElse(0L),
+            busyNanos,
+            costs);
   }
 
   private Optional<StageProgress> progress(RunningStage stage) {
     return context.progress().apply(stage.id());
   }
 
+  /** The largest, in their order. */
   private static List<QueryReport.Count> counts(Map<String, Long> counts) {
+    long least =
+        counts.values().stream()
+            .sorted(Comparator.reverseOrder())
+            .skip(MOST_COUNTS_PER_STAGE)
+            .findFirst()
+            .orElse(-1L);
     return counts.entrySet().stream()
-        .map(count -> new QueryReport.Count(count.getKey(), count.getValue()))
+        .filter(count -> count.getValue() > least)
+        .map(count -> new QueryReport.Count(shortened(count.getKey()), count.getValue()))
         .toList();
+  }
+
+  private static String shortened(String text) {
+    return text.length() <= LONGEST_NAME ? text : text.substring(0, LONGEST_NAME - 3) + "...";
+  }
+
+  Timeline timeline(ActiveQuery run) {
+    return run.sampler == null ? savedTimeline(run.id()) : run.sampler.timeline();
+  }
+
+  Timeline savedTimeline(long query) {
+    return state
+        .find(TimelineEntry.class, query)
+        .map(TimelineEntry::timeline)
+        .orElse(Timeline.EMPTY);
+  }
+
+  void saveTimeline(ActiveQuery run) {
+    run.timelineSavedAtMillis = workingState.millis();
+    Timeline timeline = timeline(run);
+    if (timeline.samples().size() > 1) {
+      workingState.put(new TimelineEntry(run.id(), timeline));
+    }
+  }
+
+  private void sample(ActiveQuery run, RunningStage stage, boolean ended) {
+    if (run.sampler == null) {
+      run.sampler =
+          new TimelineSampler(savedTimeline(run.id()), stage.startedAtMillis() < termStartMillis);
+      run.timelineSavedAtMillis = workingState.millis();
+    }
+    TimelineSampler sampler = run.sampler;
+    long ageMillis = workingState.millis() - run.submission.atMillis();
+    boolean due = sampler.isDue(ageMillis);
+    if (due || ended) {
+      progress(stage).ifPresent(seen -> sampler.observe(stage.id(), seen));
+    }
+    if (due) {
+      Map<NodeId, Integer> threads = new HashMap<>();
+      state
+          .all(Member.class)
+          .forEach(member -> threads.put(member.id(), member.identity().workers()));
+      sampler.sample(ageMillis, node -> threads.getOrDefault(node, 1));
+      if (workingState.millis() - run.timelineSavedAtMillis > TIMELINE_SAVING_MILLIS) {
+        saveTimeline(run);
+      }
+    }
   }
 }

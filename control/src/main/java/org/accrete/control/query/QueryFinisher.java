@@ -72,6 +72,7 @@ final class QueryFinisher {
 
   private void end(ActiveQuery run, QueryState ending, String reason, Map<String, Long> answers) {
     historyRecorder.recovered(run);
+    historyRecorder.saveTimeline(run);
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, run.id());
     workingState.logAfterCommit(
         "query %d of %s ended after %d ms: %s"

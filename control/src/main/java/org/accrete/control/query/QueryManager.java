@@ -8,6 +8,7 @@ import java.util.function.ObjLongConsumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
+import org.accrete.control.api.Timeline;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
@@ -172,6 +173,16 @@ public final class QueryManager {
     return new LeaderReply.Text(submission(query).request().program());
   }
 
+  public LeaderReply profile(long query) {
+    return new LeaderReply.RuleCosts(statusReporter.history(submission(query).query()).profile());
+  }
+
+  public LeaderReply timeline(long query) {
+    Optional<Timeline> live =
+        queryScheduler.find(submission(query).query()).map(historyRecorder::timeline);
+    return new LeaderReply.Samples(live.orElseGet(() -> historyRecorder.savedTimeline(query)));
+  }
+
   public DeferredReply snapshot(long query) {
     return snapshots.take(
         submission(query), () -> queryScheduler.find(query).flatMap(lostTables::stallReason));
@@ -196,6 +207,7 @@ public final class QueryManager {
     request
         .saveAs()
         .ifPresent(name -> datasets.checkAddition(caller, name, compiled.outputs(), false));
+    Ceilings.check(caller, request, stored, state);
     long query = workingState.issueQuery();
     queryScheduler.add(
         new SubmissionEntry(

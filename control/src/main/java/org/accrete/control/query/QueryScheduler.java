@@ -137,8 +137,8 @@ final class QueryScheduler {
     List<ActiveQuery> queue = new ArrayList<>();
     for (ActiveQuery run : List.copyOf(runs.values())) {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
-      long limitMillis = run.submission.request().timeLimitMillis();
-      if (limitMillis > 0 && workingState.millis() - run.submission.atMillis() > limitMillis) {
+      long limitMillis = Ceilings.timeLimitMillis(run.submission, state.policy());
+      if (workingState.millis() - run.submission.atMillis() > limitMillis) {
         String where = stage.map(running -> " in " + running.plan().title()).orElse("");
         stop(
             run,

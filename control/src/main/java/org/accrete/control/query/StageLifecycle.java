@@ -12,7 +12,6 @@ import org.accrete.compiler.planner.NextAction;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.Member;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
@@ -30,6 +29,9 @@ import org.accrete.runtime.port.StageDecisions;
 
 /** The edits with which a stage starts and ends. */
 final class StageLifecycle {
+  /** What the samples of one stage's tables may hold together. */
+  private static final int SAMPLE_VALUES = 1 << 19;
+
   private final WorkingState workingState;
   private final Catalogue state;
   private final HistoryRecorder historyRecorder;
@@ -80,9 +82,7 @@ final class StageLifecycle {
             .get(SealedWork.class, run.id())
             .without((name, _) -> next.unneededTables().contains(name)));
     StagePlan plan = next.stage();
-    long askedBytes = run.submission.request().quotaBytes();
-    long quotaBytes =
-        askedBytes > 0 ? askedBytes : StageQuota.defaultBytes(plan, state.all(Member.class));
+    long quotaBytes = Ceilings.quotaBytes(run.submission, plan, state);
 
     workingState.put(
         new RunningStage(
@@ -139,7 +139,12 @@ final class StageLifecycle {
     boolean isGathered = store.mayBeGathered() && written.parts().size() == 1;
     Route route = isGathered ? new Route.Anywhere() : store.route();
     workingState.putTable(
-        new Table(table, store.sealedTypes(), route, seal.key(), written.statistics()),
+        new Table(
+            table,
+            store.sealedTypes(),
+            route,
+            seal.key(),
+            written.statistics().withSampleOf(sampleValues(stage))),
         written.parts().stream().map(DurablePart::part).toList());
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
     // A sealed preview was not merged with its snapshots, and may be behind them.
@@ -166,6 +171,13 @@ final class StageLifecycle {
     Statistics full = table.statistics();
     Statistics brief = new Statistics(full.rows(), full.digest(), List.of(), List.of());
     return new Table(table.id(), table.types(), table.route(), table.key(), brief);
+  }
+
+  /** A query with very many tables keeps a smaller sample of each. */
+  private int sampleValues(RunningStage stage) {
+    int earlier = state.get(SealedWork.class, stage.query()).tables().size();
+    long sealed = stage.plan().stores().stream().filter(store -> store.seal().isPresent()).count();
+    return (int) (SAMPLE_VALUES / (sealed + earlier / 2));
   }
 
   /** About what the plan takes in the log. */

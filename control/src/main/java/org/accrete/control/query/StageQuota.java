@@ -2,7 +2,7 @@ package org.accrete.control.query;
 
 import java.util.List;
 import org.accrete.control.state.Member;
-import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
 
 /**
  * What a stage may hold when its analyst names no limit. Memory spills, so without one a recursion
@@ -17,10 +17,10 @@ final class StageQuota {
 
   private StageQuota() {}
 
-  static long defaultBytes(StagePlan plan, List<Member> members) {
+  static long defaultBytes(List<Table> inputs, List<Member> members) {
     long memoryBytes = members.stream().mapToLong(each -> each.identity().memoryBytes()).sum();
     long inputBytes =
-        plan.inputs().stream()
+        inputs.stream()
             .mapToLong(table -> table.statistics().rows() * table.types().size() * Long.BYTES)
             .sum();
     return TIMES_MEMORY * memoryBytes + TIMES_INPUT * inputBytes;

@@ -39,13 +39,7 @@ final class StatusReporter {
   QueryReport of(SubmissionEntry submission, boolean detailed) {
     long query = submission.query();
     Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, query);
-    QueryHistoryEntry history =
-        state
-            .find(RunningStage.class, query)
-            .map(stage ->
-                historyRecorder.including(
-                    queryScheduler.find(query).orElseThrow(), stage, false, true))
-            .orElseGet(() -> state.get(QueryHistoryEntry.class, query));
+    QueryHistoryEntry history = history(query);
     Condition condition =
         outcome
             .map(end -> new Condition(end.state(), end.reason()))
@@ -73,6 +67,15 @@ final class StatusReporter {
             .filter(output -> detailed || isOutput(submission, output.relation()))
             .toList(),
         detailed ? history.stages() : List.of());
+  }
+
+  /** With the running stage as far as it has got. */
+  QueryHistoryEntry history(long query) {
+    return state
+        .find(RunningStage.class, query)
+        .map(stage ->
+            historyRecorder.including(queryScheduler.find(query).orElseThrow(), stage, false, true))
+        .orElseGet(() -> state.get(QueryHistoryEntry.class, query));
   }
 
   private Condition condition(ActiveQuery run, QueryHistoryEntry history) {

@@ -39,10 +39,13 @@ final class SubmissionBudget {
   void recount(Collection<ActiveQuery> unfinished) {
     bytesByAnalyst.clear();
     for (SubmissionEntry each : workingState.state().all(SubmissionEntry.class)) {
-      charge(each.caller().analyst(), each.request().bytes());
+      charge(each.caller().analyst(), workingState.state().recordBytes(each.query()));
     }
     endedBytes =
-        total() - unfinished.stream().mapToLong(query -> query.submission.request().bytes()).sum();
+        total()
+            - unfinished.stream()
+                .mapToLong(query -> workingState.state().recordBytes(query.id()))
+                .sum();
     unfinished.forEach(query -> charge(query.analyst(), query.compiledBytes()));
   }
 

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
+import org.accrete.control.api.ClusterPolicy;
 import org.accrete.core.plan.Table;
 import org.accrete.core.table.Part;
 import org.jspecify.annotations.Nullable;
@@ -79,6 +80,16 @@ public final class Catalogue {
 
   public IdCounters counters() {
     return find(IdCounters.class, 0).orElse(IdCounters.FIRST);
+  }
+
+  public ClusterPolicy policy() {
+    return find(PolicyEntry.class, 0).map(PolicyEntry::policy).orElse(ClusterPolicy.DEFAULT);
+  }
+
+  /** Roughly what is kept of a query on the heap, apart from its tables. */
+  public long recordBytes(long query) {
+    return get(SubmissionEntry.class, query).request().bytes()
+        + get(QueryHistoryEntry.class, query).heapBytes();
   }
 
   public boolean hasTable(long table) {

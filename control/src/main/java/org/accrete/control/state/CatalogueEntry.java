@@ -24,6 +24,8 @@ public sealed interface CatalogueEntry
         QueryOutcome,
         SnapshotWatermark,
         PublishedSnapshot,
+        PolicyEntry,
+        TimelineEntry,
         RequestReceipt {
 
   /** Putting an entry replaces the one with the same key. */

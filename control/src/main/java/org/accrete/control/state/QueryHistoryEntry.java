@@ -1,8 +1,9 @@
 package org.accrete.control.state;
 
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
+import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.wire.Tag;
 
@@ -13,8 +14,16 @@ public record QueryHistoryEntry(
     @Tag(2) long joined,
     @Tag(3) long bytesSent,
     @Tag(4) List<QueryReport.Stage> stages,
-    @Tag(5) List<Recovery> recoveries)
+    @Tag(5) List<Recovery> recoveries,
+    @Tag(6) Profile profile)
     implements CatalogueEntry {
+  /**
+   * The whole entry is logged again after each stage. Beyond this many, the oldest are left out.
+   */
+  private static final int MOST_STAGES = 1000;
+
+  /** Earlier stages keep no counts by rule and by relation. */
+  private static final int DETAILED_STAGES = 50;
 
   /** A fault, the epoch that it ended, and when everything that it cost had been redone. */
   public record Recovery(
@@ -30,17 +39,44 @@ public record QueryHistoryEntry(
   }
 
   public static QueryHistoryEntry empty(long query) {
-    return new QueryHistoryEntry(query, 0, 0, List.of(), List.of());
+    return new QueryHistoryEntry(query, 0, 0, List.of(), List.of(), Profile.EMPTY);
   }
 
-  public QueryHistoryEntry withStage(QueryReport.Stage stage, long moreJoined, long moreBytes) {
-    List<QueryReport.Stage> longer = Stream.concat(stages.stream(), Stream.of(stage)).toList();
+  public QueryHistoryEntry withStage(
+      QueryReport.Stage stage,
+      long moreJoined,
+      long moreBytes,
+      long busyNanos,
+      List<Profile.RuleCost> costs) {
+    List<QueryReport.Stage> longer =
+        new ArrayList<>(
+            stages.subList(Math.max(0, stages.size() + 1 - MOST_STAGES), stages.size()));
+    longer.add(stage);
+    int aged = longer.size() - 1 - DETAILED_STAGES;
+    if (aged >= 0) {
+      longer.set(aged, longer.get(aged).withoutCounts());
+    }
     return new QueryHistoryEntry(
-        query, joined + moreJoined, bytesSent + moreBytes, longer, recoveries);
+        query,
+        joined + moreJoined,
+        bytesSent + moreBytes,
+        List.copyOf(longer),
+        recoveries,
+        profile.plus(busyNanos, costs));
+  }
+
+  /** Roughly what it takes on the heap. */
+  public long heapBytes() {
+    long items = profile.rules().size() + recoveries.size();
+    for (QueryReport.Stage stage : stages) {
+      items += 1L + stage.joinedByRule().size() + stage.rowsByRelation().size();
+    }
+    return 150 * items;
   }
 
   public QueryHistoryEntry withSetbacks(List<Recovery> replacement) {
-    return new QueryHistoryEntry(query, joined, bytesSent, stages, List.copyOf(replacement));
+    return new QueryHistoryEntry(
+        query, joined, bytesSent, stages, List.copyOf(replacement), profile);
   }
 
   /** The latest fault, unless the query has got over it. */

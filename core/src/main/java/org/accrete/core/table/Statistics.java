@@ -28,6 +28,10 @@ public record Statistics(
     @Tag(5) List<ColumnBounds> bounds) {
   public static final Statistics EMPTY = counted(0);
   static final int SAMPLE_ROWS = 4096;
+
+  /** Samples enter the coordinators' log, so a wide table's has fewer rows. */
+  static final int SAMPLE_VALUES = 16 * SAMPLE_ROWS;
+
   static final int SKETCH_BITS = 8;
 
   /** A sampled row, with each value cut to its {@linkplain Type#portableBits portable bits}. */
@@ -70,6 +74,18 @@ public record Statistics(
     return new Statistics(rows, 0, List.of(), List.of());
   }
 
+  /** With only as many sampled rows as hold so many values, but at least one. */
+  public Statistics withSampleOf(int values) {
+    int most =
+        sample.isEmpty() ? 0 : Math.max(1, values / Math.max(1, sample.getFirst().values().length));
+    if (sample.size() <= most) {
+      return this;
+    }
+    List<Sampled> lowest =
+        sample.stream().sorted(Comparator.comparingLong(Sampled::ticket)).limit(most).toList();
+    return new Statistics(rows, digest, sketches, lowest, bounds);
+  }
+
   public Statistics plus(Statistics other) {
     List<byte[]> merged = sketches.isEmpty() ? other.sketches : sketches;
     if (!sketches.isEmpty() && !other.sketches.isEmpty()) {
@@ -82,11 +98,12 @@ public record Statistics(
     both.addAll(other.sample);
     both.sort(Comparator.comparingLong(Sampled::ticket));
     return new Statistics(
-        rows + other.rows,
-        digest + other.digest,
-        merged,
-        List.copyOf(both.subList(0, Math.min(both.size(), SAMPLE_ROWS))),
-        boundsWith(other));
+            rows + other.rows,
+            digest + other.digest,
+            merged,
+            List.copyOf(both.subList(0, Math.min(both.size(), SAMPLE_ROWS))),
+            boundsWith(other))
+        .withSampleOf(SAMPLE_VALUES);
   }
 
   private List<ColumnBounds> boundsWith(Statistics other) {

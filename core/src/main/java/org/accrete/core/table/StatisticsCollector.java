@@ -51,7 +51,9 @@ final class StatisticsCollector {
   }
 
   Statistics result() {
-    return new Statistics(rows, digest, sketches, sample, List.of(bounds)).upTo(winningTicket());
+    return new Statistics(rows, digest, sketches, sample, List.of(bounds))
+        .upTo(winningTicket())
+        .withSampleOf(Statistics.SAMPLE_VALUES);
   }
 
   /** It only falls as rows come. A lone row always wins, which lets the planner read it. */

@@ -14,36 +14,50 @@ import io.netty.handler.codec.http.HttpResponseStatus;
 import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
-import java.util.Optional;
+import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Problem;
+import org.accrete.control.api.Caller;
+import org.jspecify.annotations.Nullable;
 
 /** One connection's requests, answered in turn. Anything malformed closes it, and nothing else. */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class HttpConnection {
+  private static final int MAX_BODY_BYTES = 64 << 20;
+  private static final Duration BODY_TIMEOUT = Duration.ofSeconds(20);
   private static final String BEARER = "Bearer ";
   private static final long WRITE_TIMEOUT_SECONDS = 60;
 
   /** Netty copies what it writes into direct memory, of which a slow reader may hold this much. */
   private static final int WRITE_BYTES = 256 << 10;
 
-  /** Only the console's own files may run, and no script of it may turn a string into markup. */
+  /**
+   * Only the console's own files may run, and no script of it may turn a string into markup. The
+   * browser itself sets style attributes as it edits coloured text.
+   */
   private static final String CONSOLE_POLICY =
       "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none';"
-          + " require-trusted-types-for 'script'";
+          + " style-src-attr 'unsafe-inline'; require-trusted-types-for 'script'";
 
   private final Channel channel;
   private final BlockingRequestReader reader;
   private final RequestHandler handler;
-  private final BodyBudget budget;
+  private final HttpServer.Limits limits;
+
+  /** Whose share of connections this one counts towards, once it has shown a token. */
+  private @Nullable String owner;
 
   HttpConnection(
-      Channel channel, BlockingRequestReader reader, RequestHandler handler, BodyBudget budget) {
+      Channel channel,
+      BlockingRequestReader reader,
+      RequestHandler handler,
+      HttpServer.Limits limits) {
     this.channel = channel;
     this.reader = reader;
     this.handler = handler;
-    this.budget = budget;
+    this.limits = limits;
   }
 
   void run() {
@@ -56,13 +70,17 @@ final class HttpConnection {
       // The client has gone or the node is closing: there is nobody to tell.
     } finally {
       channel.close();
+      limits.anonymous().remove(channel);
+      if (owner != null) {
+        limits.connections().release(owner, 1);
+      }
     }
   }
 
   /** Answers one request, and says whether another may follow. */
   private boolean exchange(HttpRequest request) throws IOException, InterruptedException {
     long length = HttpUtil.getContentLength(request, 0L);
-    if (length > BodyBudget.MAX_BODY_BYTES || HttpUtil.isTransferEncodingChunked(request)) {
+    if (length > MAX_BODY_BYTES || HttpUtil.isTransferEncodingChunked(request)) {
       String limit = "a request needs a Content-Length of at most 64 MiB; send smaller blocks";
       write(HttpReply.of(Problem.Kind.INVALID, limit));
       return false;
@@ -74,25 +92,72 @@ final class HttpConnection {
     String token = authorization.startsWith(BEARER) ? authorization.substring(BEARER.length()) : "";
     // Scripts append "/api/v1/..." to the console's address, which ends in a slash of its own.
     String target = request.uri().startsWith("//") ? request.uri().substring(1) : request.uri();
-    write(reply(new RequestHandler.Head(request.method().name(), target, token), (int) length));
+    RequestHandler.Head head =
+        new RequestHandler.Head(
+            request.method().name(), target, token, (InetSocketAddress) channel.localAddress());
+    switch (handler.screen(head)) {
+      case RequestHandler.Answered(HttpReply reply) -> skipBodyAndWrite(reply);
+      case RequestHandler.Authenticated(Caller caller, int maxBodyBytes) -> {
+        if (!takeOwnership(caller.analyst())) {
+          skipBodyAndWrite(busy("you have too many connections to this node"));
+          return false;
+        } else if (length > maxBodyBytes) {
+          skipBodyAndWrite(
+              HttpReply.of(
+                  Problem.Kind.INVALID,
+                  "this request may take %d MiB; load large relations into a data set"
+                      .formatted(maxBodyBytes >> 20)));
+        } else {
+          answer(caller, head, (int) length);
+        }
+      }
+    }
     return HttpUtil.isKeepAlive(request);
   }
 
-  private HttpReply reply(RequestHandler.Head head, int length)
-      throws IOException, InterruptedException {
-    Optional<HttpReply> refusal = handler.answerFromHeaders(head);
-    if (refusal.isPresent() || !budget.acquire(length)) {
-      reader.body(new byte[0]);
-      return refusal.orElseGet(
-          () -> HttpReply.of(Problem.Kind.UNAVAILABLE, "this node is busy with other uploads"));
+  private boolean takeOwnership(String analyst) throws InterruptedException {
+    if (owner == null && limits.connections().acquire(analyst, 1, Duration.ZERO)) {
+      owner = analyst;
+      limits.anonymous().remove(channel);
     }
+    return owner != null;
+  }
+
+  private void answer(Caller caller, RequestHandler.Head head, int length)
+      throws IOException, InterruptedException {
+    String analyst = caller.analyst();
+    if (!limits.requestBytes().acquire(analyst, length, BODY_TIMEOUT)) {
+      skipBodyAndWrite(busy("this node is busy with other uploads"));
+      return;
+    }
+    HttpReply reply;
     try {
       byte[] body = new byte[length];
       reader.body(body);
-      return handler.answer(head, body);
+      reply = handler.answer(caller, head, body);
     } finally {
-      budget.release(length);
+      limits.requestBytes().release(analyst, length);
     }
+    // A client that reads slowly keeps its reply on the heap.
+    int replyBytes = reply.body().length;
+    if (!limits.replyBytes().acquire(analyst, replyBytes, Duration.ZERO)) {
+      reply = busy("earlier answers are still being read");
+      replyBytes = 0;
+    }
+    try {
+      write(reply);
+    } finally {
+      limits.replyBytes().release(analyst, replyBytes);
+    }
+  }
+
+  private static HttpReply busy(String why) {
+    return HttpReply.of(Problem.Kind.UNAVAILABLE, why);
+  }
+
+  private void skipBodyAndWrite(HttpReply reply) throws IOException, InterruptedException {
+    reader.body(new byte[0]);
+    write(reply);
   }
 
   private void write(HttpReply reply) throws IOException, InterruptedException {

@@ -5,7 +5,7 @@ import io.netty.handler.codec.http.HttpDecoderConfig;
 import io.netty.handler.codec.http.HttpServerCodec;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
-import java.util.concurrent.Semaphore;
+import org.accrete.server.transport.AnonymousConnections;
 
 /**
  * Serves each connection on a thread of its own. They are platform threads because handlers also
@@ -13,36 +13,43 @@ import java.util.concurrent.Semaphore;
  */
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 public final class HttpServer implements AutoCloseable {
-  /** Any more are closed at once. */
-  private static final int MAX_CONNECTIONS = 1024;
+  private static final int MOST_ANONYMOUS = 512;
+  private static final int MOST_AUTHENTICATED = 1024;
+  private static final int SMALL_BODY_BYTES = 32 << 10;
 
-  private final Semaphore connections = new Semaphore(MAX_CONNECTIONS);
+  /** What the connections of a node share. */
+  record Limits(
+      AnonymousConnections anonymous,
+      SharedLimit connections,
+      SharedLimit requestBytes,
+      SharedLimit replyBytes) {}
+
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
   private final RequestHandler handler;
-  private final BodyBudget budget;
+  private final Limits limits;
 
-  /** Request bodies wait in their sockets while {@code bodyBytes} of others are in memory. */
+  /** Requests may hold about {@code bodyBytes} of memory together, and replies as much again. */
   public HttpServer(RequestHandler handler, long bodyBytes) {
     this.handler = handler;
-    budget = new BodyBudget(bodyBytes);
+    limits =
+        new Limits(
+            new AnonymousConnections(MOST_ANONYMOUS),
+            new SharedLimit(MOST_AUTHENTICATED, 0),
+            new SharedLimit(bodyBytes, SMALL_BODY_BYTES),
+            new SharedLimit(bodyBytes, SMALL_BODY_BYTES));
   }
 
   /** Takes over a connection, after TLS if there is any. */
   public void accept(ChannelPipeline pipeline) {
-    if (threads.isShutdown() || !connections.tryAcquire()) {
+    if (threads.isShutdown()) {
       pipeline.channel().close();
       return;
     }
     BlockingRequestReader reader = new BlockingRequestReader(pipeline.channel());
     pipeline.addLast(new HttpServerCodec(new HttpDecoderConfig().setMaxChunkSize(1 << 20)), reader);
-    threads.execute(() -> {
-      try {
-        new HttpConnection(pipeline.channel(), reader, handler, budget).run();
-      } finally {
-        connections.release();
-      }
-    });
+    limits.anonymous().add(pipeline.channel());
+    threads.execute(new HttpConnection(pipeline.channel(), reader, handler, limits)::run);
   }
 
   @Override

@@ -2,30 +2,24 @@ package org.accrete.server.routes;
 
 import static org.accrete.server.routes.Futures.await;
 
-import java.time.Duration;
-import java.time.Instant;
 import java.util.List;
-import java.util.Optional;
 import java.util.UUID;
-import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
-import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
-import org.accrete.server.security.TokenSigner;
 
-/** Nodes, data sets and tokens. */
+/** Nodes and data sets. */
 final class ClusterRoutes {
   private final ClusterService service;
-  private final TokenSigner tokens;
+
   private final LocalNode localNode;
   private volatile boolean formed;
 
-  ClusterRoutes(ClusterService service, TokenSigner tokens, LocalNode localNode) {
+  ClusterRoutes(ClusterService service, LocalNode localNode) {
     this.service = service;
-    this.tokens = tokens;
+
     this.localNode = localNode;
     formed = localNode.expectedNodes() <= 1;
   }
@@ -34,7 +28,7 @@ final class ClusterRoutes {
     routeTable.add("GET", "/api/v1/cluster", _ -> status());
     routeTable.add("POST", "/api/v1/nodes/{node}/drain", request -> drain(request, true));
     routeTable.add("DELETE", "/api/v1/nodes/{node}/drain", request -> drain(request, false));
-    routeTable.add("POST", "/api/v1/tokens", this::mint);
+
     routeTable.add("GET", "/api/v1/datasets", _ -> new DatasetInfo.Listing(datasets()));
     routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
@@ -57,17 +51,6 @@ final class ClusterRoutes {
     request.mustBeOperator("drain a node");
     await(service.drain(request.caller(), new NodeId(request.text("node")), draining));
     return status();
-  }
-
-  private AccessToken mint(RouteRequest request) {
-    request.mustBeOperator("make tokens");
-    AccessToken.Request wanted = request.json(AccessToken.Request.class);
-    if (wanted.analyst().equals(Caller.OPERATOR.analyst())) {
-      throw Refusal.badRequest("that name is the operator's; choose another");
-    }
-    Optional<Instant> expiry =
-        Optional.ofNullable(wanted.days()).map(days -> Instant.now().plus(Duration.ofDays(days)));
-    return new AccessToken(wanted.analyst(), tokens.mint(wanted.analyst(), expiry));
   }
 
   private List<DatasetInfo> datasets() {

@@ -1,10 +1,8 @@
 package org.accrete.server.routes;
 
-import java.time.Instant;
-import java.util.Optional;
 import java.util.logging.Level;
 import java.util.logging.Logger;
-import org.accrete.client.api.AccessToken;
+import org.accrete.client.BoundToken;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Invitation;
 import org.accrete.client.api.Problem;
@@ -14,55 +12,65 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.rows.InputError;
 import org.accrete.server.http.RequestHandler;
-import org.accrete.server.security.SignInCodes;
 import org.accrete.server.security.TokenSigner;
 
 /** The whole API: who may ask, which route answers, and what a failure looks like. */
 public final class HttpApi implements RequestHandler {
   private static final Logger LOG = Logger.getLogger(HttpApi.class.getName());
 
+  /** Only blocks of rows may be large: anything else is JSON, which swells as it is parsed. */
+  private static final int MOST_JSON_BYTES = 12 << 20;
+
   private final RouteTable routeTable = new RouteTable();
-  private final SignInCodes signInCodes = new SignInCodes();
-  private final TokenSigner tokens;
+  private final Authenticator authenticator;
   private final LocalNode localNode;
 
   public HttpApi(
       ClusterService service, PartRowReader reader, TokenSigner tokens, LocalNode localNode) {
-    this.tokens = tokens;
+    authenticator = new Authenticator(tokens, service);
+    ProgramCompiler compiler = new ProgramCompiler(localNode);
     this.localNode = localNode;
-    ClusterRoutes cluster = new ClusterRoutes(service, tokens, localNode);
+    ClusterRoutes cluster = new ClusterRoutes(service, localNode);
     ResultCache results = new ResultCache(service);
     cluster.addTo(routeTable);
-    ProgramRoutes.addTo(routeTable);
+    new PolicyRoutes(service, tokens).addTo(routeTable);
+    new ProfileRoutes(service).addTo(routeTable);
+    ProgramRoutes.addTo(routeTable, compiler);
     new LoadRoutes(service, cluster, localNode).addTo(routeTable);
-    new QueryRoutes(service, cluster, results).addTo(routeTable);
+    new QueryRoutes(service, cluster, compiler, results).addTo(routeTable);
     new ResultPageRoutes(results, reader, localNode).addTo(routeTable);
-    new MetricsRoute(service, localNode.memory()).addTo(routeTable);
+    new MetricsRoute(service, localNode).addTo(routeTable);
   }
 
   @Override
-  public Optional<HttpReply> answerFromHeaders(Head head) {
-    if (head.method().equals("OPTIONS")) {
-      // A console whose own node is gone asks another, and its browser first asks whether it may.
-      return Optional.of(HttpReply.json(RouteTable.DONE));
+  public Screening screen(Head head) {
+    try {
+      if (head.method().equals("OPTIONS")) {
+        // A console whose own node is gone asks another, and its browser first asks whether it may.
+        return new Answered(HttpReply.json(RouteTable.DONE));
+      } else if (isPost(head, "/api/v1/invitations/redeem")) {
+        return new Answered(HttpReply.json(authenticator.redeem(head.token())));
+      } else if (!head.target().startsWith("/api/") && !head.target().startsWith("/metrics")) {
+        return new Answered(
+            PublicPages.answer(
+                head, new BoundToken.Health(localNode.self().address(), authenticator.nonce())));
+      }
+      Caller caller = authenticator.verify(head).caller();
+      if (isPost(head, "/api/v1/invitations")) {
+        return new Answered(
+            HttpReply.json(
+                new Invitation(localNode.url() + "#invitation=" + authenticator.invite(head))));
+      }
+      boolean isBlock = head.target().matches("/api/v1/loads/[^/?]+/relations/[^/?]+/blocks/.*");
+      return new Authenticated(caller, isBlock ? Integer.MAX_VALUE : MOST_JSON_BYTES);
+    } catch (Refusal refusal) {
+      return new Answered(refused(refusal));
     }
-    if (isPost(head, "/api/v1/invitations/redeem")) {
-      return Optional.of(redeem(head.token()));
-    }
-    if (!head.target().startsWith("/api/") && !head.target().startsWith("/metrics")) {
-      return Optional.of(PublicPages.answer(head, localNode.self()));
-    }
-    return caller(head).isPresent() ? Optional.empty() : Optional.of(unauthenticated());
   }
 
   @Override
-  public HttpReply answer(Head head, byte[] body) {
-    return caller(head)
-        .map(caller ->
-            isPost(head, "/api/v1/invitations")
-                ? invite(head.token())
-                : answer(caller, head.method(), head.target(), body))
-        .orElseGet(HttpApi::unauthenticated);
+  public HttpReply answer(Caller caller, Head head, byte[] body) {
+    return answer(caller, head.method(), head.target(), body);
   }
 
   /** Answers someone who is already known. */
@@ -87,33 +95,12 @@ public final class HttpApi implements RequestHandler {
     return head.method().equals("POST") && head.target().equals(target);
   }
 
-  private HttpReply invite(String token) {
-    String code = signInCodes.issue(token, Instant.now());
-    return HttpReply.json(new Invitation(localNode.url() + "#invitation=" + code));
-  }
-
-  private HttpReply redeem(String code) {
-    Instant now = Instant.now();
-    return signInCodes
-        .redeem(code, now)
-        .flatMap(token ->
-            tokens.check(token, now).map(caller -> new AccessToken(caller.analyst(), token)))
-        .map(HttpReply::json)
-        .orElseGet(() ->
-            HttpReply.of(
-                Problem.Kind.UNAUTHENTICATED,
-                "this link has been used or is too old; run `accrete console` again"));
-  }
-
-  private Optional<Caller> caller(Head head) {
-    return tokens.check(head.token(), Instant.now());
-  }
-
   private HttpReply refused(Refusal refusal) {
     String message = refusal.getMessage();
     return switch (refusal.kind()) {
       case BAD_REQUEST -> HttpReply.of(Problem.Kind.INVALID, message);
       case NOT_FOUND -> HttpReply.of(Problem.Kind.NOT_FOUND, message);
+      case UNAUTHENTICATED -> HttpReply.of(Problem.Kind.UNAUTHENTICATED, message);
       case FORBIDDEN -> HttpReply.of(Problem.Kind.FORBIDDEN, message);
       case FAILED -> HttpReply.of(Problem.Kind.FAILED, message);
       case UNAVAILABLE -> HttpReply.of(Problem.Kind.UNAVAILABLE, withObstacle(message));
@@ -124,11 +111,5 @@ public final class HttpApi implements RequestHandler {
 
   private String withObstacle(String message) {
     return message + localNode.obstacle().get().map(why -> "; " + why).orElse("");
-  }
-
-  private static HttpReply unauthenticated() {
-    return HttpReply.of(
-        Problem.Kind.UNAUTHENTICATED,
-        "the token is missing, expired or another cluster's; ask the operator for one");
   }
 }

@@ -39,9 +39,11 @@ final class LoadRoutes {
     routeTable.add(
         "POST",
         "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
-        request -> limit.run(() -> put(request)));
+        request -> limit.runInBackground(request.caller(), () -> put(request)));
     routeTable.add(
-        "POST", "/api/v1/loads/{load}/tasks", request -> limit.run(() -> runTask(request)));
+        "POST",
+        "/api/v1/loads/{load}/tasks",
+        request -> limit.runInBackground(request.caller(), () -> runTask(request)));
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
     routeTable.add(

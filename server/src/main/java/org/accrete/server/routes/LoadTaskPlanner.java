@@ -15,6 +15,7 @@ import org.accrete.client.api.Schema;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.BlockOrigin;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
@@ -141,6 +142,7 @@ final class LoadTaskPlanner {
   }
 
   LoadApi.Source plan(LoadApi.ServerFiles files) {
+    QueryRequest.checkProgram(files.schema().name(), files.schema().text());
     String opening = UUID.randomUUID().toString();
     List<Origin> origins = new ArrayList<>();
     for (Relation input : Compiler.compile(files.schema().name(), files.schema().text()).inputs()) {

@@ -1,5 +1,6 @@
 package org.accrete.server.routes;
 
+import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.accrete.core.env.NodeId;
@@ -20,10 +21,18 @@ public record LocalNode(
     BudgetedMemory memory,
     int expectedNodes,
     AllowedFolders allowedFolders,
-    Supplier<Optional<String>> obstacle) {
+    Supplier<Optional<String>> obstacle,
+    Supplier<Duration> longestStep) {
 
   /** A decoded block, its encoding and the table made of it. */
   private static final long BYTES_PER_BLOCK = 96 << 20;
+
+  /** The largest program, while it is checked. */
+  private static final long BYTES_PER_PROGRAM = 256 << 20;
+
+  int programsAtOnce() {
+    return Math.clamp(Runtime.getRuntime().maxMemory() / BYTES_PER_PROGRAM, 1, threads);
+  }
 
   int blocksAtOnce() {
     return Math.clamp(Runtime.getRuntime().maxMemory() / BYTES_PER_BLOCK, 1, 2 * threads);

@@ -9,6 +9,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Supplier;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
@@ -21,9 +22,11 @@ import org.accrete.storage.local.BudgetedMemory;
 final class MetricsRoute {
   private final ClusterService service;
   private final BudgetedMemory memory;
+  private final Supplier<Duration> longestStep;
 
-  MetricsRoute(ClusterService service, BudgetedMemory memory) {
-    this.memory = memory;
+  MetricsRoute(ClusterService service, LocalNode localNode) {
+    memory = localNode.memory();
+    longestStep = localNode.longestStep();
     this.service = service;
   }
 
@@ -57,6 +60,10 @@ final class MetricsRoute {
     page.one("node_memory_bytes", "Facts and tables being built, in memory", memory.usedBytes());
     page.one("node_spilled_bytes", "The same, spilled to disk", memory.spilledBytes());
     page.one("node_peak_bytes", "The most of both that was ever held", memory.peakBytes());
+    page.one(
+        "node_longest_step_seconds",
+        "How long a thread has been in one step",
+        longestStep.get().toSeconds());
     page.one("node_heap_bytes", "Heap in use", runtime.totalMemory() - runtime.freeMemory());
   }
 

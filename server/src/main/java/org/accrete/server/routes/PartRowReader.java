@@ -6,12 +6,17 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
+import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.table.CorruptBlock;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.TableFile;
@@ -27,8 +32,11 @@ public final class PartRowReader {
   /** A silent holder costs this much before the other copy is tried. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** Some rows of one part. */
-  record Range(Part part, int from, int count) {}
+  /** What reading may add to a dictionary, and so the most text that one row may hold. */
+  private static final int MOST_ROW_BYTES = 16 << 20;
+
+  /** Some rows of one part: as many as hold {@code textBytes} of symbols, and at least one. */
+  record Range(Part part, int from, int count, long textBytes) {}
 
   private final ClusterService service;
   private final NodeId self;
@@ -44,39 +52,76 @@ public final class PartRowReader {
     return rpc;
   }
 
-  RowBlock read(Range range, SymbolDictionary symbols) {
+  RowBlock read(Range range) {
     List<NodeId> holders = service.holders(range.part());
     for (NodeId holder : holders.contains(self) ? List.<NodeId>of() : holders) {
       try {
         byte[] request = Codec.encode(Range.class, range);
-        return RowBlock.decode(RpcChannel.await(rpc.call(holder, request, TIMEOUT)), symbols);
+        return RowBlock.decode(
+            RpcChannel.await(rpc.call(holder, request, TIMEOUT)), new SymbolDictionary());
       } catch (IOException _) {
         // Another holder may answer, and failing that this node fetches the part itself.
       }
     }
-    return readHere(range, symbols);
+    return readHere(range);
   }
 
   private byte[] serve(byte[] request) throws IOException {
-    byte[] rows = readHere(Codec.decode(Range.class, request), new SymbolDictionary()).encode();
-    if (rows.length > Network.MAX_FRAME_BYTES / 2) {
-      throw new IOException("the rows are too long for a frame");
-    }
-    return rows;
+    return readHere(Codec.decode(Range.class, request)).encode();
   }
 
-  private RowBlock readHere(Range range, SymbolDictionary symbols) {
+  private RowBlock readHere(Range range) {
     try {
-      return readCopy(range, symbols);
+      return readCopy(range);
     } catch (CorruptBlock _) {
       service.suspect(range.part());
-      return readCopy(range, symbols);
+      return readCopy(range);
     }
   }
 
-  private RowBlock readCopy(Range range, SymbolDictionary symbols) {
+  private RowBlock readCopy(Range range) {
     try (PartLease file = await(service.read(range.part()))) {
-      return TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), range.count());
+      for (int count = range.count(); count > 0; count = count == 1 ? 0 : Math.ceilDiv(count, 8)) {
+        SymbolDictionary symbols =
+            new SymbolDictionary(new HeapBudget(MOST_ROW_BYTES).open()::charge);
+        try {
+          return fitting(
+              TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count),
+              range.textBytes());
+        } catch (LimitExceeded _) {
+          // Fewer rows may fit.
+        }
+      }
     }
+    throw tooWide();
+  }
+
+  private static RowBlock fitting(RowBlock block, long textBytes) {
+    if (block.textBytes() <= textBytes) {
+      return block;
+    }
+    int rows = 0;
+    long bytes = textBytes(block, 0);
+    if (bytes > MOST_ROW_BYTES) {
+      throw tooWide();
+    }
+    do {
+      bytes += ++rows < block.rows() ? textBytes(block, rows) : 0;
+    } while (rows < block.rows() && bytes <= textBytes);
+    return new RowBlock(block.types(), block.columns(), rows, block.symbols());
+  }
+
+  private static long textBytes(RowBlock block, int row) {
+    return IntStream.range(0, block.types().size())
+        .filter(column -> block.types().get(column) == Type.SYMBOL)
+        .mapToLong(column -> block.symbols().length(block.columns()[column][row]))
+        .sum();
+  }
+
+  private static Refusal tooWide() {
+    return Refusal.failed(
+        "a row of more than "
+            + (MOST_ROW_BYTES >> 20)
+            + " MiB cannot be fetched; output less of it");
   }
 }

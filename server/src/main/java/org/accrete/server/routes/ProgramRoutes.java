@@ -7,6 +7,7 @@ import org.accrete.client.api.Schema;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.server.library.RuleLibrary;
 
@@ -14,14 +15,16 @@ import org.accrete.server.library.RuleLibrary;
 final class ProgramRoutes {
   private ProgramRoutes() {}
 
-  static void addTo(RouteTable routeTable) {
-    routeTable.add("POST", "/api/v1/check", ProgramRoutes::check);
+  static void addTo(RouteTable routeTable, ProgramCompiler compiler) {
+    routeTable.add(
+        "POST", "/api/v1/check", request -> compiler.run(request.caller(), () -> check(request)));
     routeTable.add("GET", "/api/v1/rules", _ -> RuleLibrary.listing());
     routeTable.add("GET", "/api/v1/rules/{name}", request -> find(request.text("name")));
   }
 
   private static ProgramSignature check(RouteRequest request) {
     ProgramText given = request.json(ProgramText.class);
+    QueryRequest.checkProgram(given.name(), given.text());
     Program program = Compiler.compile(given.name(), given.text());
     return new ProgramSignature(schemas(program.inputs()), schemas(program.outputs()));
   }

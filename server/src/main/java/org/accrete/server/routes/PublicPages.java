@@ -7,9 +7,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.accrete.client.BoundToken;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Problem;
-import org.accrete.core.env.NodeId;
 import org.accrete.server.http.RequestHandler;
 
 /** What needs no token: the health check, the API's description and the console's own files. */
@@ -27,12 +27,13 @@ final class PublicPages {
 
   private PublicPages() {}
 
-  static HttpReply answer(RequestHandler.Head head, NodeId self) {
+  static HttpReply answer(RequestHandler.Head head, BoundToken.Health health) {
     String path = head.target().replaceFirst("\\?.*", "");
     if (path.equals("/health")) {
-      return HttpReply.json(Map.of("node", self.address()));
+      return HttpReply.json(health);
     }
-    return file(path.equals("/") ? "/index.html" : path)
+    return ConsoleLibraries.find(path)
+        .or(() -> file(path.equals("/") ? "/index.html" : path))
         .orElseGet(() -> HttpReply.of(Problem.Kind.NOT_FOUND, "there is no such page"));
   }
 

@@ -29,16 +29,19 @@ import org.accrete.core.query.QueryState;
 final class QueryRoutes {
   private static final double MAX_WAIT_SECONDS = 60;
 
-  /** A forgotten negative cycle never grows, so only time can end it. */
-  private static final double USUAL_TIME_LIMIT_SECONDS = 24 * 3600;
-
   private final ClusterService service;
   private final ClusterRoutes cluster;
+  private final ProgramCompiler compiler;
   private final ResultCache results;
 
-  QueryRoutes(ClusterService service, ClusterRoutes cluster, ResultCache results) {
+  QueryRoutes(
+      ClusterService service,
+      ClusterRoutes cluster,
+      ProgramCompiler compiler,
+      ResultCache results) {
     this.service = service;
     this.cluster = cluster;
+    this.compiler = compiler;
     this.results = results;
   }
 
@@ -55,11 +58,11 @@ final class QueryRoutes {
 
   private QuerySubmission.Explanation explain(RouteRequest request) {
     return new QuerySubmission.Explanation(
-        await(service.explain(request.caller(), query(request))));
+        await(service.explain(request.caller(), compiled(request))));
   }
 
   private QueryStatus submit(RouteRequest request) {
-    QueryRequest query = query(request);
+    QueryRequest query = compiled(request);
     cluster.mustHaveFormed();
     return view(await(service.submit(request.caller(), query)));
   }
@@ -105,9 +108,14 @@ final class QueryRoutes {
         status, complete ? Optional.of(results.result(status.id())) : Optional.empty());
   }
 
+  private QueryRequest compiled(RouteRequest request) {
+    return compiler.run(request.caller(), () -> query(request));
+  }
+
   /** Compiles here, so that a bad program is refused with its places and troubles no leader. */
   private static QueryRequest query(RouteRequest request) {
     QuerySubmission given = request.json(QuerySubmission.class);
+    QueryRequest.checkProgram(given.program().name(), given.program().text());
     Program program = Compiler.compile(given.program().name(), given.program().text());
     return new QueryRequest(
         Objects.requireNonNullElseGet(given.requestId(), () -> UUID.randomUUID().toString()),
@@ -116,11 +124,7 @@ final class QueryRoutes {
         Optional.ofNullable(given.dataset()),
         facts(given, program),
         Optional.ofNullable(given.saveAs()),
-        (long)
-            Math.ceil(
-                1000
-                    * Objects.requireNonNullElse(
-                        given.timeLimitSeconds(), USUAL_TIME_LIMIT_SECONDS)),
+        (long) Math.ceil(1000 * Objects.requireNonNullElse(given.timeLimitSeconds(), 0.0)),
         Objects.requireNonNullElse(given.memoryLimitBytes(), 0L));
   }
 

@@ -3,12 +3,12 @@ package org.accrete.server.routes;
 import static org.accrete.server.routes.Futures.await;
 
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
 import org.accrete.compiler.Compiler;
-import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
@@ -19,15 +19,22 @@ import org.accrete.core.columns.Digest;
 final class ResultCache {
   private static final long FINAL = -1;
 
-  /** An answer, with the program whose directives say what to show of it. */
-  record CachedResult(QueryResult answer, Program program) {
+  /** An answer, with the declarations that say what to show of it, and without its program. */
+  record CachedResult(QueryResult answer, List<Relation> declared) {
     static CachedResult of(QueryResult result) {
-      return new CachedResult(result, Compiler.compile("program", result.program()));
+      List<Relation> shown =
+          Compiler.compile("program", result.program()).relations().stream()
+              .filter(each -> each.isOutput() || each.printSize())
+              .toList();
+      return new CachedResult(
+          new QueryResult(
+              result.query(), result.complete(), result.sequence(), "", result.relations()),
+          shown);
     }
 
     Map<String, OutputInfo> outputs() {
       Map<String, OutputInfo> outputs = new LinkedHashMap<>();
-      for (Relation declared : program.outputs()) {
+      for (Relation declared : declared.stream().filter(Relation::isOutput).toList()) {
         QueryResult.Relation found = relation(declared.name());
         String digest = Digest.format(found.digest());
         outputs.put(
@@ -41,7 +48,7 @@ final class ResultCache {
     /** Only a status has these rows: a relation that is just counted is not in an answer. */
     Map<String, Long> sizes(Map<String, OutputInfo> counted) {
       Map<String, Long> sizes = new LinkedHashMap<>();
-      program.relations().stream()
+      declared.stream()
           .filter(Relation::printSize)
           .map(Relation::name)
           .forEach(name -> sizes.put(name, Objects.requireNonNull(counted.get(name)).rows()));

@@ -16,6 +16,12 @@ import org.accrete.core.table.Part;
 
 /** Pages of an output relation, whose rows are numbered through its parts in order. */
 final class ResultPageRoutes {
+  /** With the next two, these bound a page's memory whatever its rows are like. */
+  private static final int MOST_TEXT_BYTES = 4 << 20;
+
+  private static final int MOST_BINARY_VALUES = 1 << 20;
+  private static final int MOST_PRINTED_VALUES = 1 << 18;
+
   private final ResultCache results;
   private final PartRowReader reader;
   private final ConcurrencyLimit slots;
@@ -23,14 +29,14 @@ final class ResultPageRoutes {
   ResultPageRoutes(ResultCache results, PartRowReader reader, LocalNode localNode) {
     this.results = results;
     this.reader = reader;
-    slots = new ConcurrencyLimit(4 * localNode.blocksAtOnce());
+    slots = new ConcurrencyLimit(2 * localNode.blocksAtOnce());
   }
 
   void addTo(RouteTable routeTable) {
     routeTable.add(
         "GET",
         "/api/v1/queries/{query}/outputs/{relation}",
-        request -> slots.run(() -> page(request)));
+        request -> slots.runInBackground(request.caller(), () -> page(request)));
   }
 
   private HttpReply page(RouteRequest request) {
@@ -39,15 +45,21 @@ final class ResultPageRoutes {
         request.optional("snapshot").isPresent()
             ? results.snapshot(query, request.id("snapshot"))
             : results.result(query);
-    RowBlock rows =
-        rows(
-            found.relation(request.text("relation")),
-            request.number("from", 0, Long.MAX_VALUE),
-            request.number("limit", OutputInfo.PAGE_ROWS, OutputInfo.PAGE_ROWS));
-    return switch (request.optional("format").orElse("json")) {
+    return page(request, found.relation(request.text("relation")), found.answer().complete());
+  }
+
+  private HttpReply page(RouteRequest request, QueryResult.Relation relation, boolean complete) {
+    String format = request.optional("format").orElse("json");
+    int mostValues = format.equals("block") ? MOST_BINARY_VALUES : MOST_PRINTED_VALUES;
+    long limit =
+        Math.min(
+            request.number("limit", OutputInfo.PAGE_ROWS, OutputInfo.PAGE_ROWS),
+            Math.max(1, mostValues / Math.max(1, relation.heading().arity())));
+    RowBlock rows = rows(relation, request.number("from", 0, Long.MAX_VALUE), limit);
+    return switch (format) {
       case "block" -> new HttpReply(200, "application/octet-stream", rows.encode());
       case "text" -> new HttpReply(200, "text/tab-separated-values; charset=utf-8", text(rows));
-      case "json" -> HttpReply.json(new OutputInfo.Page(found.answer().complete(), printed(rows)));
+      case "json" -> HttpReply.json(new OutputInfo.Page(complete, printed(rows)));
       default -> throw Refusal.badRequest("format must be block, text or json");
     };
   }
@@ -55,23 +67,24 @@ final class ResultPageRoutes {
   private RowBlock rows(QueryResult.Relation relation, long from, long limit) {
     List<Type> types = relation.heading().types();
     int count = Math.clamp(relation.rows() - from, 0, (int) limit);
-    if ((long) count * types.size() > RowBlock.MAX_VALUES) {
-      throw Refusal.badRequest(
-          "rows this wide need a limit below " + RowBlock.MAX_VALUES / types.size());
-    }
+
     RowBlock page =
         new RowBlock(types, new long[types.size()][count], count, new SymbolDictionary());
     int filled = 0;
     long skip = from;
+    long textBytes = 0;
     for (Part part : relation.parts()) {
       int wanted = Math.clamp(part.rows() - skip, 0, count - filled);
       if (wanted > 0) {
         RowBlock piece =
-            reader.read(new PartRowReader.Range(part, (int) skip, wanted), page.symbols());
-        for (int column = 0; column < types.size(); column++) {
-          System.arraycopy(piece.columns()[column], 0, page.columns()[column], filled, wanted);
+            reader.read(
+                new PartRowReader.Range(part, (int) skip, wanted, MOST_TEXT_BYTES - textBytes));
+        textBytes += piece.textBytes();
+        copy(piece, page, filled);
+        filled += piece.rows();
+        if (piece.rows() < wanted || textBytes >= MOST_TEXT_BYTES) {
+          return new RowBlock(types, page.columns(), filled, page.symbols());
         }
-        filled += wanted;
       }
       skip = Math.max(0, skip - part.rows());
     }
@@ -79,6 +92,18 @@ final class ResultPageRoutes {
       throw new IllegalStateException(relation.heading() + " has fewer rows than it claims");
     }
     return page;
+  }
+
+  private static void copy(RowBlock piece, RowBlock page, int firstRow) {
+    for (int column = 0; column < piece.types().size(); column++) {
+      long[] values = page.columns()[column];
+      System.arraycopy(piece.columns()[column], 0, values, firstRow, piece.rows());
+      if (piece.types().get(column) == Type.SYMBOL) {
+        for (int row = firstRow; row < firstRow + piece.rows(); row++) {
+          values[row] = page.symbols().intern(piece.symbols().bytes(values[row]));
+        }
+      }
+    }
   }
 
   private static byte[] text(RowBlock rows) {

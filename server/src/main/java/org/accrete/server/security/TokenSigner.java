@@ -2,33 +2,39 @@ package org.accrete.server.security;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.GeneralSecurityException;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
+import org.accrete.client.BoundToken;
 import org.accrete.control.api.Caller;
 
 /**
- * Mints and checks tokens: {@code NAME.EXPIRY.SIGNATURE}, signed with the cluster's secret, so that
- * every node can check one without asking another.
+ * Mints and checks tokens: {@code NAME.EXPIRY-SERIAL.SIGNATURE}, signed with the cluster's secret,
+ * so that every node can check one without asking another.
  */
 public final class TokenSigner {
-  private static final String ALGORITHM = "HmacSHA256";
+
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_@.-]{1,64}");
-  private static final Pattern TOKEN = Pattern.compile("(.{1,64})\\.([0-9]{1,18})\\.([\\w-]+)");
+  private static final Pattern TOKEN =
+      Pattern.compile("((.{1,64})\\.([0-9]{1,18})(?:-([0-9]{1,18}))?)\\.(~?[\\w-]+)");
   private static final int SECRET_BYTES = 32;
   private static final long NEVER = 0;
 
-  private final SecretKeySpec key;
+  /** A token that was checked. Revocations name it by its analyst and its serial number. */
+  public record Verified(Caller caller, long serial, String token) {}
+
+  private final byte[] key;
+  private final AtomicLong lastSerial = new AtomicLong();
 
   TokenSigner(byte[] secret) {
-    key = new SecretKeySpec(secret, ALGORITHM);
+    key = secret.clone();
   }
 
   /** For a node that nobody else talks to. */
@@ -43,7 +49,13 @@ public final class TokenSigner {
   }
 
   public String operator() {
-    return mint(Caller.OPERATOR.analyst(), Optional.empty());
+    return signed(Caller.OPERATOR.analyst() + "." + NEVER);
+  }
+
+  /** Above the serial number of every token so far: the time, in microseconds. */
+  public long nextSerial() {
+    long micros = ChronoUnit.MICROS.between(Instant.EPOCH, Instant.now());
+    return lastSerial.updateAndGet(last -> Math.max(last + 1, micros));
   }
 
   public String mint(String name, Optional<Instant> expiry) {
@@ -51,37 +63,39 @@ public final class TokenSigner {
       throw new IllegalArgumentException(
           "an analyst's name is 1 to 64 letters, digits or any of _ @ . -");
     }
-    String claim = name + "." + expiry.map(Instant::getEpochSecond).orElse(NEVER);
-    return claim + "." + sign("token " + claim);
+    return signed(
+        name + "." + expiry.map(Instant::getEpochSecond).orElse(NEVER) + "-" + nextSerial());
   }
 
   /** Empty if the token is forged, garbled or expired. */
-  public Optional<Caller> check(String token, Instant now) {
-    Matcher parts = TOKEN.matcher(token);
+  public Optional<Verified> check(String token, Instant now) {
+    return check(token, now, UnaryOperator.identity());
+  }
+
+  /** Also takes the {@link BoundToken} that {@code binding} makes of a good token. */
+  public Optional<Verified> check(String shown, Instant now, UnaryOperator<String> binding) {
+    Matcher parts = TOKEN.matcher(shown);
     if (!parts.matches()) {
       return Optional.empty();
     }
-    String name = parts.group(1);
-    long expiry = Long.parseLong(parts.group(2));
+    String token = signed(parts.group(1));
+    String expected = parts.group(5).charAt(0) == BoundToken.MARK ? binding.apply(token) : token;
+    String name = parts.group(2);
+    long expiry = Long.parseLong(parts.group(3));
+    long serial = parts.group(4) == null ? 0 : Long.parseLong(parts.group(4));
     boolean live = expiry == NEVER || now.getEpochSecond() < expiry;
-    return live && verify("token " + name + "." + expiry, parts.group(3))
-        ? Optional.of(new Caller(name, name.equals(Caller.OPERATOR.analyst())))
+    return live && MessageDigest.isEqual(expected.getBytes(UTF_8), shown.getBytes(UTF_8))
+        ? Optional.of(
+            new Verified(new Caller(name, name.equals(Caller.OPERATOR.analyst())), serial, token))
         : Optional.empty();
+  }
+
+  private String signed(String claim) {
+    return claim + "." + sign("token " + claim);
   }
 
   /** Proves that a node of this cluster wrote the text. Start the text with what it is for. */
   public String sign(String text) {
-    try {
-      Mac mac = Mac.getInstance(ALGORITHM);
-      mac.init(key);
-      byte[] signature = mac.doFinal(text.getBytes(UTF_8));
-      return Base64.getUrlEncoder().withoutPadding().encodeToString(signature);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException(e);
-    }
-  }
-
-  public boolean verify(String text, String signature) {
-    return MessageDigest.isEqual(sign(text).getBytes(UTF_8), signature.getBytes(UTF_8));
+    return Base64.getUrlEncoder().withoutPadding().encodeToString(BoundToken.hmac(key, text));
   }
 }

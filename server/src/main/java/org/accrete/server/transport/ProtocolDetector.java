@@ -27,6 +27,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   private static final int TIMEOUT_SECONDS = 30;
 
   private final PeerHandshake own;
+  private final AnonymousConnections silent;
   private final BuildMismatches buildMismatches;
   private final Function<NodeId, FrameReader> readers;
   private final Consumer<ChannelPipeline> clients;
@@ -34,10 +35,12 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
   ProtocolDetector(
       PeerHandshake own,
+      AnonymousConnections silent,
       BuildMismatches buildMismatches,
       Function<NodeId, FrameReader> readers,
       Consumer<ChannelPipeline> clients) {
     this.own = own;
+    this.silent = silent;
     this.buildMismatches = buildMismatches;
     this.readers = readers;
     this.clients = clients;
@@ -45,6 +48,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
 
   @Override
   public void handlerAdded(ChannelHandlerContext context) {
+    silent.add(context.channel());
     deadline =
         context.executor().schedule(() -> context.close(), TIMEOUT_SECONDS, TimeUnit.SECONDS);
   }
@@ -52,6 +56,7 @@ final class ProtocolDetector extends ByteToMessageDecoder {
   @Override
   protected void handlerRemoved0(ChannelHandlerContext context) {
     requireNonNull(deadline).cancel(false);
+    silent.remove(context.channel());
   }
 
   @Override

@@ -26,6 +26,9 @@ public final class TcpTransport implements Network, AutoCloseable {
   /** With its acknowledgement, a packet costs the two ends up to a tenth of a millisecond. */
   private static final int WRITES_PER_CORE_SECOND = 1_000;
 
+  /** Connections that have not yet said what they are. A large cluster dials hundreds at once. */
+  private static final int MOST_SILENT = 2048;
+
   private record Destination(NodeId peer, Lane lane) {}
 
   private record Listening(Receiver receiver, PeerLink.Shared shared) {}
@@ -34,6 +37,7 @@ public final class TcpTransport implements Network, AutoCloseable {
   private final PeerHandshake handshake;
   private final BuildMismatches buildMismatches;
   private final Sockets sockets;
+  private final AnonymousConnections silent = new AnonymousConnections(MOST_SILENT);
   private final Map<Destination, PeerLink> links = new ConcurrentHashMap<>();
   private final LongAdder bytesSent = new LongAdder();
   private final WriteRateLimiter budget =
@@ -93,6 +97,7 @@ public final class TcpTransport implements Network, AutoCloseable {
         () ->
             new ProtocolDetector(
                 handshake,
+                silent,
                 buildMismatches,
                 peer -> new FrameReader(peer, receiver, sockets),
                 clients));

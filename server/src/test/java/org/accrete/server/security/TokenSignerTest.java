@@ -16,9 +16,13 @@ class TokenSignerTest {
   @Test
   void aTokenNamesItsHolderUntilItExpires() {
     String token = tokens.mint("v.rubin", Optional.of(NOW.plusSeconds(1)));
-    assertEquals(Optional.of(new Caller("v.rubin", false)), tokens.check(token, NOW));
+    assertEquals(
+        Optional.of(new Caller("v.rubin", false)),
+        tokens.check(token, NOW).map(TokenSigner.Verified::caller));
     assertEquals(Optional.empty(), tokens.check(token, NOW.plusSeconds(1)));
-    assertEquals(Optional.of(Caller.OPERATOR), tokens.check(tokens.operator(), NOW));
+    assertEquals(
+        Optional.of(Caller.OPERATOR),
+        tokens.check(tokens.operator(), NOW).map(TokenSigner.Verified::caller));
   }
 
   @Test

@@ -1,0 +1,38 @@
+package org.accrete.control.api;
+
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.core.wire.Tag;
+
+/**
+ * What the operator has decided about analysts. The ceilings do not bind the operator.
+ *
+ * @param maxTimeMillis the longest time limit, and that of a query which names none
+ * @param maxQuotaBytes the largest quota; 0 if that is the default quota
+ */
+public record ClusterPolicy(
+    @Tag(1) long maxTimeMillis, @Tag(2) long maxQuotaBytes, @Tag(3) List<Revocation> revoked) {
+  /** A forgotten negative cycle never grows, so only time can end it. */
+  public static final ClusterPolicy DEFAULT =
+      new ClusterPolicy(Duration.ofDays(1).toMillis(), 0, List.of());
+
+  /** An analyst's tokens whose serial numbers lie in a range, ends included. */
+  public record Revocation(
+      @Tag(1) String analyst, @Tag(2) long firstSerial, @Tag(3) long lastSerial) {}
+
+  public boolean revokes(String analyst, long serial) {
+    return revoked.stream()
+        .anyMatch(each ->
+            each.analyst.equals(analyst)
+                && each.firstSerial <= serial
+                && serial <= each.lastSerial);
+  }
+
+  public ClusterPolicy with(PolicyChange change) {
+    return new ClusterPolicy(
+        change.maxTimeMillis().orElse(maxTimeMillis),
+        change.maxQuotaBytes().orElse(maxQuotaBytes),
+        Stream.concat(revoked.stream(), change.revocation().stream()).distinct().toList());
+  }
+}

@@ -1,0 +1,70 @@
+package org.accrete.server.routes;
+
+import java.time.Instant;
+import java.util.UUID;
+import org.accrete.client.BoundToken;
+import org.accrete.client.api.AccessToken;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.Refusal;
+import org.accrete.server.http.RequestHandler;
+import org.accrete.server.security.SignInCodes;
+import org.accrete.server.security.TokenSigner;
+
+/** Says whose a token is, and signs browsers in. */
+final class Authenticator {
+  private final SignInCodes signInCodes = new SignInCodes();
+  private final String nonce = UUID.randomUUID().toString();
+  private final TokenSigner tokens;
+  private final ClusterService service;
+
+  Authenticator(TokenSigner tokens, ClusterService service) {
+    this.tokens = tokens;
+    this.service = service;
+  }
+
+  /** Different for every process, so that a {@link BoundToken} dies with it. */
+  String nonce() {
+    return nonce;
+  }
+
+  /** Refuses a token that is not good, and an analyst's until revocations are known. */
+  TokenSigner.Verified verify(RequestHandler.Head head) {
+    TokenSigner.Verified verified =
+        tokens
+            .check(head.token(), Instant.now(), token -> BoundToken.of(token, head.local(), nonce))
+            .orElseThrow(() ->
+                unauthenticated(
+                    "the token is missing, expired or another cluster's; ask the operator for one"
+                        + (head.token().indexOf(BoundToken.MARK) < 0
+                            ? ""
+                            : ". Through a tunnel, use the node's own port, "
+                                + head.local().getPort())));
+    if (!verified.caller().operator()
+        && service
+            .knownPolicy()
+            .orElseThrow(() -> Refusal.unavailable("this node has not joined its cluster yet"))
+            .revokes(verified.caller().analyst(), verified.serial())) {
+      throw unauthenticated("the token was revoked; ask the operator for another");
+    }
+    return verified;
+  }
+
+  /** Returns a code that {@link #redeem} exchanges for the request's token. */
+  String invite(RequestHandler.Head head) {
+    return signInCodes.issue(verify(head).token(), Instant.now());
+  }
+
+  AccessToken redeem(String code) {
+    Instant now = Instant.now();
+    return signInCodes
+        .redeem(code, now)
+        .flatMap(token -> tokens.check(token, now))
+        .map(verified -> new AccessToken(verified.caller().analyst(), verified.token()))
+        .orElseThrow(() ->
+            unauthenticated("this link has been used or is too old; run `accrete console` again"));
+  }
+
+  private static Refusal unauthenticated(String why) {
+    return new Refusal(Refusal.Kind.UNAUTHENTICATED, why);
+  }
+}

@@ -1,0 +1,84 @@
+package org.accrete.server.routes;
+
+import static org.accrete.server.routes.Futures.await;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Optional;
+import org.accrete.client.api.AccessToken;
+import org.accrete.client.api.QueryLimits;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.PolicyChange;
+import org.accrete.control.api.Refusal;
+import org.accrete.server.security.TokenSigner;
+
+/** What the operator decides about analysts: their tokens, and the ceilings on their queries. */
+record PolicyRoutes(ClusterService service, TokenSigner tokens) {
+  void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/tokens", this::mint);
+    routeTable.add("POST", "/api/v1/tokens/revoke", this::revoke);
+    routeTable.add("GET", "/api/v1/limits", _ -> limits(await(service.policy())));
+    routeTable.add("POST", "/api/v1/limits", this::setLimits);
+  }
+
+  private AccessToken mint(RouteRequest request) {
+    request.mustBeOperator("make tokens");
+    AccessToken.Request wanted = request.json(AccessToken.Request.class);
+    if (wanted.analyst().equals(Caller.OPERATOR.analyst())) {
+      throw Refusal.badRequest("that name is the operator's; choose another");
+    }
+    Optional<Instant> expiry =
+        Optional.ofNullable(wanted.days()).map(days -> Instant.now().plus(Duration.ofDays(days)));
+    return new AccessToken(wanted.analyst(), tokens.mint(wanted.analyst(), expiry));
+  }
+
+  private Object revoke(RouteRequest request) {
+    request.mustBeOperator("revoke tokens");
+    AccessToken.Revoke wanted = request.json(AccessToken.Revoke.class);
+    ClusterPolicy.Revocation revocation;
+    if (wanted.token() != null && wanted.analyst() == null) {
+      TokenSigner.Verified token =
+          tokens
+              .check(wanted.token(), Instant.EPOCH)
+              .orElseThrow(() -> Refusal.badRequest("that is not a token of this cluster"));
+      revocation =
+          new ClusterPolicy.Revocation(token.caller().analyst(), token.serial(), token.serial());
+    } else if (wanted.analyst() != null && wanted.token() == null) {
+      revocation = new ClusterPolicy.Revocation(wanted.analyst(), 0, tokens.nextSerial());
+    } else {
+      throw Refusal.badRequest("name either a token or an analyst");
+    }
+    if (revocation.analyst().equals(Caller.OPERATOR.analyst())) {
+      throw Refusal.badRequest(
+          "the operator's token follows from the cluster's secret; make new credentials to change"
+              + " it");
+    }
+    await(
+        service.changePolicy(
+            request.caller(),
+            new PolicyChange(Optional.empty(), Optional.empty(), Optional.of(revocation))));
+    return RouteTable.DONE;
+  }
+
+  private QueryLimits setLimits(RouteRequest request) {
+    request.mustBeOperator("set limits");
+    QueryLimits wanted = request.json(QueryLimits.class);
+    Optional<Long> millis =
+        Optional.ofNullable(wanted.maxTimeSeconds())
+            .map(seconds -> (long) Math.ceil(1000 * seconds));
+    Optional<Long> bytes = Optional.ofNullable(wanted.maxQuotaBytes());
+    if (millis.orElse(1L) <= 0 || bytes.orElse(0L) < 0) {
+      throw Refusal.badRequest("the time must be positive, and the quota positive or 0");
+    }
+    return limits(
+        await(
+            service.changePolicy(
+                request.caller(), new PolicyChange(millis, bytes, Optional.empty()))));
+  }
+
+  private static QueryLimits limits(ClusterPolicy policy) {
+    return new QueryLimits(policy.maxTimeMillis() / 1e3, policy.maxQuotaBytes());
+  }
+}

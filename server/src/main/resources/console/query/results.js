@@ -1,0 +1,48 @@
+// A query's outputs. Rows are always drawn inside the frame that says whether they are partial, so
+// that neither can be seen without the other.
+
+import { post } from "../api.js";
+import { button, h } from "../dom.js";
+import { rowBrowser } from "../rows.js";
+import { hasEnded, seconds } from "../units.js";
+
+export function results(id) {
+  const content = h("div", h("p.quiet", "No answer yet. A snapshot shows the rows so far."));
+  const take = button("button", "Take a snapshot", content, async () => {
+    const at = latest.seconds;
+    const snapshot = await post(`queries/${id}/snapshots`);
+    if (hasEnded(latest)) return;
+    content.replaceChildren(snapshot.complete ? final(snapshot.outputs) : partial(snapshot, at));
+  });
+  let latest;
+
+  function browsers(outputs, selector, partial) {
+    return Object.entries(outputs).map(([name, output]) => {
+      const path = `queries/${id}/outputs/${encodeURIComponent(name)}?${selector}`;
+      return rowBrowser({ ...output, name, path, partial });
+    });
+  }
+
+  function final(outputs) {
+    const label = h("p.notice.good", "Complete: this is the exact answer.");
+    return h("div.final", label, browsers(outputs, "", false));
+  }
+
+  function partial({ outputs, sequence }, at) {
+    const warning = ` Snapshot ${sequence}, at ${seconds(at)}. Rows are missing and values may change.`;
+    const label = h("p", h("strong", "PARTIAL"), warning);
+    return h("div.partial", label, browsers(outputs, `snapshot=${sequence}&`, true));
+  }
+
+  function update(query) {
+    latest = query;
+    take.hidden = hasEnded(query);
+    if (query.state === "complete") content.replaceChildren(final(query.outputs));
+    else if (hasEnded(query)) {
+      content.replaceChildren(h("p.quiet", `There is no answer: ${query.state}.`));
+    }
+  }
+
+  take.hidden = true;
+  return { element: h("div", content, take), update };
+}
