@@ -14,6 +14,7 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.StagePlan;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +42,10 @@ final class SpaceManager {
   private static final long RELEASE_MILLIS = 6_000;
 
   /** By then a node whose own disk is at fault has lost its partitions. */
-  private static final long REFUSAL_GRACE_MILLIS = 1_500;
+  private static final long FAILURE_GRACE_MILLIS = 1_500;
+
+  /** Parts and checkpoints are written again, so only a refusal that lasts this long matters. */
+  private static final long REFUSAL_GRACE_MILLIS = 5_000;
 
   /** By then a load that has filled the disks has failed. */
   private static final long LOAD_GRACE_MILLIS = 30_000;
@@ -61,6 +65,8 @@ final class SpaceManager {
   private long measuredAtMillis;
   private long steppedAtMillis;
   private long roomAtMillis;
+  private long tableBytes;
+  private long stateBytes;
   private long releasedAtMillis = Long.MIN_VALUE;
 
   /** What the free space will be once the last release has taken effect. */
@@ -122,6 +128,7 @@ final class SpaceManager {
     steppedAtMillis = now;
     runs.forEach(this::measure);
     ClusterSpace space = space();
+    noteDeletions(space);
     Optional<String> refusal = refusal(space);
     roomAtMillis = refusal.isEmpty() ? now : roomAtMillis;
     long free = isReleasing() ? Math.max(space.freeBytes(), expectedFreeBytes) : space.freeBytes();
@@ -135,10 +142,28 @@ final class SpaceManager {
     } else if (large.size() > 1 && (isShort || isMemoryShort(large, space))) {
       released(free + large.getLast().space.heldBytes);
       requeueYoungest(large, isShort ? "disk" : "memory");
-    } else if (refused && now - roomAtMillis >= REFUSAL_GRACE_MILLIS) {
+    } else if (refused && now - roomAtMillis >= graceMillis()) {
       return culprit(large, space).map(run -> verdict(run, space, refusal.orElseThrow()));
     }
     return Optional.empty();
+  }
+
+  private long graceMillis() {
+    boolean failed = runs.stream().anyMatch(run -> currentFailure(run).isPresent());
+    return failed ? FAILURE_GRACE_MILLIS : REFUSAL_GRACE_MILLIS;
+  }
+
+  /** Nothing should give way for files that are about to be deleted anyway. */
+  private void noteDeletions(ClusterSpace space) {
+    long tablesBefore = tableBytes;
+    long stateBefore = stateBytes;
+    List<Long> tables = state.all(TableParts.class).stream().map(TableParts::table).toList();
+    tableBytes = ClusterSpace.bytesOf(state, tables) + loadingBytes();
+    stateBytes = runs.stream().mapToLong(run -> run.space.stateBytes).sum();
+    long dropped = Math.max(0, tablesBefore - tableBytes) + Math.max(0, stateBefore - stateBytes);
+    if (dropped > space.workingBytes() / SHORT_DIVISOR && !isReleasing()) {
+      released(space.freeBytes() + dropped);
+    }
   }
 
   private void measure(ActiveQuery run) {
