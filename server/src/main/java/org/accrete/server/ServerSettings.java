@@ -14,7 +14,7 @@ import org.accrete.core.env.NodeId;
  * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
  * @param diskBytes the most that its tables, checkpoints and spills may take; 0 for no limit
  * @param expectedNodes how many nodes the cluster waits for before it forms
- * @param partitions fixed when the cluster forms; 0 to derive it from the nodes and their threads
+ * @param partitions fixed when the cluster forms; 0 to have it follow the nodes and their threads
  * @param credentials the folder that {@code Credentials.create} made
  * @param allowedFolders where loads may read files on this node
  */

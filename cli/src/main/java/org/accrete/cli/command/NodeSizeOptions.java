@@ -34,7 +34,7 @@ public final class NodeSizeOptions {
   @Option(
       names = "--partitions",
       paramLabel = "P",
-      description = "Fixed for good at the first load. Default: chosen from the nodes and threads.")
+      description = "Fixed for good at the first load. Default: follows the cluster's size.")
   private @Nullable Integer partitions;
 
   /** The settings, with whatever was given in place of their own values. */

@@ -68,11 +68,12 @@ final class LoadingTable {
       LeaderRequest.PlaceBlock block, NodeId gateway, ClusterView view) {
     Integer partition = partitionByBlock.get(block.block());
     if (partition == null) {
-      partition = partitionNearNeighbours(block, gateway, view.placement());
+      int chosen = partitionNearNeighbours(block, gateway, view.placement());
+      partition = chosen + blocksByPartition[chosen] * blocksByPartition.length;
       assign(block.block(), partition, block.rows());
     }
     return new LeaderReply.BlockPlacement(
-        table, partition, highestTicket, view.holdersVersion(partition));
+        table, partition, highestTicket, view.holdersVersion(partition % blocksByPartition.length));
   }
 
   /**
@@ -120,10 +121,11 @@ final class LoadingTable {
     return Collections.min(placement, emptiest).partition();
   }
 
+  /** The partition is numbered as in a {@link Part}. */
   private void assign(int block, int partition, long rows) {
     if (partitionByBlock.putIfAbsent(block, partition) == null) {
-      blocksByPartition[partition]++;
-      rowsByPartition[partition] += rows;
+      blocksByPartition[partition % blocksByPartition.length]++;
+      rowsByPartition[partition % blocksByPartition.length] += rows;
     }
   }
 }

@@ -241,10 +241,10 @@ public final class Gateway implements ClusterService {
   @Override
   public List<NodeId> holders(Part part) {
     List<Replicas> placement = manifest.get().placement();
-    if (part.partition() >= placement.size()) {
+    if (placement.isEmpty()) {
       return List.of();
     }
-    Replicas replicas = placement.get(part.partition());
+    Replicas replicas = placement.get(part.partitionAmong(placement.size()));
     return Stream.concat(Stream.of(replicas.owner()), replicas.backups().stream()).toList();
   }
 

@@ -13,7 +13,6 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
-import org.accrete.core.table.Part;
 
 /**
  * What the leader knows of where parts are. Only reports of the current report version count, so
@@ -126,7 +125,7 @@ public final class ReplicaTracker {
   private boolean isOnHosts(long table, int hosts) {
     List<ReplicaSet> placement = state.view().placement();
     return state.parts(table).stream()
-        .map(Part::partition)
+        .map(state.view()::partitionOf)
         .distinct()
         .allMatch(partition ->
             hostsReporting(

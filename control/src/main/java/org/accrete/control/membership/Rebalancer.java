@@ -39,6 +39,9 @@ public final class Rebalancer {
   /** On a cluster that is never idle, handovers wait no longer than this. */
   private static final long LONGEST_DELAY_MILLIS = 60_000;
 
+  /** Members that have not changed for this long are not in the middle of starting. */
+  private static final long STEADY_MILLIS = 5_000;
+
   private static final int FEW_NODES = 8;
 
   private final NodeSpeeds speeds = new NodeSpeeds();
@@ -52,6 +55,8 @@ public final class Rebalancer {
   private boolean targetsAreBackups;
   private boolean worthAnEpoch;
   private boolean awaitsSeal;
+  private boolean repartitioning;
+  private long sizeCheckedAtMillis;
   private long targetChosenAtMillis;
   private long waitingSinceMillis;
   private List<Member> placedFor = List.of();
@@ -77,14 +82,51 @@ public final class Rebalancer {
       return false;
     }
     if (holdsNothing() && !placedFor.equals(fullDisks.eligible())) {
-      placedFor = fullDisks.eligible();
-      int partitions =
-          context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(view.live());
-      view.placement().stream().skip(partitions).forEach(workingState::remove);
-      moving = List.of();
-      commitPlacement(Placement.fresh(partitions, placedFor), true);
+      placeAfresh();
+    } else if (Repartitioning.areTooFew(view.placement().size(), view.live())) {
+      repartition();
     }
     return true;
+  }
+
+  private void placeAfresh() {
+    ClusterView view = state.view();
+    placedFor = fullDisks.eligible();
+    int partitions =
+        context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(view.live());
+    view.placement().stream().skip(partitions).forEach(workingState::remove);
+    moving = List.of();
+    commitPlacement(Placement.fresh(partitions, placedFor), true);
+  }
+
+  /** Does nothing unless the cluster is idle and has two copies of everything. */
+  private void repartition() {
+    if (context.partitions() == 0
+        && Repartitioning.isPossible(state)
+        && replicaTracker.underReplicated() == 0) {
+      int before = state.view().placement().size();
+      Repartitioning.forgetRoutes(workingState);
+      placeAfresh();
+      repartitioning = true;
+      workingState.logAfterCommit(
+          "the cluster has changed its size, and has %d partitions in place of %d"
+              .formatted(state.view().placement().size(), before));
+    }
+  }
+
+  private void followSize() {
+    long now = workingState.millis();
+    if (now - Math.max(targetChosenAtMillis, sizeCheckedAtMillis) >= STEADY_MILLIS) {
+      sizeCheckedAtMillis = now;
+      repartitioning = repartitioning && replicaTracker.underReplicated() > 0;
+      List<Member> live = state.view().live();
+      int partitions = state.view().placement().size();
+      if (partitions > 0
+          && (Repartitioning.areTooFew(partitions, live)
+              || Repartitioning.areTooMany(partitions, live))) {
+        repartition();
+      }
+    }
   }
 
   /** How many partitions there are, or would be if a table were made now. */
@@ -118,6 +160,10 @@ public final class Rebalancer {
       throw Refusal.failed(
           "draining " + node + " would leave too few hosts for the data; add a node first");
     }
+    if (draining && repartitioning && replicaTracker.underReplicated() > 0) {
+      // It may hold the old copies of partitions that are not its own.
+      throw Refusal.unavailable("files are still moving to their new partitions; try again");
+    }
     if (member.draining() != draining) {
       workingState.put(new Member(member.identity(), member.live(), draining));
       workingState.put(state.epoch().nextReportVersion());
@@ -126,6 +172,7 @@ public final class Rebalancer {
   }
 
   public void step() {
+    followSize();
     adjustForSpeeds();
     if (moving.isEmpty()) {
       return;

@@ -88,7 +88,7 @@ record ClusterSpace(
     return state.all(TableParts.class).stream()
         .filter(table -> !passing.contains(table.table()))
         .flatMap(table -> table.parts().stream())
-        .filter(part -> held.get(part.partition()))
+        .filter(part -> held.get(state.view().partitionOf(part)))
         .mapToLong(Part::bytes)
         .sum();
   }

@@ -42,6 +42,10 @@ public final class ClusterView {
     return placement;
   }
 
+  public int partitionOf(Part part) {
+    return part.partitionAmong(placement.size());
+  }
+
   public Optional<Member> findLive(NodeId node) {
     return Optional.ofNullable(byId.get(node));
   }
@@ -63,7 +67,7 @@ public final class ClusterView {
 
   /** Whether enough of the nodes that stored the part are still its partition's holders. */
   public boolean isWherePlaced(Part part, List<NodeId> storedAt) {
-    List<NodeId> holders = placement.get(part.partition()).holders();
+    List<NodeId> holders = placement.get(partitionOf(part)).holders();
     return hosts(storedAt.stream().filter(holders::contains)) >= copies();
   }
 

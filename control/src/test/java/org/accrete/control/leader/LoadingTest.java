@@ -87,7 +87,7 @@ class LoadingTest {
     commit(load, 80);
     List<Part> parts = cluster.state().parts(load);
     long[] rows = new long[4];
-    parts.forEach(part -> rows[part.partition()] += part.rows());
+    parts.forEach(part -> rows[cluster.state().view().partitionOf(part)] += part.rows());
     assertTrue(LongStream.of(rows).allMatch(each -> each <= 3_600), Arrays.toString(rows));
     long breaks =
         IntStream.range(1, 80)
@@ -103,7 +103,7 @@ class LoadingTest {
     commit(load, 8);
     assertEquals(
         List.of(0, 0, 1, 1, 2, 2, 3, 3),
-        cluster.state().parts(load).stream().map(Part::partition).sorted().toList());
+        cluster.state().parts(load).stream().map(cluster.state().view()::partitionOf).sorted().toList());
   }
 
   @Test

@@ -141,7 +141,7 @@ public final class OwnedPartition implements AutoCloseable {
     for (Map.Entry<K, List<Part>> table : tables.entrySet()) {
       List<TableFile> files = new ArrayList<>();
       for (Part part : table.getValue()) {
-        if (part.partition() == number) {
+        if (part.partitionAmong(assignment.orders.placement().size()) == number) {
           Optional<InputPart> open = InputPart.open(context.parts(), part, assignment.symbols);
           open.ifPresent(each.andThen(input -> files.add(input.file)));
           whole &= open.isPresent();

@@ -34,7 +34,7 @@ final class ClusterRoutes {
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
   }
 
-  /** The first table fixes the number of partitions, so it waits for the expected nodes. */
+  /** The first table waits for the expected nodes, or its files would all have to move. */
   void mustHaveFormed() {
     formed = formed || status().ready();
     if (!formed) {

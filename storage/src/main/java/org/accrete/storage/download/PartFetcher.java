@@ -83,7 +83,7 @@ public final class PartFetcher {
   /** Makes available a file that the caller claimed, wrote and fsynced. */
   public void install(Part part) {
     local.install(part);
-    if (view.owns(part.partition()) && part.bytes() <= EAGER_MAPPING_BYTES) {
+    if (view.owns(view.partitionOf(part)) && part.bytes() <= EAGER_MAPPING_BYTES) {
       local.map(part);
     }
   }

@@ -36,9 +36,11 @@ public final class ReplicaRepair {
 
   /** Looks afresh at these tables, committed or not any more. */
   public void recheck(Set<Long> tables) {
+    tables.forEach(missingByTable::remove);
+    // The number of partitions may have changed, and with it the partition of each part.
+    missingByPartition.clear();
+    missingByTable.values().forEach(missing -> missing.forEach(part -> count(part, 1)));
     for (long table : tables) {
-      missingByTable.getOrDefault(table, Set.of()).forEach(part -> count(part, -1));
-      missingByTable.remove(table);
       for (int partition : view.placed()) {
         view.committed(table, partition).forEach(this::reconsider);
       }
@@ -47,7 +49,7 @@ public final class ReplicaRepair {
 
   public void advance() {
     for (Part part : local.takeChanges()) {
-      if (view.placed().contains(part.partition()) && view.isCommitted(part)) {
+      if (view.placed().contains(view.partitionOf(part)) && view.isCommitted(part)) {
         reconsider(part);
       }
     }
@@ -90,7 +92,7 @@ public final class ReplicaRepair {
   }
 
   private void count(Part part, int change) {
-    missingByPartition.merge(part.partition(), change, Integer::sum);
-    missingByPartition.remove(part.partition(), 0);
+    missingByPartition.merge(view.partitionOf(part), change, Integer::sum);
+    missingByPartition.remove(view.partitionOf(part), 0);
   }
 }

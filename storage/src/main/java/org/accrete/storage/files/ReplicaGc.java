@@ -66,7 +66,7 @@ public final class ReplicaGc {
     if (view.manifest().version() >= request.version()) {
       List<Part> kept =
           request.parts().stream()
-              .filter(part -> view.placed().contains(part.partition()) && local.isVerified(part))
+              .filter(part -> view.placed().contains(view.partitionOf(part)) && local.isVerified(part))
               .toList();
       io.send(from, new StorageMessage.Confirmed(request.round(), kept));
     }
@@ -77,7 +77,7 @@ public final class ReplicaGc {
       Set<NodeId> confirmers = confirmations.get(part);
       if (confirmers != null && reply.round() == round) {
         confirmers.add(from);
-        List<NodeId> replicas = view.requiredReplicas(part.partition());
+        List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
         if (confirmers.containsAll(replicas) && view.spanEnoughHosts(replicas)) {
           local.remove(part);
         }
@@ -90,10 +90,10 @@ public final class ReplicaGc {
     confirmations.clear();
     Map<NodeId, List<Part>> questions = new LinkedHashMap<>();
     for (Part part : local.olderThan(GRACE_SECONDS)) {
-      boolean spare = !view.placed().contains(part.partition()) && view.isCommitted(part);
+      boolean spare = !view.placed().contains(view.partitionOf(part)) && view.isCommitted(part);
       if (spare && confirmations.size() < MAX_PER_SWEEP) {
         confirmations.put(part, new HashSet<>());
-        for (NodeId replica : view.requiredReplicas(part.partition())) {
+        for (NodeId replica : view.requiredReplicas(view.partitionOf(part))) {
           questions.computeIfAbsent(replica, _ -> new ArrayList<>()).add(part);
         }
       }

@@ -39,6 +39,9 @@ public final class ManifestView {
     addDifferences(previous, next, changed);
     addDifferences(next, previous, changed);
     changed.forEach(listings::remove);
+    if (next.placement().size() != previous.placement().size()) {
+      listings.clear();
+    }
     if (!next.placement().equals(previous.placement())) {
       placed = new TreeSet<>();
       for (int partition = 0; partition < next.placement().size(); partition++) {
@@ -54,6 +57,10 @@ public final class ManifestView {
   /** The partitions that this node should hold. */
   public Set<Integer> placed() {
     return placed;
+  }
+
+  public int partitionOf(Part part) {
+    return part.partitionAmong(manifest.placement().size());
   }
 
   public boolean owns(int partition) {
@@ -75,7 +82,7 @@ public final class ManifestView {
             partition,
             _ ->
                 parts.stream()
-                    .filter(part -> part.partition() == partition)
+                    .filter(part -> partitionOf(part) == partition)
                     .collect(Collectors.toCollection(LinkedHashSet::new)));
   }
 
@@ -88,7 +95,7 @@ public final class ManifestView {
   }
 
   public boolean isCommitted(Part part) {
-    return committed(part.table(), part.partition()).contains(part);
+    return committed(part.table(), partitionOf(part)).contains(part);
   }
 
   /** Once true, true by every later manifest too. An id that is news to us is never dead. */

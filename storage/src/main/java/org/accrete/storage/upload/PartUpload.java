@@ -97,7 +97,7 @@ public final class PartUpload {
   boolean advance(Consumer<PartUpload> keepHere) {
     // A node that left may come back with an empty disk.
     holders.removeIf(node -> !view.isUp(node));
-    List<NodeId> replicas = view.requiredReplicas(part.partition());
+    List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
     refusals.keySet().retainAll(replicas);
     Optional<String> failure = failure();
     boolean durable = holders.containsAll(replicas) && view.spanEnoughHosts(replicas);

@@ -25,6 +25,10 @@ public record DrillSettings(
     return of(nodes).at(LatencyModel.SLOW_ROWS);
   }
 
+  public DrillSettings withPartitionsFollowingSize() {
+    return new DrillSettings(new ClusterShape(shape.nodes(), 1, 3, 1, 0), latencies, tuning, budgetBytes);
+  }
+
   public DrillSettings at(LatencyModel other) {
     return new DrillSettings(shape, other, tuning, budgetBytes);
   }

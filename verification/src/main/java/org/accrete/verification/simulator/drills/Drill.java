@@ -27,6 +27,8 @@ public enum Drill {
   DISKS_SHARED_BY_EIGHT(DrillSettings.slow(4), DiskDrills::sharedByEightQueries),
   DISKS_TOO_SMALL(DrillSettings.of(4), DiskDrills::tooSmallForAnIndex),
 
+  GROWN_AND_SHRUNK(DrillSettings.of(3).withPartitionsFollowingSize(), ResizeDrills::grownAndShrunk),
+
   ROT_BETWEEN_QUERIES(DrillSettings.of(4), RotDrills::betweenQueries),
   ROT_UNDER_A_RECURSION(DrillSettings.slow(4), RotDrills::underARecursion),
 

@@ -1,0 +1,66 @@
+package org.accrete.control.membership;
+
+import java.util.List;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.placement.Placement;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.TableDescription;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+
+/**
+ * Changes the number of partitions when the cluster has grown or shrunk a great deal.
+ *
+ * <p>No file is rewritten. Kept indexes are dropped, and every other table ceases to claim that its
+ * rows lie by any key, so its parts may be in any partitions: see {@code Part.partitionAmong}.
+ * Repair then copies each part to its new holders, and the old copies stay until it has.
+ */
+final class Repartitioning {
+  /** With fewer for each worker, one partition more than the next worker costs too much. */
+  private static final int FEWEST_PER_WORKER = 2;
+
+  /** So many times the number that would suit the cluster make lookups and small stages slow. */
+  private static final int MOST_EXCESS = 4;
+
+  private Repartitioning() {}
+
+  static boolean areTooFew(int partitions, List<Member> live) {
+    int workers = live.stream().mapToInt(member -> member.identity().workers()).sum();
+    return partitions < FEWEST_PER_WORKER * workers && partitions < Placement.partitionsFor(live);
+  }
+
+  static boolean areTooMany(int partitions, List<Member> live) {
+    return partitions > MOST_EXCESS * Placement.partitionsFor(live);
+  }
+
+  /** Whether no query or load has begun anything that depends on the number. */
+  static boolean isPossible(Catalogue state) {
+    return state.count(RunningStage.class) == 0
+        && state.all(SealedWork.class).stream().allMatch(work -> work.tables().isEmpty())
+        && state.all(LoadEntry.class).stream()
+            .allMatch(load -> load.phase() == LoadEntry.Phase.COMMITTED)
+        && state.view().live().stream().noneMatch(Member::draining);
+  }
+
+  /** Must be committed together with the new placement. */
+  static void forgetRoutes(WorkingState workingState) {
+    for (CachedIndex index : workingState.state().all(CachedIndex.class)) {
+      workingState.remove(index);
+      workingState.removeTable(index.table());
+    }
+    for (TableDescription description : workingState.state().all(TableDescription.class)) {
+      Table table = description.table();
+      if (!(table.route() instanceof Route.Anywhere && table.key().isEmpty())) {
+        workingState.put(
+            new TableDescription(
+                new Table(
+                    table.id(), table.types(), new Route.Anywhere(), List.of(), table.statistics())));
+      }
+    }
+  }
+}
