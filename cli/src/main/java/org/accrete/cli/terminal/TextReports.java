@@ -85,8 +85,8 @@ public final class TextReports {
         grid.row(
             dataset.name(),
             dataset.owner(),
-            relation.rows(),
-            Units.bytes(relation.bytes()),
+            (relation.exact() ? "" : "at most ") + relation.rows(),
+ Units.bytes(relation.bytes()),
             columns);
       }
       if (dataset.indexes() > 0) {
@@ -144,7 +144,8 @@ public final class TextReports {
             + " facts, "
             + Units.count(stage.pending())
             + " pending in "
-            + stage.stage();
+ + stage.stage()
+ + (stage.secondsLeft() == null ? "" : ", about " + Math.round(Math.ceil(stage.secondsLeft())) + " s left");
   }
 
   public static String outputs(Map<String, OutputInfo> outputs) {

@@ -53,12 +53,17 @@ public record QueryStatus(
       long peakMemoryBytes,
       List<RuleLoad> rules) {}
 
-  /** The running stage, as the last wave saw it. */
+  /**
+   * The running stage, as the last wave saw it.
+   *
+   * @param secondsLeft until it has read its input; null for a recursion, which has no known end
+   */
   public record Running(
       String stage,
       int stagesDone,
       long facts,
-      long pending,
+ long pending,
+ @Nullable Double secondsLeft,
       long memoryBytes,
       List<RuleLoad> rules,
       List<NodeLoad> nodes) {}

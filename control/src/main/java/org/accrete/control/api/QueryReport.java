@@ -16,6 +16,7 @@ import org.accrete.runtime.port.StageProgress;
  *     few tenths of a second
  * @param outputs empty unless it is complete
  * @param stages those that have sealed, then the one that is running
+ * @param stageSecondsLeft until the running stage has read its input, where that can be estimated
  */
 public record QueryReport(
     long id,
@@ -30,7 +31,8 @@ public record QueryReport(
     long bytesSent,
     List<Recovery> recoveries,
     List<Output> outputs,
-    List<Stage> stages) {
+    List<Stage> stages,
+ Optional<Double> stageSecondsLeft) {
 
   /**
    * One fault that the query met.

@@ -25,6 +25,7 @@ final class ActiveQuery {
   final SubmissionEntry submission;
   final CompletableFuture<CompiledQuery> compiled;
   final QuerySpace space = new QuerySpace();
+  final TimeLeft timeLeft = new TimeLeft();
 
   @Nullable PendingPlan pendingPlan;
 

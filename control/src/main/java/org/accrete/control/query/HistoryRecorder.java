@@ -69,6 +69,7 @@ final class HistoryRecorder {
   /** Notes when the running stage has redone what each fault cost, the oldest first. */
   void observe(ActiveQuery run, RunningStage stage) {
     sample(run, stage, false);
+    progress(stage).ifPresent(seen -> run.timeLeft.observe(stage, seen, workingState.millis()));
     boolean caughtUp =
         run.abandonedStage
             .map(lost ->

@@ -66,7 +66,8 @@ final class StatusReporter {
         outcome.map(this::outputs).orElse(List.of()).stream()
             .filter(output -> detailed || isOutput(submission, output.relation()))
             .toList(),
-        detailed ? history.stages() : List.of());
+        detailed ? history.stages() : List.of(),
+        state.find(RunningStage.class, query).flatMap(stage -> queryScheduler.find(query).orElseThrow().timeLeft.secondsOf(stage)));
   }
 
   /** With the running stage as far as it has got. */

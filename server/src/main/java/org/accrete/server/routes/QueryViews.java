@@ -40,7 +40,7 @@ final class QueryViews {
         status.programName(),
         status.dataset().orElse(null),
         status.submittedAtMillis(),
-        running(status.stages()),
+        running(status.stages(), status.stageSecondsLeft()),
         status.stages().stream().map(QueryViews::stage).toList());
   }
 
@@ -57,7 +57,7 @@ final class QueryViews {
         rules(stage));
   }
 
-  private static QueryStatus.@Nullable Running running(List<Stage> stages) {
+  private static QueryStatus.@Nullable Running running(List<Stage> stages, Optional<Double> secondsLeft) {
     if (stages.isEmpty() || stages.getLast().progress().isEmpty()) {
       return null;
     }
@@ -68,6 +68,7 @@ final class QueryViews {
         stages.size() - 1,
         stage.rowsByRelation().stream().mapToLong(Count::count).sum(),
         progress.pending(),
+ secondsLeft.orElse(null),
         progress.memoryBytes(),
         rules(stage),
         progress.nodes().stream().map(QueryViews::node).toList());

@@ -175,6 +175,6 @@ final class PromisesTest {
             0,
             List.of(recoveries),
             List.of(),
-            List.of()));
+            List.of(), Optional.empty()));
   }
 }
