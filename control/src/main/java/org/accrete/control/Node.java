@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.gateway.BlockUploader;
+import org.accrete.control.gateway.DistinctRowCounter;
 import org.accrete.control.gateway.Gateway;
 import org.accrete.control.gateway.LeaderClient;
 import org.accrete.control.leader.Leader;
@@ -128,6 +129,7 @@ public final class Node implements Network.Receiver {
         new Gateway(
             leaderClient,
             new BlockUploader(leaderClient, scheduler, memory, storage),
+            new DistinctRowCounter(leaderClient, scheduler, memory, storage),
             storage,
             dispatcher::manifest,
             dispatcher::policy,

@@ -86,7 +86,7 @@ public final class TextReports {
             dataset.name(),
             dataset.owner(),
             (relation.exact() ? "" : "at most ") + relation.rows(),
- Units.bytes(relation.bytes()),
+            Units.bytes(relation.bytes()),
             columns);
       }
       if (dataset.indexes() > 0) {
@@ -144,8 +144,10 @@ public final class TextReports {
             + " facts, "
             + Units.count(stage.pending())
             + " pending in "
- + stage.stage()
- + (stage.secondsLeft() == null ? "" : ", about " + Math.round(Math.ceil(stage.secondsLeft())) + " s left");
+            + stage.stage()
+            + (stage.secondsLeft() == null
+                ? ""
+                : ", about " + Math.round(Math.ceil(stage.secondsLeft())) + " s left");
   }
 
   public static String outputs(Map<String, OutputInfo> outputs) {

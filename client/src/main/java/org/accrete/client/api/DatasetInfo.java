@@ -13,10 +13,18 @@ public record DatasetInfo(
   /**
    * One relation of a data set.
    *
-   * @param rows as loaded, so a repeated row counts each time
+   * @param rows the distinct ones if {@code exact}; in a large relation, at most so many are
+   *     distinct
+   * @param loadedRows with a repeated row counted each time
    * @param bytes of one copy
    */
-  public record Stored(String name, List<Schema.Column> columns, long rows, long bytes) {}
+  public record Stored(
+      String name,
+      List<Schema.Column> columns,
+      long rows,
+      boolean exact,
+      long loadedRows,
+      long bytes) {}
 
   /** {@code GET /api/v1/datasets}. */
   public record Listing(List<DatasetInfo> datasets) {}

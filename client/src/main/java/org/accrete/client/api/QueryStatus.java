@@ -62,8 +62,8 @@ public record QueryStatus(
       String stage,
       int stagesDone,
       long facts,
- long pending,
- @Nullable Double secondsLeft,
+      long pending,
+      @Nullable Double secondsLeft,
       long memoryBytes,
       List<RuleLoad> rules,
       List<NodeLoad> nodes) {}

@@ -32,7 +32,7 @@ public record QueryReport(
     List<Recovery> recoveries,
     List<Output> outputs,
     List<Stage> stages,
- Optional<Double> stageSecondsLeft) {
+    Optional<Double> stageSecondsLeft) {
 
   /**
    * One fault that the query met.

@@ -1,6 +1,7 @@
 package org.accrete.control.data;
 
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -19,6 +20,8 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
 import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.Heading;
 import org.accrete.core.table.Part;
@@ -29,6 +32,9 @@ public final class DatasetManager {
   private static final int MOST_RELATIONS = 15_000;
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
+
+  /** A larger relation takes more than a second or so to count, which is for a query to do. */
+  private static final long MOST_COUNTED_VALUES = 16 << 20;
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -145,15 +151,34 @@ public final class DatasetManager {
   DatasetStatus status(DatasetEntry dataset) {
     List<Long> kept = keptFrom(dataset.tables()).stream().map(CachedIndex::table).toList();
     List<DatasetStatus.Relation> relations =
-        dataset.relations().stream()
-            .map(stored ->
-                new DatasetStatus.Relation(
-                    stored.heading(),
-                    total(stored.tables(), Part::rows),
-                    total(stored.tables(), Part::bytes)))
-            .toList();
+        dataset.relations().stream().map(this::status).toList();
     return new DatasetStatus(
         dataset.name(), dataset.owner(), relations, kept.size(), total(kept, Part::bytes));
+  }
+
+  private DatasetStatus.Relation status(DatasetEntry.StoredRelation stored) {
+    List<Table> tables = stored.tables().stream().map(state::table).toList();
+    // Tables with the same size and digest are the same rows, appended again.
+    Map<List<Long>, Long> different = new LinkedHashMap<>();
+    tables.forEach(table ->
+        different.putIfAbsent(
+            List.of(table.statistics().rows(), table.statistics().digest()), table.id()));
+    List<Long> counted = List.copyOf(different.values());
+    long rows = total(counted, Part::rows);
+    boolean exact =
+        rows <= 1 || (tables.size() == 1 && tables.getFirst().route() instanceof Route.Hashed);
+    boolean isSmall =
+        rows * stored.heading().arity() <= MOST_COUNTED_VALUES
+            && total(counted, Part::bytes) <= MOST_COUNTED_VALUES * Long.BYTES;
+    return new DatasetStatus.Relation(
+        stored.heading(),
+        rows,
+        exact,
+        total(stored.tables(), Part::rows),
+        total(stored.tables(), Part::bytes),
+        exact || !isSmall
+            ? List.of()
+            : counted.stream().flatMap(table -> state.parts(table).stream()).toList());
   }
 
   private List<CachedIndex> keptFrom(List<Long> tables) {

@@ -126,7 +126,8 @@ public final class LoadManager {
       workingState.put(loadingTable(part.table()).add(request.block()));
       // A holder that has restarted since may have come back without the block.
       if (!state.view().isWherePlaced(part, request.holders())
-          || state.view().holdersVersion(state.view().partitionOf(part)) != request.holdersVersion()) {
+          || state.view().holdersVersion(state.view().partitionOf(part))
+              != request.holdersVersion()) {
         workingState.put(state.epoch().nextReportVersion());
       }
     }

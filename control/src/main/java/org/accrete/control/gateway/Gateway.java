@@ -39,6 +39,7 @@ public final class Gateway implements ClusterService {
 
   private final LeaderClient leaderClient;
   private final BlockUploader uploader;
+  private final DistinctRowCounter rowCounter;
   private final Storage storage;
   private final Supplier<Manifest> manifest;
   private final Supplier<Optional<ClusterPolicy>> policy;
@@ -48,6 +49,7 @@ public final class Gateway implements ClusterService {
   public Gateway(
       LeaderClient leaderClient,
       BlockUploader uploader,
+      DistinctRowCounter rowCounter,
       Storage storage,
       Supplier<Manifest> manifest,
       Supplier<Optional<ClusterPolicy>> policy,
@@ -55,6 +57,7 @@ public final class Gateway implements ClusterService {
     this.wasRunning = wasRunning;
     this.leaderClient = leaderClient;
     this.uploader = uploader;
+    this.rowCounter = rowCounter;
     this.storage = storage;
     this.manifest = manifest;
     this.policy = policy;
@@ -126,9 +129,10 @@ public final class Gateway implements ClusterService {
   @Override
   public CompletableFuture<List<DatasetStatus>> datasets() {
     return ask(
-        new LeaderRequest.ListDatasets(),
-        LeaderReply.Datasets.class,
-        LeaderReply.Datasets::statuses);
+            new LeaderRequest.ListDatasets(),
+            LeaderReply.Datasets.class,
+            LeaderReply.Datasets::statuses)
+        .thenCompose(rowCounter::count);
   }
 
   @Override

@@ -59,7 +59,11 @@ final class Repartitioning {
         workingState.put(
             new TableDescription(
                 new Table(
-                    table.id(), table.types(), new Route.Anywhere(), List.of(), table.statistics())));
+                    table.id(),
+                    table.types(),
+                    new Route.Anywhere(),
+                    List.of(),
+                    table.statistics())));
       }
     }
   }

@@ -125,10 +125,10 @@ final class LostTableHandler {
   }
 
   private void abandon(ActiveQuery run, RunningStage stage) {
-    ActiveQuery.AbandonedStage abandoned =
+    ActiveQuery.AbandonedStage abandonedStage =
         new ActiveQuery.AbandonedStage(
             stage.plan().title(), workingState.millis() - stage.startedAtMillis());
-    run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandoned));
+    run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandonedStage));
     stages.end(run, stage, false);
   }
 

@@ -67,7 +67,9 @@ final class StatusReporter {
             .filter(output -> detailed || isOutput(submission, output.relation()))
             .toList(),
         detailed ? history.stages() : List.of(),
-        state.find(RunningStage.class, query).flatMap(stage -> queryScheduler.find(query).orElseThrow().timeLeft.secondsOf(stage)));
+        state
+            .find(RunningStage.class, query)
+            .flatMap(stage -> queryScheduler.find(query).orElseThrow().timeLeft.secondsOf(stage)));
   }
 
   /** With the running stage as far as it has got. */

@@ -192,7 +192,12 @@ final class LeaderFixture implements Consensus {
         new LeaderRequest.PlaceBlock(ADA, load, "edge", block, origin, EDGE.types(), rows);
     if (ask(place, LeaderReply.class) instanceof LeaderReply.BlockPlacement placement) {
       Part part = new Part(placement.table(), placement.partition(), block, rows, 100, 0);
-      List<NodeId> holders = state().view().placement().get(placement.partition()).holders();
+      List<NodeId> holders =
+          state()
+              .view()
+              .placement()
+              .get(placement.partition() % state().view().placement().size())
+              .holders();
       ask(
           new LeaderRequest.RecordBlock(
               load,

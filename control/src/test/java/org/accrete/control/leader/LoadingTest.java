@@ -53,7 +53,8 @@ class LoadingTest {
             new LeaderRequest.PlaceBlock(ADA, load, "edge", 0, BlockOrigin.UNKNOWN, types, 1),
             LeaderReply.BlockPlacement.class);
     Part part = new Part(placement.table(), placement.partition(), 0, 1, 100, 0);
-    List<NodeId> holders = cluster.state().view().placement().get(placement.partition()).holders();
+    List<NodeId> holders =
+        cluster.state().view().placement().get(cluster.state().view().partitionOf(part)).holders();
     NodeIdentity was = cluster.state().view().findLive(holders.getLast()).orElseThrow().identity();
     cluster.start(
         new NodeIdentity(
@@ -91,7 +92,7 @@ class LoadingTest {
     assertTrue(LongStream.of(rows).allMatch(each -> each <= 3_600), Arrays.toString(rows));
     long breaks =
         IntStream.range(1, 80)
-            .filter(at -> parts.get(at).partition() != parts.get(at - 1).partition())
+            .filter(at -> parts.get(at).partitionAmong(4) != parts.get(at - 1).partitionAmong(4))
             .count();
     assertTrue(breaks <= 16, breaks + " breaks");
   }
@@ -103,7 +104,10 @@ class LoadingTest {
     commit(load, 8);
     assertEquals(
         List.of(0, 0, 1, 1, 2, 2, 3, 3),
-        cluster.state().parts(load).stream().map(cluster.state().view()::partitionOf).sorted().toList());
+        cluster.state().parts(load).stream()
+            .map(cluster.state().view()::partitionOf)
+            .sorted()
+            .toList());
   }
 
   @Test

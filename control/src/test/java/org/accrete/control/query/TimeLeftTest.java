@@ -37,6 +37,18 @@ final class TimeLeftTest {
   }
 
   private static StageProgress progress(long epoch, long pending) {
-    return new StageProgress(epoch, StageProgress.Phase.RUNNING, epoch, pending, 0, 0, 0, List.of(), List.of(), List.of(), LoadStats.NONE, List.of());
+    return new StageProgress(
+        epoch,
+        StageProgress.Phase.RUNNING,
+        epoch,
+        pending,
+        0,
+        0,
+        0,
+        List.of(),
+        List.of(),
+        List.of(),
+        LoadStats.NONE,
+        List.of());
   }
 }

@@ -54,7 +54,12 @@ final class ClusterViews {
   private static DatasetInfo.Stored stored(DatasetStatus.Relation relation) {
     Schema schema = Schema.of(relation.heading());
     return new DatasetInfo.Stored(
-        schema.name(), schema.columns(), relation.rows(), relation.bytes());
+        schema.name(),
+        schema.columns(),
+        relation.rows(),
+        relation.exact(),
+        relation.loadedRows(),
+        relation.bytes());
   }
 
   private static ClusterStatus.Member member(NodeStatus node) {

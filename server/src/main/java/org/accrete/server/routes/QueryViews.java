@@ -57,7 +57,8 @@ final class QueryViews {
         rules(stage));
   }
 
-  private static QueryStatus.@Nullable Running running(List<Stage> stages, Optional<Double> secondsLeft) {
+  private static QueryStatus.@Nullable Running running(
+      List<Stage> stages, Optional<Double> secondsLeft) {
     if (stages.isEmpty() || stages.getLast().progress().isEmpty()) {
       return null;
     }
@@ -68,7 +69,7 @@ final class QueryViews {
         stages.size() - 1,
         stage.rowsByRelation().stream().mapToLong(Count::count).sum(),
         progress.pending(),
- secondsLeft.orElse(null),
+        secondsLeft.orElse(null),
         progress.memoryBytes(),
         rules(stage),
         progress.nodes().stream().map(QueryViews::node).toList());

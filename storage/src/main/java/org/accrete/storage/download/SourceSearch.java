@@ -52,7 +52,8 @@ final class SourceSearch {
             && (askedAll || awaited.isEmpty() || rounds >= patience)
             && view.isCommitted(part);
     awaited.clear();
-    awaited.addAll(askedAll ? view.manifest().hosts().keySet() : view.replicas(view.partitionOf(part)));
+    awaited.addAll(
+        askedAll ? view.manifest().hosts().keySet() : view.replicas(view.partitionOf(part)));
     awaited.remove(io.self());
     awaited.forEach(node -> io.send(node, new StorageMessage.Ask(part)));
     nextRoundNanos =

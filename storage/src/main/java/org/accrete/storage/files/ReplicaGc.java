@@ -66,7 +66,8 @@ public final class ReplicaGc {
     if (view.manifest().version() >= request.version()) {
       List<Part> kept =
           request.parts().stream()
-              .filter(part -> view.placed().contains(view.partitionOf(part)) && local.isVerified(part))
+              .filter(
+                  part -> view.placed().contains(view.partitionOf(part)) && local.isVerified(part))
               .toList();
       io.send(from, new StorageMessage.Confirmed(request.round(), kept));
     }

@@ -137,7 +137,12 @@ public final class DrillCluster {
         .forEach(each -> input.put(each, example.inputs().getOrDefault(each.name(), List.of())));
     Optional<String> dataset = Optional.of(name).filter(_ -> !input.isEmpty());
     DatasetLoader loader =
-        new DatasetLoader(client, random, Caller.OPERATOR, name, () -> cluster.shape.partitions() > 0 ? cluster.shape.partitions() : 100);
+        new DatasetLoader(
+            client,
+            random,
+            Caller.OPERATOR,
+            name,
+            () -> cluster.shape.partitions() > 0 ? cluster.shape.partitions() : 100);
     dataset.ifPresent(_ -> await(loader.load(input)));
     return submit(name, new Submission(example, dataset));
   }

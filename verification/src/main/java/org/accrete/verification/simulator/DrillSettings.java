@@ -26,7 +26,8 @@ public record DrillSettings(
   }
 
   public DrillSettings withPartitionsFollowingSize() {
-    return new DrillSettings(new ClusterShape(shape.nodes(), 1, 3, 1, 0), latencies, tuning, budgetBytes);
+    return new DrillSettings(
+        new ClusterShape(shape.nodes(), 1, 3, 1, 0), latencies, tuning, budgetBytes);
   }
 
   public DrillSettings at(LatencyModel other) {

@@ -130,9 +130,25 @@ class AnalystTest {
         4,
         shell.json("query shortest-paths --dataset growing").at("/outputs/distance/rows").asInt());
     shell.json("load growing --schema shortest-paths -F more --append");
+    long edges = edgesOf("growing").get("rows").asLong();
+    long loaded = edgesOf("growing").get("loaded_rows").asLong();
+    shell.json("load growing --schema shortest-paths -F more --append");
+    shell.write("mixed/edge.facts", "2\t5\t1\n2\t5\t9\n2\t5\t9\n");
+    shell.json("load growing --schema shortest-paths -F mixed --append");
+    assertEquals(edges + 1, edgesOf("growing").get("rows").asLong(), "repeats count once");
+    assertEquals(loaded + 4, edgesOf("growing").get("loaded_rows").asLong());
     assertEquals(
         5,
         shell.json("query shortest-paths --dataset growing").at("/outputs/distance/rows").asInt());
+  }
+
+  private static JsonNode edgesOf(String dataset) throws Exception {
+    for (JsonNode listed : shell.json("datasets").get("datasets")) {
+      if (listed.get("name").asText().equals(dataset)) {
+        return listed.at("/relations/0");
+      }
+    }
+    throw new AssertionError("no data set " + dataset);
   }
 
   @ParameterizedTest

@@ -21,7 +21,7 @@ record DatasetLoads(String dataset, List<Loaded> loads) {
   }
 
   static long rows(DatasetInfo dataset) {
-    return dataset.relations().stream().mapToLong(DatasetInfo.Stored::rows).sum();
+    return dataset.relations().stream().mapToLong(DatasetInfo.Stored::loadedRows).sum();
   }
 
   long acknowledgedBy(long time) {

@@ -67,7 +67,8 @@ final class DiskDrills {
     cluster.finish(first);
     long input = cluster.mostBytesUsed();
     for (String probe : probes) {
-      String rules = ".decl r(x: number) .output r  r(2999).  r(y) :- r(x), y > 2990, edge(" + probe + ").";
+      String rules =
+          ".decl r(x: number) .output r  r(2999).  r(y) :- r(x), y > 2990, edge(" + probe + ").";
       cluster.finish(cluster.submitOver(first, DrillPrograms.over(edges, rules)));
       cluster.advance(3 * SECOND);
       if (probe.equals(probes.getFirst())) {

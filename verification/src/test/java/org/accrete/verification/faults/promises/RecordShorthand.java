@@ -40,7 +40,8 @@ final class RecordShorthand {
         .results()
         .forEach(field -> fields.put(field.group(1), field.group(2)));
     if (text.startsWith("{datasets")) {
-      DatasetInfo.Stored stored = new DatasetInfo.Stored("e", List.of(), number(fields, "rows"), 0);
+      DatasetInfo.Stored stored =
+          new DatasetInfo.Stored("e", List.of(), 0, false, number(fields, "rows"), 0);
       return new DatasetInfo.Listing(List.of(new DatasetInfo("d", "vera", List.of(stored), 0, 0)));
     }
     return text.startsWith("{cluster") ? cluster(fields) : status(fields);

@@ -175,6 +175,7 @@ final class PromisesTest {
             0,
             List.of(recoveries),
             List.of(),
-            List.of(), Optional.empty()));
+            List.of(),
+            Optional.empty()));
   }
 }

@@ -1,0 +1,117 @@
+package org.accrete.control.gateway;
+
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.RowList;
+import org.accrete.core.memory.Rows;
+import org.accrete.core.table.CorruptBlock;
+import org.accrete.core.table.Part;
+import org.accrete.core.table.RowGrouper;
+import org.accrete.core.table.TableFile;
+import org.accrete.storage.Storage;
+import org.accrete.storage.download.PartLease;
+
+/**
+ * Counts the distinct rows of small stored relations, for listings. A load keeps repeated rows,
+ * since finding them would take an exchange of the whole relation at every append.
+ *
+ * <p>It counts one relation at a time, and remembers the counts. Safe for any thread.
+ */
+public final class DistinctRowCounter {
+  private static final Duration TIMEOUT = Duration.ofSeconds(4);
+
+  private final LeaderClient leaderClient;
+  private final Scheduler scheduler;
+  private final Memory memory;
+  private final Storage storage;
+  private final Map<List<Part>, CompletableFuture<Long>> counts = new HashMap<>();
+  private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
+
+  public DistinctRowCounter(
+      LeaderClient leaderClient, Scheduler scheduler, Memory memory, Storage storage) {
+    this.leaderClient = leaderClient;
+    this.scheduler = scheduler;
+    this.memory = memory;
+    this.storage = storage;
+  }
+
+  /** All data sets, with exact counts for the relations that can be counted in a few seconds. */
+  synchronized CompletableFuture<List<DatasetStatus>> count(List<DatasetStatus> datasets) {
+    Map<List<Part>, CompletableFuture<Long>> wanted = new HashMap<>();
+    datasets.stream()
+        .flatMap(dataset -> dataset.relations().stream())
+        .filter(relation -> !relation.uncounted().isEmpty())
+        .forEach(relation -> wanted.put(relation.uncounted(), countOf(relation)));
+    counts.keySet().retainAll(wanted.keySet());
+    CompletableFuture<Void> all =
+        CompletableFuture.allOf(wanted.values().toArray(CompletableFuture<?>[]::new));
+    return (all.isDone() ? all : leaderClient.within(TIMEOUT, "rows are still being counted", all))
+        .handle((_, _) -> datasets.stream().map(dataset -> withCounts(dataset, wanted)).toList());
+  }
+
+  private static DatasetStatus withCounts(
+      DatasetStatus dataset, Map<List<Part>, CompletableFuture<Long>> counts) {
+    return dataset.with(
+        dataset.relations().stream()
+            .map(relation ->
+                Optional.ofNullable(counts.get(relation.uncounted()))
+                    .filter(count -> count.state() == Future.State.SUCCESS)
+                    .map(count -> relation.counted(count.resultNow()))
+                    .orElse(relation))
+            .toList());
+  }
+
+  private CompletableFuture<Long> countOf(DatasetStatus.Relation relation) {
+    CompletableFuture<Long> count = counts.get(relation.uncounted());
+    if (count == null || count.isCompletedExceptionally()) {
+      count = last.handle((_, _) -> relation).thenCompose(this::readAndCount);
+      counts.put(relation.uncounted(), count);
+      last = count;
+    }
+    return count;
+  }
+
+  private CompletableFuture<Long> readAndCount(DatasetStatus.Relation relation) {
+    List<Type> types = relation.heading().types();
+    Rows rows = new Rows(memory, types.size());
+    SymbolDictionary symbols = new SymbolDictionary();
+    CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
+    for (Part part : relation.uncounted()) {
+      read =
+          read.thenCompose(_ -> storage.read(part))
+              .thenAcceptAsync(lease -> append(part, lease, symbols, rows), scheduler::compute);
+    }
+    return read.thenApplyAsync(_ -> distinct(rows, types), scheduler::compute)
+        .whenComplete((_, _) -> rows.close());
+  }
+
+  private void append(Part part, PartLease lease, SymbolDictionary symbols, Rows rows) {
+    try (lease) {
+      TableFile file = TableFile.open(part, lease.bytes(), symbols);
+      for (int first = 0; first < file.rows(); first += RowList.BLOCK_ROWS) {
+        int count = Math.min(RowList.BLOCK_ROWS, file.rows() - first);
+        rows.append(file.read(first, count).columns(), count);
+      }
+    } catch (CorruptBlock corrupt) {
+      storage.suspect(part);
+      throw corrupt;
+    }
+  }
+
+  private long distinct(Rows rows, List<Type> types) {
+    AtomicLong distinct = new AtomicLong();
+    RowGrouper.of(rows, types, List.of(), false, memory, (_, count) -> distinct.addAndGet(count));
+    return distinct.get();
+  }
+}
