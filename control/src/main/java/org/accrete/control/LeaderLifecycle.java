@@ -4,8 +4,6 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import org.accrete.control.leader.Leader;
 import org.accrete.control.leadership.LeaderContext;
-import org.accrete.control.membership.Takeover;
-import org.accrete.control.tree.LeaderWatchdog;
 import org.accrete.control.tree.TreeNode;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 final class LeaderLifecycle {
   private final LeaderContext context;
   private final TreeNode treeNode;
-  private final LeaderWatchdog watchdog;
+  
   private @Nullable Leader leader;
   private long term;
   private long termsLed;
@@ -24,20 +22,17 @@ final class LeaderLifecycle {
   LeaderLifecycle(LeaderContext context, TreeNode treeNode) {
     this.context = context;
     this.treeNode = treeNode;
-    this.watchdog =
-        new LeaderWatchdog(context.consensus()::suspect, context.timings(), context.scheduler());
+    
   }
 
   Optional<Leader> leader() {
     return Optional.ofNullable(leader);
   }
 
-  LeaderWatchdog watchdog() {
-    return watchdog;
-  }
+  
 
   void step() {
-    watchdog.step();
+    
     OptionalLong leading = context.consensus().leadingTerm();
     long now = context.scheduler().nanos();
     if (leader != null && (leader.isDeposed() || !leading.equals(OptionalLong.of(term)))) {
@@ -52,7 +47,7 @@ final class LeaderLifecycle {
           new Leader(
               context,
               context.self().incarnation() + ++termsLed,
-              new Takeover(silentNanos, watchdog.handOver()),
+              silentNanos,
               treeNode::update);
     }
     if (leader != null) {

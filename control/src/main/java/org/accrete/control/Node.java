@@ -212,10 +212,7 @@ public final class Node implements Network.Receiver {
       case ControlMessage.Update update -> treeNode.update(update);
       case ControlMessage.Probe _ ->
           sender.send(from, new ControlMessage.ProbeReply(self.incarnation()));
-      case ControlMessage.FastProbe fastProbe -> {
-        sender.send(from, new ControlMessage.ProbeReply(self.incarnation()));
-        lifecycle.ifPresent(coordinator -> coordinator.watchdog().probed(from, fastProbe));
-      }
+      
       case ControlMessage.ProbeReply(long incarnation) -> {
         if (treeNode.sharedState().state().view().isLive(from, incarnation)) {
           peerMonitor.heard(from);

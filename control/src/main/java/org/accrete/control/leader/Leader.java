@@ -1,5 +1,6 @@
 package org.accrete.control.leader;
 
+import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -18,7 +19,6 @@ import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.membership.Rebalancer;
-import org.accrete.control.membership.Takeover;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
@@ -57,11 +57,12 @@ public final class Leader {
    * Begins a term.
    *
    * @param author different for every term of every node
+   * @param predecessorSilentNanos for how long this node has not heard from the last leader, if it ever did
    */
   public Leader(
       LeaderContext context,
       long author,
-      Takeover takeover,
+      OptionalLong predecessorSilentNanos,
       Consumer<ControlMessage.Update> publisher) {
     this.context = context;
     workingState = new WorkingState(context, author, publisher);
@@ -73,8 +74,8 @@ public final class Leader {
     catalogGc = new CatalogGc(workingState);
     membership =
         new MembershipManager(
-            context, workingState, replicaTracker, rebalancer, queries::recordRecovery, takeover);
-    decisions = queries.decisions(membership);
+context, workingState, replicaTracker, rebalancer, queries::recordRecovery, predecessorSilentNanos);
+ decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
   }
 

@@ -50,7 +50,7 @@ public final class MembershipManager {
   private final Rebalancer rebalancer;
   private final FaultListener faults;
   private final FailureDetector detector;
-  private final FastFailureDetector fastDetector;
+  
   private final JoinRequests joinRequests;
   private final EpochBackoff backoff = new EpochBackoff();
   private final NodeId predecessor;
@@ -68,7 +68,7 @@ public final class MembershipManager {
       ReplicaTracker replicaTracker,
       Rebalancer rebalancer,
       FaultListener faults,
-      Takeover takeover) {
+      OptionalLong leaderSilentNanos) {
     this.context = context;
     this.workingState = workingState;
     this.state = workingState.state();
@@ -77,20 +77,13 @@ public final class MembershipManager {
     this.faults = faults;
     this.detector =
         new FailureDetector(state::view, context.timings(), context.scheduler(), context.sender());
-    this.fastDetector =
-        new FastFailureDetector(
-            state::view,
-            () -> replicaTracker.underReplicated() == 0,
-            context.timings(),
-            context.scheduler(),
-            context.sender(),
-            takeover.rollLimitNanos());
+    
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
     Epoch last = state.epoch();
     predecessor = last.leader();
     workingState.put(
         new Epoch(last.number(), context.self().id(), last.reportVersion(), last.redundant()));
-    OptionalLong leaderSilentNanos = takeover.silentNanos();
+    
     long silentNanos = predecessor.equals(context.self().id()) ? 0 : leaderSilentNanos.orElse(0);
     boolean restarted = !isMember(context.self());
     takeoverFaultMillis =
@@ -103,9 +96,7 @@ public final class MembershipManager {
                 ? TIMEOUTS_TO_AWAIT_MEMBERS * context.timings().silenceNanos() / 1_000_000
                 : 0);
     detector.accuse(predecessor, silentNanos);
-    if (takeover.rollLimitNanos().isPresent() && silentNanos > 0) {
-      fastDetector.succeed(predecessor, silentNanos);
-    }
+    
     if (restarted) {
       detector.probeAll();
     }
@@ -125,10 +116,10 @@ public final class MembershipManager {
   public void probeAnswered(NodeId from, long incarnation) {
     if (state.view().isLive(from, incarnation)) {
       detector.heard(from);
-      fastDetector.heard(from);
+      
     } else {
       detector.replaced(from);
-      fastDetector.heardTooLate();
+      
       joinRequests.probeAnswered(from, incarnation, workingState.millis());
     }
   }
@@ -173,9 +164,7 @@ public final class MembershipManager {
   }
 
   public void step() {
-    List<FailureDetector.Failure> overdue = fastDetector.step(oldestQueryNanos());
-    List<FailureDetector.Failure> judged = detector.findFailures();
-    List<FailureDetector.Failure> losses = judged.isEmpty() ? overdue : judged;
+    List<FailureDetector.Failure> losses = detector.findFailures();
     if (awaitingMembers) {
       startFirstEpoch(losses);
       return;
@@ -273,7 +262,7 @@ public final class MembershipManager {
     workingState.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
     workingState.logAfterCommit("node " + joiner.id() + " joined");
     detector.forget(joiner.id());
-    fastDetector.forget(joiner.id());
+    
     replicaTracker.forget(joiner.id());
     admitAtMillis = workingState.millis() + context.timings().admissionNanos() / 1_000_000;
   }
@@ -286,18 +275,13 @@ public final class MembershipManager {
       workingState.put(new Member(member.identity(), false, member.draining()));
     }
     detector.forget(failure.node());
-    fastDetector.forget(failure.node());
+    
     replicaTracker.forget(failure.node());
     joinRequests.evicted(failure, workingState.millis());
     fault(failure.cause(), workingState.millis() - failure.agoNanos() / 1_000_000);
   }
 
-  private OptionalLong oldestQueryNanos() {
-    return state.all(SealedWork.class).stream()
-        .mapToLong(work -> state.get(SubmissionEntry.class, work.query()).atMillis())
-        .map(atMillis -> (workingState.millis() - atMillis) * 1_000_000)
-        .max();
-  }
+  
 
   private void fault(String cause, long atMillis) {
     workingState.logAfterCommit(cause);

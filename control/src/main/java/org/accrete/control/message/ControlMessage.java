@@ -42,14 +42,9 @@ public sealed interface ControlMessage {
   /** Asks for an {@link ProbeReply}. Only a round trip shows that a link works both ways. */
   record Probe() implements ControlMessage {}
 
-  /**
-   * A {@link Probe} from a leader that is calling the roll.
-   *
-   * @param limitNanos the silence that it will bear from now on, and asks to be borne with
-   */
-  record FastProbe(long limitNanos) implements ControlMessage {}
+  
 
-  /** The answer to a {@link Probe} or a {@link FastProbe}. */
+  /** The answer to a {@link Probe} . */
   record ProbeReply(long incarnation) implements ControlMessage {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */

@@ -37,9 +37,5 @@ public interface Consensus {
    */
   CompletableFuture<Void> confirm();
 
-  /**
-   * Says that the leader is overdue. If the log has not heard from it for as long either, this
-   * coordinator need wait no longer to elect another. Only speed depends on it.
-   */
-  default void suspect(NodeId leader, long silentNanos) {}
+  
 }

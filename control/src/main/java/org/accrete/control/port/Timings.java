@@ -29,15 +29,7 @@ public record Timings(long heartbeatNanos, long silenceNanos, int fanOut, long j
     return Math.max(heartbeatNanos / 2, joinRequestNanos / MOST_ADMISSIONS_PER_JOIN_REQUEST);
   }
 
-  /** How often the roll is called, while it is. */
-  public long fastProbeNanos() {
-    return heartbeatNanos / 5;
-  }
-
-  /** The shortest silence that a roll call punishes. It outlasts one of TCP's retransmissions. */
-  public long leastSilenceNanos() {
-    return silenceNanos / 6;
-  }
+  
 
   /** After this long without an answer, the leader is told and starts asking for itself. */
   public long suspicionNanos() {

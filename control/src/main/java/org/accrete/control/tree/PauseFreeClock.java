@@ -15,13 +15,9 @@ public final class PauseFreeClock {
 
   /** Makes a clock that must be read at least once a heartbeat. */
   public PauseFreeClock(Scheduler scheduler, Timings timings) {
-    this(scheduler, timings.heartbeatNanos());
-  }
-
-  /** Makes a clock that counts only so much of the time between two readings. */
-  public PauseFreeClock(Scheduler scheduler, long longestStepNanos) {
+    
     this.scheduler = scheduler;
-    this.longestStepNanos = longestStepNanos;
+    this.longestStepNanos = timings.heartbeatNanos();
     this.readAt = scheduler.nanos();
   }
 

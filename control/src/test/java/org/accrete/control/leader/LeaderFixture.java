@@ -24,7 +24,6 @@ import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryReport;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ManualClock;
-import org.accrete.control.membership.Takeover;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.FileReport;
@@ -253,15 +252,14 @@ final class LeaderFixture implements Consensus {
   }
 
   private Leader nextLeader() {
-    return new Leader(context, ++serial, Takeover.UNKNOWN, _ -> {});
+    return new Leader(context, ++serial, OptionalLong.empty(), _ -> {});
   }
 
   private void deliver(NodeId to, ControlMessage message) {
     NodeIdentity node = up.get(to);
     if (message instanceof ControlMessage.CallReply(long id, LeaderReply reply)) {
       replies.put(id, reply);
-    } else if ((message instanceof ControlMessage.Probe
-            || message instanceof ControlMessage.FastProbe)
+    } else if (message instanceof ControlMessage.Probe
         && node != null) {
       leader.membership().probeAnswered(to, node.incarnation());
     }

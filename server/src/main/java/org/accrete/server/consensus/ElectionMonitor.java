@@ -90,11 +90,7 @@ final class ElectionMonitor {
     return peers.others().contains(node) && broken.add(node);
   }
 
-  /** Takes the node for lost if it has not answered for so long, and says whether that is news. */
-  boolean overdue(NodeId node, long silentNanos) {
-    Heard last = heard.get(node);
-    return last != null && System.nanoTime() - last.atNanos() >= silentNanos && unreachable(node);
-  }
+  
 
   /** Does one round, and says how soon the next is due. */
   long round() throws IOException {

@@ -76,13 +76,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  @Override
-  public void suspect(NodeId leader, long silentNanos) {
-    ElectionMonitor current = monitor;
-    if (current != null && current.overdue(leader, silentNanos)) {
-      LockSupport.unpark(watcher);
-    }
-  }
+  
 
   /** Whether this coordinator has caught up since the process started. */
   public boolean caughtUp() {

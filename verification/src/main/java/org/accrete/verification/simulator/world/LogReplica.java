@@ -86,10 +86,7 @@ public final class LogReplica implements Consensus {
     return future;
   }
 
-  @Override
-  public void suspect(NodeId leader, long silentNanos) {
-    log.hasten();
-  }
+  
 
   NodeId node() {
     return node;

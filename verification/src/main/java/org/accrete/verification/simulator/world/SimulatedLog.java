@@ -63,10 +63,7 @@ public final class SimulatedLog {
     leader = null;
   }
 
-  /** Elects another at the next tick, if the leader has lost its quorum by then. */
-  void hasten() {
-    patience = 0;
-  }
+  
 
   /** Whether the replica could commit an entry now. */
   boolean leads(LogReplica replica, long inTerm) {
