@@ -380,6 +380,11 @@ components:
         under_replicated: *integer
         moving: *integer
         redundant: *boolean
+        cluster_id: *string
+        degraded: *boolean
+        coordinators: *integer
+        coordinators_voting: *integer
+        warnings: {type: array, items: *string}
         nodes:
           type: array
           items:

@@ -18,7 +18,12 @@ export function overviewPage() {
   async function refresh(cluster) {
     patch(
       nodes,
-      card("Nodes", h("div.nodes", cluster.nodes.map(tile)), h("p.quiet", facts(cluster))),
+      card(
+        "Nodes",
+        h("div.nodes", cluster.nodes.map(tile)),
+        h("p.quiet", facts(cluster)),
+        cluster.warnings.map((warning) => h("p", `Warning: ${warning}.`)),
+      ),
     );
     if (performance.now() - listedAt < LISTING_MILLIS) return;
     const [{ queries }, { datasets }] = await Promise.all([get("queries"), get("datasets")]);
@@ -42,6 +47,9 @@ export function health(cluster) {
   return [
     badge(up === all ? "up" : "joining", `${up} of ${several(all, "node")} up`),
     !cluster.redundant && badge("joining", "no redundancy"),
+    cluster.degraded && badge("down", "degraded"),
+    cluster.coordinators_voting < cluster.coordinators &&
+      badge("joining", `${cluster.coordinators_voting} of ${cluster.coordinators} coordinators voting`),
     cluster.under_replicated > 0 &&
       badge("joining", `${several(cluster.under_replicated, "partition")} short of a copy`),
   ];

@@ -51,7 +51,9 @@ final class FakeNodes implements ClientTransport {
    * A working node: it answers status requests and probes, and leaves the rest to the behaviour.
    */
   static Behaviour healthy(Behaviour rest) {
-    HttpReply status = HttpReply.json(new ClusterStatus("", 0, true, 0, 0, 0, true, List.of()));
+    HttpReply status =
+        HttpReply.json(
+            new ClusterStatus("", 0, true, 0, 0, 0, true, List.of(), "", false, 1, 1, List.of()));
     HttpReply datasets = HttpReply.json(new DatasetInfo.Listing(List.of()));
     return request ->
         switch (request.target()) {

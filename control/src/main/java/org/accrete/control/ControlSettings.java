@@ -10,6 +10,7 @@ import org.accrete.core.env.NodeId;
  *
  * @param build names the code that it runs
  * @param incarnation drawn at random each time the node starts
+ * @param seeds the members through which it first looks for the cluster
  * @param partitions how many there are to be; 0 to suit the nodes present at the first table
  * @param memoryBytes the bound on the process, from which the usual quota follows
  */
@@ -19,15 +20,14 @@ public record ControlSettings(
     String host,
     int workers,
     long incarnation,
-    List<NodeId> coordinators,
+    List<NodeId> seeds,
     long pid,
     String dataDirectory,
     int partitions,
     long memoryBytes,
     Tuning tuning) {
 
-  NodeIdentity identity(boolean coordinator) {
-    return new NodeIdentity(
-        id, host, workers, memoryBytes, incarnation, coordinator, pid, dataDirectory);
+  NodeIdentity identity() {
+    return new NodeIdentity(id, host, workers, memoryBytes, incarnation, pid, dataDirectory);
   }
 }

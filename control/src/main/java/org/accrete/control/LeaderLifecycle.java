@@ -13,26 +13,24 @@ import org.jspecify.annotations.Nullable;
 final class LeaderLifecycle {
   private final LeaderContext context;
   private final TreeNode treeNode;
-  
+
   private @Nullable Leader leader;
   private long term;
   private long termsLed;
+  private Optional<String> objection = Optional.empty();
   private long retryAt = Long.MIN_VALUE;
 
   LeaderLifecycle(LeaderContext context, TreeNode treeNode) {
     this.context = context;
     this.treeNode = treeNode;
-    
   }
 
   Optional<Leader> leader() {
     return Optional.ofNullable(leader);
   }
 
-  
-
   void step() {
-    
+
     OptionalLong leading = context.consensus().leadingTerm();
     long now = context.scheduler().nanos();
     if (leader != null && (leader.isDeposed() || !leading.equals(OptionalLong.of(term)))) {
@@ -40,18 +38,28 @@ final class LeaderLifecycle {
       context.planningPool().cancelAll();
       retryAt = now + context.timings().heartbeatNanos();
     }
-    if (leader == null && leading.isPresent() && now >= retryAt) {
+    if (leader == null && leading.isPresent() && now >= retryAt && mayLead(now)) {
       term = leading.getAsLong();
       OptionalLong silentNanos = treeNode.pingedAt().stream().map(at -> now - at).findAny();
       leader =
           new Leader(
-              context,
-              context.self().incarnation() + ++termsLed,
-              silentNanos,
-              treeNode::update);
+              context, context.self().incarnation() + ++termsLed, silentNanos, treeNode::update);
     }
     if (leader != null) {
       leader.step();
     }
+  }
+
+  /** Why this node does not lead although it was elected, if that is so. */
+  Optional<String> objection() {
+    return context.consensus().leadingTerm().isPresent() ? objection : Optional.empty();
+  }
+
+  /** Whether the log includes the last state that this node acted on. */
+  private boolean mayLead(long now) {
+    objection =
+        context.committedState().objection(context.self().id(), treeNode.sharedState().position());
+    retryAt = now + context.timings().heartbeatNanos();
+    return objection.isEmpty();
   }
 }

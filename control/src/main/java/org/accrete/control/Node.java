@@ -16,9 +16,13 @@ import org.accrete.control.message.ControlSender;
 import org.accrete.control.planning.PlannerWarmUp;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.FolderIdentity;
 import org.accrete.control.port.Timings;
+import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
+import org.accrete.control.state.Edits;
 import org.accrete.control.state.NodeIdentity;
+import org.accrete.control.tree.CoordinatorDirectory;
 import org.accrete.control.tree.PeerMonitor;
 import org.accrete.control.tree.TreeNode;
 import org.accrete.control.tree.TreeRouter;
@@ -61,13 +65,18 @@ public final class Node implements Network.Receiver {
   private final StateDispatcher dispatcher;
   private final LeaderClient leaderClient;
   private final ClusterService service;
-  private final Optional<PlanningPool> plannerThread;
-  private final Optional<LeaderLifecycle> lifecycle;
+  private final PlanningPool planningPool;
+  private final LeaderLifecycle lifecycle;
+  private final Consensus consensus;
+  private final CoordinatorDirectory coordinators;
+  private final Consumer<String> log;
+  private volatile Optional<String> obstacle = Optional.empty();
 
   /**
-   * Starts a node. A coordinator's consensus may start later, with {@link #stateMachine}.
+   * Starts a node. Its consensus may start later, with {@link #stateMachine}.
    *
-   * @param log takes a line for each thing of note that this node commits as leader
+   * @param log takes a line for each thing of note that this node commits as leader, or is kept out
+   *     by
    */
   public Node(
       ControlSettings settings,
@@ -76,9 +85,13 @@ public final class Node implements Network.Receiver {
       Network network,
       Disk disk,
       Memory memory,
-      Optional<Consensus> consensus,
+      FolderIdentity folder,
+      Consensus consensus,
       Consumer<String> log) {
-    self = settings.identity(consensus.isPresent());
+    this.consensus = consensus;
+    this.log = log;
+    self = settings.identity();
+    coordinators = new CoordinatorDirectory(settings.seeds(), folder.lastSeen().coordinators());
     timings = settings.tuning().timings();
     treeRouter =
         new TreeRouter(self.id(), timings, scheduler, network, this::ancestors, this::handle);
@@ -115,7 +128,8 @@ public final class Node implements Network.Receiver {
     treeNode =
         new TreeNode(
             self,
-            settings.coordinators(),
+            coordinators,
+            folder,
             timings,
             scheduler,
             sender,
@@ -124,7 +138,7 @@ public final class Node implements Network.Receiver {
     dispatcher = new StateDispatcher(self, treeNode, engine, storage, router);
     leaderClient =
         new LeaderClient(
-            self.incarnation(), settings.coordinators(), scheduler, treeRouter, mailbox);
+            self.incarnation(), coordinators::contacts, scheduler, treeRouter, mailbox);
     service =
         new Gateway(
             leaderClient,
@@ -134,10 +148,8 @@ public final class Node implements Network.Receiver {
             dispatcher::manifest,
             dispatcher::policy,
             dispatcher::wasRunning);
-    plannerThread = consensus.map(_ -> new PlanningPool(scheduler, mailbox));
-    lifecycle =
-        consensus.map(quorum ->
-            new LeaderLifecycle(context(settings, scheduler, wallClock, quorum, log), treeNode));
+    planningPool = new PlanningPool(scheduler, mailbox);
+    lifecycle = new LeaderLifecycle(context(settings, scheduler, wallClock), treeNode);
     mailbox.open(scheduler, "control", new Control());
   }
 
@@ -145,7 +157,7 @@ public final class Node implements Network.Receiver {
     return service;
   }
 
-  /** What this coordinator's consensus is to apply its log to. */
+  /** What this node's consensus is to apply its log to. */
   public Consensus.StateMachine stateMachine() {
     return committedState;
   }
@@ -161,6 +173,11 @@ public final class Node implements Network.Receiver {
    */
   public boolean isCrowded() {
     return dispatcher.isCrowded();
+  }
+
+  /** Why this node's folder keeps it out of the cluster, if it does. */
+  public Optional<String> obstacle() {
+    return obstacle;
   }
 
   public Router router() {
@@ -209,18 +226,32 @@ public final class Node implements Network.Receiver {
     switch (message) {
       case ControlMessage.Ping ping -> treeNode.ping(from, ping);
       case ControlMessage.Pong pong -> treeNode.pong(from, pong);
-      case ControlMessage.Update update -> treeNode.update(update);
+      case ControlMessage.Update update -> {
+        if (treeNode.sharedState().position().hasCluster() || mayJoin(update.edits())) {
+          treeNode.update(update);
+        }
+      }
       case ControlMessage.Probe _ ->
-          sender.send(from, new ControlMessage.ProbeReply(self.incarnation()));
-      
-      case ControlMessage.ProbeReply(long incarnation) -> {
-        if (treeNode.sharedState().state().view().isLive(from, incarnation)) {
+          sender.send(
+              from,
+              new ControlMessage.ProbeReply(self.incarnation(), treeNode.sharedState().position()));
+
+      case ControlMessage.ProbeReply reply -> {
+        if (treeNode.sharedState().state().view().isLive(from, reply.incarnation())) {
           peerMonitor.heard(from);
         }
-        ifLeading(leader -> leader.membership().probeAnswered(from, incarnation));
+        ifLeading(leader -> leader.membership().probeAnswered(from, reply));
       }
-      case ControlMessage.JoinRequest(NodeIdentity node) ->
-          ifLeading(leader -> leader.membership().joinRequested(node));
+      case ControlMessage.JoinRequest request -> {
+        treeNode.joinRequested(from, request);
+        ifLeading(leader -> leader.membership().joinRequested(request.identity()));
+      }
+      case ControlMessage.Referral referral -> {
+        if (consensus.mayJoin(referral.coordinators())) {
+          coordinators.refer(referral.coordinators());
+        }
+      }
+      case ControlMessage.JoinRefused(String reason) -> keptOut(reason);
       case ControlMessage.Suspicion doubt ->
           ifLeading(leader -> leader.membership().suspicion(from, doubt));
       case ControlMessage.Call call -> ifLeading(leader -> leader.ask(from, call));
@@ -230,18 +261,27 @@ public final class Node implements Network.Receiver {
   }
 
   private void ifLeading(Consumer<Leader> duty) {
-    lifecycle.flatMap(LeaderLifecycle::leader).ifPresent(duty);
+    lifecycle.leader().ifPresent(duty);
+  }
+
+  private boolean mayJoin(Edits state) {
+    Catalogue offered = new Catalogue();
+    offered.apply(state);
+    return consensus.mayJoin(offered.view().coordinators());
+  }
+
+  private void keptOut(String reason) {
+    if (!obstacle.equals(Optional.of(reason))) {
+      obstacle = Optional.of(reason);
+      log.accept(reason);
+    }
   }
 
   private LeaderContext context(
-      ControlSettings settings,
-      Scheduler scheduler,
-      InstantSource wallClock,
-      Consensus consensus,
-      Consumer<String> log) {
+      ControlSettings settings, Scheduler scheduler, InstantSource wallClock) {
     return new LeaderContext(
         self,
-        settings.coordinators(),
+        settings.build(),
         settings.partitions(),
         timings,
         settings.tuning().planner(),
@@ -251,13 +291,14 @@ public final class Node implements Network.Receiver {
         consensus,
         committedState,
         mailbox,
-        plannerThread.orElseThrow(),
+        planningPool,
         engine::progress,
         log);
   }
 
   private final class Control implements Agent {
     private long epoch;
+    private boolean warm;
 
     @Override
     public boolean isUrgent() {
@@ -268,17 +309,17 @@ public final class Node implements Network.Receiver {
     public int step() {
       int done = mailbox.run(TASKS_PER_STEP);
       dispatcher.step();
-      lifecycle.ifPresent(LeaderLifecycle::step);
+      lifecycle.step();
+      lifecycle.objection().ifPresent(Node.this::keptOut);
       treeNode.step();
       peerMonitor.step();
       if (dispatcher.epoch().number() != epoch) {
-        if (epoch == 0 && !dispatcher.epoch().leader().equals(self.id())) {
-          plannerThread.ifPresent(PlannerWarmUp::runOn);
-        }
+        obstacle = Optional.empty();
         epoch = dispatcher.epoch().number();
         leaderClient.follow(
             dispatcher.epoch().leader(), treeNode.sharedState().state().view().live().size());
       }
+      followRole();
       leaderClient.step();
       return done;
     }
@@ -289,7 +330,21 @@ public final class Node implements Network.Receiver {
       if (dispatcher.owesReport() || treeNode.owesReports()) {
         return Math.min(idle, EAGER_NANOS);
       }
-      return lifecycle.isPresent() ? Math.min(idle, COORDINATOR_NANOS) : idle;
+      return coordinators.isCoordinator(self.id()) ? Math.min(idle, COORDINATOR_NANOS) : idle;
+    }
+
+    private void followRole() {
+      if (epoch == 0) {
+        return;
+      }
+      if (!coordinators.isCoordinator(self.id())) {
+        consensus.standBy();
+      } else if (!warm) {
+        warm = true;
+        if (lifecycle.leader().isEmpty()) {
+          PlannerWarmUp.runOn(planningPool);
+        }
+      }
     }
   }
 }

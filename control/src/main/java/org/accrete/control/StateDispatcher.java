@@ -17,6 +17,7 @@ import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.tree.SharedStateCopy;
 import org.accrete.control.tree.TreeNode;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.routing.Router;
 import org.accrete.runtime.Engine;
@@ -32,7 +33,6 @@ import org.jspecify.annotations.Nullable;
  * state from before it started, whatever was on its disk and whoever sends it one.
  */
 final class StateDispatcher {
-  private static final int FEW_NODES = 8;
 
   private final NodeIdentity self;
   private final TreeNode treeNode;
@@ -133,7 +133,7 @@ final class StateDispatcher {
     }
     policy = Optional.of(state.policy());
     running = state.all(RunningStage.class).stream().map(RunningStage::query).toList();
-    crowded = running.size() > 1 && next.live().size() > FEW_NODES;
+    crowded = running.size() > 1 && !ClusterSize.isSmall(next.live().size());
     manifest = ordersBuilder.manifest(state, dispatchedVersion);
     storage.update(manifest);
     if (!next.placement().isEmpty()) {

@@ -15,7 +15,7 @@ import java.util.logging.Logger;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.Node;
 import org.accrete.control.api.Caller;
-import org.accrete.control.port.Consensus;
+import org.accrete.control.port.FolderIdentity;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.RaftConsensus;
@@ -103,40 +103,30 @@ public final class NodeProcess implements AutoCloseable {
             BuildId.current(),
             port.tls(),
             settings.timeoutMultiplier());
-    Optional<RaftConsensus> consensus =
-        settings.coordinatorIds().contains(self)
-            ? Optional.of(
-                own(
-                    new RaftConsensus(
-                        folder.consensus(),
-                        self,
-                        settings.coordinatorIds(),
-                        transport,
-                        settings.timeoutMultiplier())))
-            : Optional.empty();
-    folder.claimFor(settings.coordinators());
-    Network network = FrameDispatcher.mutedUntilCaughtUp(transport, consensus);
+    RaftConsensus consensus =
+        own(
+            new RaftConsensus(
+                folder.consensus(),
+                self,
+                settings.coordinatorIds(),
+                folder.identity(),
+                transport,
+                settings.tuning().timings()));
     NodeRuntime nodeRuntime =
-        own(NodeRuntime.assemble(settings, folder, network, consensus.map(Consensus.class::cast)));
+        own(NodeRuntime.assemble(settings, folder, transport, folder.identity(), consensus));
     Supplier<Optional<String>> obstacle =
-        () -> transport.obstacle().or(() -> consensus.flatMap(RaftConsensus::obstacle));
+        () -> transport.obstacle().or(nodeRuntime.node()::obstacle).or(consensus::obstacle);
     publish(nodeRuntime, port.tokens(), port.url(self), allowed, obstacle);
     HttpServer http = own(new HttpServer(api.join(), Runtime.getRuntime().maxMemory() / 8));
     FrameDispatcher dispatcher =
         new FrameDispatcher(nodeRuntime.node(), nodeRuntime.reader().rpc(), consensus);
     nodeRuntime.node().onDeparture(transport::disconnect);
     own(transport).listen(port.address(), dispatcher, dispatcher, http::accept);
-    consensus.ifPresent(coordinator -> coordinator.start(nodeRuntime.node().stateMachine()));
+    consensus.start(nodeRuntime.node().stateMachine());
     nodeRuntime.threads().startAgents();
     LOG.info(
-        "%s %s of host %s answers at %s, with %d threads and its data in %s"
-            .formatted(
-                consensus.isPresent() ? "coordinator" : "worker",
-                self,
-                settings.hostId(),
-                port.url(self),
-                settings.threads(),
-                folder.root()));
+        "node %s of host %s answers at %s, with %d threads and its data in %s"
+            .formatted(self, settings.hostId(), port.url(self), settings.threads(), folder.root()));
     if (settings.encryption() == ServerSettings.Encryption.INSECURE_PLAINTEXT) {
       LOG.warning("TLS is off: anyone on the network can read the data and take the tokens");
     }
@@ -144,11 +134,11 @@ public final class NodeProcess implements AutoCloseable {
 
   private void runAlone() throws IOException {
     DataFolder folder = own(new DataFolder(settings.data()));
-    SoloConsensus consensus = own(new SoloConsensus());
+    SoloConsensus consensus = own(new SoloConsensus(new NodeId(settings.advertise())));
     CompletableFuture<Node> node = new CompletableFuture<>();
     Network network = (self, traffic, frame) -> node.join().receive(self, traffic, frame);
     NodeRuntime nodeRuntime =
-        own(NodeRuntime.assemble(settings, folder, network, Optional.of(consensus)));
+        own(NodeRuntime.assemble(settings, folder, network, FolderIdentity.inMemory(), consensus));
     node.complete(nodeRuntime.node());
     consensus.start(nodeRuntime.node().stateMachine());
     nodeRuntime.threads().startAgents();
@@ -194,7 +184,7 @@ public final class NodeProcess implements AutoCloseable {
         cause instanceof BindException
             ? "cannot listen on %s (%s); stop what uses the port, or choose another with --listen"
                 .formatted(settings.listen(), cause.getMessage())
-            : "cannot use the folder %s (%s); choose another with --data"
+            : "cannot use the folder %s (%s). Nothing in it was deleted; choose another with --data"
                 .formatted(settings.data(), cause.getMessage()));
   }
 }

@@ -3,13 +3,12 @@ package org.accrete.server;
 import java.io.IOException;
 import java.security.SecureRandom;
 import java.time.InstantSource;
-import java.util.Optional;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.logging.Logger;
 import org.accrete.control.Node;
 import org.accrete.control.port.Consensus;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.FolderIdentity;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.process.BuildId;
@@ -31,7 +30,11 @@ record NodeRuntime(
 
   /** Nothing runs until the threads are released. */
   static NodeRuntime assemble(
-      ServerSettings settings, DataFolder folder, Network network, Optional<Consensus> consensus)
+      ServerSettings settings,
+      DataFolder folder,
+      Network network,
+      FolderIdentity identity,
+      Consensus consensus)
       throws IOException {
     NodeId self = new NodeId(settings.advertise());
     ThreadScheduler threads = new ThreadScheduler(settings.threads(), Halt::because);
@@ -51,12 +54,13 @@ record NodeRuntime(
                 folder.root().toString(),
                 settings.partitions(),
                 settings.memoryBytes(),
-                Tuning.DEFAULT.forCluster(settings.expectedNodes(), settings.timeoutMultiplier())),
+                settings.tuning()),
             threads,
             InstantSource.system(),
             network,
             disk,
             memory,
+            identity,
             consensus,
             Logger.getLogger(Node.class.getName())::info);
     ExecutorService readers =

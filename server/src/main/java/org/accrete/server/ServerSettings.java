@@ -1,7 +1,12 @@
 package org.accrete.server;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
+import org.accrete.control.port.Timings;
+import org.accrete.control.port.Tuning;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 
 /**
@@ -9,7 +14,7 @@ import org.accrete.core.env.NodeId;
  *
  * @param listen {@code HOST:PORT}
  * @param advertise the {@code HOST:PORT} by which others reach this node, and so its name
- * @param coordinators the advertised addresses of the coordinators, at most five
+ * @param coordinators the first coordinators, at most five; later on, any members
  * @param hostId nodes with the same one may be lost together
  * @param memoryBytes the bound on the whole process; see {@link MemoryPlan}
  * @param diskBytes the most that its tables, checkpoints and spills may take; 0 for no limit
@@ -17,6 +22,7 @@ import org.accrete.core.env.NodeId;
  * @param partitions fixed when the cluster forms; 0 to have it follow the nodes and their threads
  * @param credentials the folder that {@code Credentials.create} made
  * @param allowedFolders where loads may read files on this node
+ * @param failureTimeout its floor, if the operator has set one
  */
 public record ServerSettings(
     Path data,
@@ -31,17 +37,18 @@ public record ServerSettings(
     int partitions,
     Path credentials,
     Encryption encryption,
-    List<Path> allowedFolders) {
+    List<Path> allowedFolders,
+    Optional<Duration> failureTimeout) {
 
-  private static final int NODES_PER_SLACK = 200;
-  private static final int MOST_SLACK = 4;
+  Tuning tuning() {
+    long usualNanos = Timings.DEFAULT.silenceNanos() * ClusterSize.timeoutMultiplier(expectedNodes);
+    return Tuning.DEFAULT.forCluster(
+        expectedNodes, failureTimeout.map(Duration::toNanos).orElse(usualNanos));
+  }
 
-  /**
-   * How many times the usual silence is borne. The longest stall among many nodes is longer than
-   * among few, and so is the recovery that a wrong guess would start.
-   */
+  /** How many times their usual patience the sockets have. */
   int timeoutMultiplier() {
-    return Math.clamp(Math.ceilDiv(expectedNodes, NODES_PER_SLACK), 1, MOST_SLACK);
+    return (int) Math.ceilDiv(tuning().timings().silenceNanos(), Timings.DEFAULT.silenceNanos());
   }
 
   /** The only node of a cluster that lives inside one process. */
@@ -60,7 +67,8 @@ public record ServerSettings(
         threads,
         data,
         Encryption.OFF_LOOPBACK,
-        List.of());
+        List.of(),
+        Optional.empty());
   }
 
   /** In the same order on every node, however the operator listed them. */

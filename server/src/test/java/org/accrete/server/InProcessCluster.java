@@ -21,6 +21,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.logging.Level;
 import java.util.stream.Stream;
 import org.accrete.client.api.ClusterStatus;
@@ -80,7 +81,8 @@ final class InProcessCluster implements AutoCloseable {
         6,
         root.resolve("credentials"),
         encryption,
-        Stream.of(root.resolve("allowed")).filter(Files::exists).toList());
+        Stream.of(root.resolve("allowed")).filter(Files::exists).toList(),
+        Optional.empty());
   }
 
   static List<String> freeAddresses(int count) throws IOException {

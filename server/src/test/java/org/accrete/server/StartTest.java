@@ -1,16 +1,21 @@
 package org.accrete.server;
 
+import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.server.ServerSettings.Encryption;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A node that cannot start says why, and what to do. */
 class StartTest {
@@ -52,7 +57,7 @@ class StartTest {
   }
 
   @Test
-  void aFolderInUseOrOfAnotherCluster() throws Exception {
+  void aFolderInUse() throws Exception {
     String address = InProcessCluster.freeAddresses(1).getFirst();
     List<String> own = List.of(address);
     try (var _ =
@@ -60,6 +65,29 @@ class StartTest {
             InProcessCluster.settings(root, address, own, 1, Encryption.OFF_LOOPBACK))) {
       assertSays("another node is using it", refusal(address, own));
     }
-    assertSays("belongs to the cluster", refusal(address, List.of("127.0.0.1:1")));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "store/parts/1, cluster, earlier release",
+    "consensus/log/x/current/log_0-9, cluster, earlier release",
+    "store/parts/1, format-2.cluster-0000000000000001, format version 2",
+    "store/format-1.cluster-0000000000000002, format-1.cluster-0000000000000001, mixes the files"
+  })
+  void aFolderThatCannotBeReadIsLeftAlone(String one, String other, String reason)
+      throws IOException {
+    Path data = root.resolve("127.0.0.1-1");
+    Files.createDirectories(data.resolve(one).getParent());
+    Files.createFile(data.resolve(one));
+    Files.createFile(data.resolve(other));
+    List<Path> before = tree(data);
+    assertSays(reason, refusal("127.0.0.1:1", List.of("127.0.0.1:1")));
+    assertEquals(before, tree(data));
+  }
+
+  private static List<Path> tree(Path folder) throws IOException {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.sorted().toList();
+    }
   }
 }

@@ -43,6 +43,7 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
         if (status.ready() && up == launched.size()) {
           return status;
         }
+        requireNoneKeptOut(status);
         if (up > mostUp) {
           mostUp = up;
           progressNanos = System.nanoTime();
@@ -61,6 +62,16 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
         CommandFailure.UNAVAILABLE,
         "the cluster is not ready: %s\nIts nodes are still running. See the logs in %s."
             .formatted(notReadyBecause, folder.path().resolve("logs")));
+  }
+
+  private void requireNoneKeptOut(ClusterStatus status) {
+    for (Launched each : launched) {
+      for (String warning : status.warnings()) {
+        if (warning.startsWith("node " + each.node().address() + " stays out")) {
+          throw CommandFailure.badInput(warning);
+        }
+      }
+    }
   }
 
   private void requireAllRunning() throws IOException {

@@ -40,7 +40,10 @@ public final class TextReports {
         + "\nEpoch "
         + cluster.epoch()
         + ". "
-        + redundancyWarning(cluster).orElseGet(() -> copies(cluster))
+        + health(cluster)
+        + cluster.warnings().stream()
+            .map(warning -> "\nWarning: " + warning + ".")
+            .collect(joining())
         + "\nConsole: "
         + cluster.url()
         + " (`accrete console` signs you in)";
@@ -64,6 +67,18 @@ public final class TextReports {
             2 * Collections.frequency(hosts, host) > hosts.size()
                 ? "Most coordinators are on " + host + ", so the data cannot survive its loss."
                 : "The data survives the loss of a host, but it takes three hosts to work on.");
+  }
+
+  private static String health(ClusterStatus cluster) {
+    if (cluster.coordinatorsVoting() == cluster.coordinators()) {
+      return (cluster.degraded() ? "The cluster is degraded. " : "")
+          + redundancyWarning(cluster).orElseGet(() -> copies(cluster));
+    }
+    return "The cluster is degraded: %d of %d coordinators are voting.%s"
+        .formatted(
+            cluster.coordinatorsVoting(),
+            cluster.coordinators(),
+            cluster.underReplicated() == 0 ? "" : " " + copies(cluster));
   }
 
   private static String copies(ClusterStatus cluster) {

@@ -10,6 +10,8 @@ import java.util.List;
  * @param underReplicated how many partitions lack a copy
  * @param moving how many partitions are being handed to another node
  * @param redundant false on a one-host cluster, where no second copy can exist
+ * @param degraded whether a partition lacks a copy, or a coordinator cannot vote
+ * @param warnings for the operator: coordinators that cannot vote, and nodes that are kept out
  */
 public record ClusterStatus(
     String url,
@@ -19,7 +21,12 @@ public record ClusterStatus(
     int underReplicated,
     int moving,
     boolean redundant,
-    List<Member> nodes) {
+    List<Member> nodes,
+    String clusterId,
+    boolean degraded,
+    int coordinators,
+    int coordinatorsVoting,
+    List<String> warnings) {
 
   /**
    * One node.

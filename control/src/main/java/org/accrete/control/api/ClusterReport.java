@@ -18,7 +18,21 @@ public record ClusterReport(
     int underReplicated,
     int moving,
     boolean redundant,
-    List<NodeStatus> nodes) {
+    List<NodeStatus> nodes,
+    Coordination coordination) {
+
+  /** Whether the cluster would survive less than it was set up to. */
+  public boolean degraded() {
+    return underReplicated > 0 || coordination.voting() < coordination.coordinators();
+  }
+
+  /**
+   * The state of the coordinators.
+   *
+   * @param warnings for the operator: coordinators that cannot vote, and nodes that are kept out
+   */
+  public record Coordination(
+      String clusterId, int coordinators, int voting, List<String> warnings) {}
 
   /**
    * One node.
@@ -39,7 +53,10 @@ public record ClusterReport(
       List<Integer> owned,
       int held) {}
 
-  /** A node is joining from when it is heard until it has checked its files. */
+  /**
+   * A node is joining from when it is heard until it has checked its files, and can vote if it is a
+   * coordinator.
+   */
   public enum State {
     UP,
     JOINING,

@@ -9,10 +9,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
@@ -25,9 +27,6 @@ import org.accrete.core.wire.Codec;
 public final class LeaderClient {
   private static final long RESEND_NANOS = 250_000_000;
   private static final long RESEND_NANOS_PER_BYTE = 100;
-
-  /** A large cluster repeats itself less often, or a slow leader would be made slower. */
-  private static final int MEMBERS_PER_RESEND = 100;
 
   /** With no sign of any leader for this long, a request is refused. */
   private static final long TIMEOUT_NANOS = 12_000_000_000L;
@@ -50,7 +49,7 @@ public final class LeaderClient {
 
   private record Deadline(long at, CompletableFuture<?> future, String reason) {}
 
-  private final List<NodeId> coordinators;
+  private final Supplier<List<NodeId>> coordinators;
   private final Scheduler clock;
   private final Network network;
   private final Executor controlThread;
@@ -63,7 +62,7 @@ public final class LeaderClient {
   /** Ids start from {@code firstId}, so that no answer to an earlier process is mistaken. */
   public LeaderClient(
       long firstId,
-      List<NodeId> coordinators,
+      Supplier<List<NodeId>> coordinators,
       Scheduler clock,
       Network network,
       Executor controlThread) {
@@ -90,7 +89,7 @@ public final class LeaderClient {
       } else {
         Call call = new Call(frame, reply, clock.nanos());
         calls.put(id, call);
-        send(call, leader.map(List::of).orElse(coordinators));
+        send(call, leader.map(List::of).orElseGet(coordinators));
       }
     });
     return reply;
@@ -121,7 +120,7 @@ public final class LeaderClient {
 
   /** Takes note of who leads, and sends a new leader everything at once. */
   public void follow(NodeId next, int members) {
-    resendNanos = RESEND_NANOS * Math.clamp(members / MEMBERS_PER_RESEND, 1, 8);
+    resendNanos = RESEND_NANOS * ClusterSize.resendMultiplier(members);
     if (!leader.equals(Optional.of(next))) {
       leader = Optional.of(next);
       calls.values().forEach(call -> send(call, List.of(next)));
@@ -137,11 +136,11 @@ public final class LeaderClient {
         call.reply.completeExceptionally(
             Refusal.unavailable(
                 "no leader answers: most of the coordinators "
-                    + coordinators
+                    + coordinators.get()
                     + " must be up and connected"));
       } else if (now - call.sentAt > resendNanos + RESEND_NANOS_PER_BYTE * call.frame.length) {
         boolean answered = call.heardAt > call.sentAt;
-        send(call, leader.filter(_ -> answered).map(List::of).orElse(coordinators));
+        send(call, leader.filter(_ -> answered).map(List::of).orElseGet(coordinators));
       }
     }
     deadlines.removeIf(deadline ->

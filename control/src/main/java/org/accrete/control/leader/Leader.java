@@ -1,15 +1,17 @@
 package org.accrete.control.leader;
 
-import java.util.OptionalLong;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.PolicyChange;
+import org.accrete.control.api.Refusal;
 import org.accrete.control.data.CatalogGc;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.LoadManager;
@@ -57,7 +59,8 @@ public final class Leader {
    * Begins a term.
    *
    * @param author different for every term of every node
-   * @param predecessorSilentNanos for how long this node has not heard from the last leader, if it ever did
+   * @param predecessorSilentNanos for how long this node has not heard from the last leader, if it
+   *     ever did
    */
   public Leader(
       LeaderContext context,
@@ -74,8 +77,13 @@ public final class Leader {
     catalogGc = new CatalogGc(workingState);
     membership =
         new MembershipManager(
-context, workingState, replicaTracker, rebalancer, queries::recordRecovery, predecessorSilentNanos);
- decisions = queries.decisions(membership);
+            context,
+            workingState,
+            replicaTracker,
+            rebalancer,
+            queries::recordRecovery,
+            predecessorSilentNanos);
+    decisions = queries.decisions(membership);
     requests = new PendingRequests(workingState, context.sender());
   }
 
@@ -128,6 +136,10 @@ context, workingState, replicaTracker, rebalancer, queries::recordRecovery, pred
   }
 
   private DeferredReply begin(NodeId from, LeaderRequest request) {
+    Optional<String> refusal = membership.refusal(from);
+    if (refusal.isPresent()) {
+      throw Refusal.unavailable(refusal.get());
+    }
     return switch (request) {
       case LeaderRequest.DescribeCluster _ -> DeferredReply.of(new LeaderReply.Cluster(describe()));
       case LeaderRequest.Drain r ->
@@ -198,8 +210,8 @@ context, workingState, replicaTracker, rebalancer, queries::recordRecovery, pred
               node.pid(),
               node.dataDirectory(),
               node.workers(),
-              membership.isJoining(node.id()) ? ClusterReport.State.JOINING : settled,
-              node.coordinator(),
+              membership.isJoining(member) ? ClusterReport.State.JOINING : settled,
+              member.coordinator(),
               node.id().equals(view.epoch().leader()),
               member.draining(),
               owned.getOrDefault(node.id(), List.of()),
@@ -211,6 +223,7 @@ context, workingState, replicaTracker, rebalancer, queries::recordRecovery, pred
         replicaTracker.underReplicated(),
         rebalancer.moving(),
         view.epoch().redundant(),
-        nodes);
+        nodes,
+        membership.coordination());
   }
 }

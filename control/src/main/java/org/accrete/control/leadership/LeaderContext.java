@@ -1,7 +1,6 @@
 package org.accrete.control.leadership;
 
 import java.time.InstantSource;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
@@ -13,13 +12,13 @@ import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.NodeIdentity;
-import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.runtime.port.StageProgress;
 
 /**
  * What a coordinator has at hand whenever it leads.
  *
+ * @param build names the code that this node runs
  * @param partitions how many there are to be; 0 to choose
  * @param controlThread runs a task in a later step of the control agent; safe for any thread
  * @param planningPool for compiling and planning, which must not hold up heartbeats
@@ -27,7 +26,7 @@ import org.accrete.runtime.port.StageProgress;
  */
 public record LeaderContext(
     NodeIdentity self,
-    List<NodeId> coordinators,
+    String build,
     int partitions,
     Timings timings,
     PlannerThresholds thresholds,

@@ -12,13 +12,17 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CatalogueEntry;
+import org.accrete.control.state.ClusterHistory;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.Edits;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LogEntry;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableDescription;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.Scheduler;
@@ -76,6 +80,10 @@ public final class WorkingState {
     inheritedMillis = whole.time().millis();
     boolean restarted = !state.view().isLive(context.self().id(), context.self().incarnation());
     time = new ClusterClock(context, whole.time(), restarted);
+    if (!state.history().build().equals(context.build())) {
+      discardBuildSpecificWork();
+    }
+    put(state.history().with(new ClusterHistory.Term(author, version + 1), context.build()));
   }
 
   /** To be read only. */
@@ -174,6 +182,16 @@ public final class WorkingState {
     }
   }
 
+  /**
+   * Plans, and the names of derived tables, mean something only to the build that made them. After
+   * an upgrade, unfinished queries start again from their inputs.
+   */
+  private void discardBuildSpecificWork() {
+    state.all(RunningStage.class).forEach(this::remove);
+    state.all(CachedIndex.class).forEach(this::remove);
+    state.all(SealedWork.class).forEach(work -> put(SealedWork.none(work.query())));
+  }
+
   private void begin(boolean commits, Edits shared, CompletableFuture<Void> outcome) {
     QuorumRound next = new QuorumRound(commits, clock.nanos(), shared, waiting.size());
     round = next;
@@ -208,7 +226,7 @@ public final class WorkingState {
               + " first");
     }
     if (!finished.shared.isEmpty()) {
-      publisher.accept(new ControlMessage.Update(published, version, finished.shared));
+      publisher.accept(new ControlMessage.Update(author, published, version, finished.shared));
       published = version;
     }
     for (int action = 0; action < finished.actions; action++) {

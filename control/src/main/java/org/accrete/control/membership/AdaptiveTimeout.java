@@ -2,8 +2,11 @@ package org.accrete.control.membership;
 
 import org.accrete.control.port.Timings;
 
-/** How long silence is tolerated: longer while members have lately been seen to answer late. */
-final class AdaptiveTimeout {
+/**
+ * The failure timeout: how long silence is tolerated. It starts from the floor that the operator
+ * set, and is longer while answers have lately been late. Safe for any thread.
+ */
+public final class AdaptiveTimeout {
   private static final double HALF_LIFE_NANOS = 20e9;
   private static final int MOST_TIMES_USUAL = 4;
 
@@ -11,16 +14,16 @@ final class AdaptiveTimeout {
   private long worstNanos;
   private long worstAt;
 
-  AdaptiveTimeout(Timings timings) {
+  public AdaptiveTimeout(Timings timings) {
     this.timings = timings;
   }
 
-  void observe(long waitedNanos, long now) {
+  public synchronized void observe(long waitedNanos, long now) {
     worstNanos = Math.max(remembered(now), waitedNanos);
     worstAt = now;
   }
 
-  long nanos(long now) {
+  public synchronized long nanos(long now) {
     return Math.clamp(
         timings.suspicionNanos() + 2 * remembered(now),
         timings.silenceNanos(),
@@ -28,6 +31,8 @@ final class AdaptiveTimeout {
   }
 
   private long remembered(long now) {
-    return (long) (worstNanos * StrictMath.pow(0.5, (now - worstAt) / HALF_LIFE_NANOS));
+    return worstNanos == 0
+        ? 0
+        : (long) (worstNanos * StrictMath.pow(0.5, (now - worstAt) / HALF_LIFE_NANOS));
   }
 }

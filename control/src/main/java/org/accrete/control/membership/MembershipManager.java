@@ -7,18 +7,19 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Stream;
+import org.accrete.control.api.ClusterReport;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.Consensus;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
+import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.RunningStage;
-import org.accrete.control.state.SealedWork;
-import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageProgress;
 import org.jspecify.annotations.Nullable;
@@ -50,8 +51,10 @@ public final class MembershipManager {
   private final Rebalancer rebalancer;
   private final FaultListener faults;
   private final FailureDetector detector;
-  
+
   private final JoinRequests joinRequests;
+  private final RefusedNodes refusedNodes;
+  private final CoordinatorReplacer coordinatorReplacer;
   private final EpochBackoff backoff = new EpochBackoff();
   private final NodeId predecessor;
   private final long takeoverFaultMillis;
@@ -77,13 +80,15 @@ public final class MembershipManager {
     this.faults = faults;
     this.detector =
         new FailureDetector(state::view, context.timings(), context.scheduler(), context.sender());
-    
+
     this.joinRequests = new JoinRequests(context.sender(), context.timings());
+    this.refusedNodes = new RefusedNodes(context, workingState);
+    this.coordinatorReplacer = new CoordinatorReplacer(context, workingState);
     Epoch last = state.epoch();
     predecessor = last.leader();
     workingState.put(
         new Epoch(last.number(), context.self().id(), last.reportVersion(), last.redundant()));
-    
+
     long silentNanos = predecessor.equals(context.self().id()) ? 0 : leaderSilentNanos.orElse(0);
     boolean restarted = !isMember(context.self());
     takeoverFaultMillis =
@@ -96,7 +101,7 @@ public final class MembershipManager {
                 ? TIMEOUTS_TO_AWAIT_MEMBERS * context.timings().silenceNanos() / 1_000_000
                 : 0);
     detector.accuse(predecessor, silentNanos);
-    
+
     if (restarted) {
       detector.probeAll();
     }
@@ -113,13 +118,20 @@ public final class MembershipManager {
     }
   }
 
-  public void probeAnswered(NodeId from, long incarnation) {
-    if (state.view().isLive(from, incarnation)) {
+  public void probeAnswered(NodeId from, ControlMessage.ProbeReply reply) {
+    long incarnation = reply.incarnation();
+    if (refusedNodes.refuses(from, reply.position())) {
+      detector.refused(from);
+    } else if (state.view().isLive(from, incarnation)) {
       detector.heard(from);
-      
+
     } else {
+      if (detector.isSuspected(from)) {
+        // It has restarted, perhaps on an empty folder, and may not know where to ask.
+        context.sender().send(from, new ControlMessage.Referral(List.of(context.self().id())));
+      }
       detector.replaced(from);
-      
+
       joinRequests.probeAnswered(from, incarnation, workingState.millis());
     }
   }
@@ -159,8 +171,29 @@ public final class MembershipManager {
     rebalancer.membersChanged(Set.of(node), false);
   }
 
-  public boolean isJoining(NodeId node) {
-    return state.view().isLive(node) ? !replicaTracker.knows(node) : joinRequests.isWaiting(node);
+  /** A coordinator is joining until it can vote, so that one that is up makes up the quorum. */
+  public boolean isJoining(Member member) {
+    NodeId node = member.id();
+    if (!member.live()) {
+      return joinRequests.isWaiting(node);
+    }
+    return !replicaTracker.knows(node)
+        || (member.coordinator() && !context.consensus().voters().voting().contains(node));
+  }
+
+  /** Why the node is kept out, if it is. */
+  public Optional<String> refusal(NodeId node) {
+    return refusedNodes.reason(node);
+  }
+
+  public ClusterReport.Coordination coordination() {
+    Consensus.Voters voters = context.consensus().voters();
+    return new ClusterReport.Coordination(
+        HistoryPosition.format(state.history().cluster()),
+        voters.members().size(),
+        voters.members().size() - coordinatorReplacer.absent(voters).size(),
+        Stream.concat(coordinatorReplacer.warnings().stream(), refusedNodes.warnings().stream())
+            .toList());
   }
 
   public void step() {
@@ -182,6 +215,7 @@ public final class MembershipManager {
       startEpoch(cause, brokenLink.atMillis);
     }
     rebalancer.followDisks().ifPresent(cause -> startEpoch(cause, workingState.millis()));
+    coordinatorReplacer.step();
   }
 
   /**
@@ -203,7 +237,7 @@ public final class MembershipManager {
     return stages.stream().anyMatch(StageProgress::redoing)
         && stages.stream().noneMatch(stage -> stage.phase() == StageProgress.Phase.RECOVERING)
         && !joinRequests.anyMatch(node ->
-            context.coordinators().contains(node)
+            state.view().coordinators().contains(node)
                 || state.view().isLive(node)
                 || joinRequests.briefAbsenceNanos(node, now).isPresent());
   }
@@ -259,10 +293,13 @@ public final class MembershipManager {
           .briefAbsenceNanos(joiner.id(), workingState.millis())
           .ifPresent(nanos -> detector.evictedWrongly(joiner.id(), nanos));
     }
-    workingState.put(new Member(joiner, true, earlier.map(Member::draining).orElse(false)));
+    workingState.put(
+        Member.admitted(joiner)
+            .withDraining(earlier.map(Member::draining).orElse(false))
+            .withCoordinator(context.consensus().voters().members().contains(joiner.id())));
     workingState.logAfterCommit("node " + joiner.id() + " joined");
     detector.forget(joiner.id());
-    
+
     replicaTracker.forget(joiner.id());
     admitAtMillis = workingState.millis() + context.timings().admissionNanos() / 1_000_000;
   }
@@ -272,16 +309,14 @@ public final class MembershipManager {
     if (member.draining() && !rebalancer.holdsAnyPartition(member.id())) {
       workingState.remove(member);
     } else {
-      workingState.put(new Member(member.identity(), false, member.draining()));
+      workingState.put(member.evicted());
     }
     detector.forget(failure.node());
-    
+
     replicaTracker.forget(failure.node());
     joinRequests.evicted(failure, workingState.millis());
     fault(failure.cause(), workingState.millis() - failure.agoNanos() / 1_000_000);
   }
-
-  
 
   private void fault(String cause, long atMillis) {
     workingState.logAfterCommit(cause);

@@ -20,6 +20,7 @@ import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageProgress;
 
@@ -41,8 +42,6 @@ public final class Rebalancer {
 
   /** Members that have not changed for this long are not in the middle of starting. */
   private static final long STEADY_MILLIS = 5_000;
-
-  private static final int FEW_NODES = 8;
 
   private final NodeSpeeds speeds = new NodeSpeeds();
   private final LeaderContext context;
@@ -77,8 +76,8 @@ public final class Rebalancer {
   public boolean prepare() {
     ClusterView view = state.view();
     if (view.placement().isEmpty()
-        && 2 * view.live().stream().filter(node -> node.identity().coordinator()).count()
-            <= context.coordinators().size()) {
+        && 2 * view.live().stream().filter(Member::coordinator).count()
+            <= context.consensus().voters().members().size()) {
       return false;
     }
     if (holdsNothing() && !placedFor.equals(fullDisks.eligible())) {
@@ -165,7 +164,7 @@ public final class Rebalancer {
       throw Refusal.unavailable("files are still moving to their new partitions; try again");
     }
     if (member.draining() != draining) {
-      workingState.put(new Member(member.identity(), member.live(), draining));
+      workingState.put(member.withDraining(draining));
       workingState.put(state.epoch().nextReportVersion());
       membersChanged(Set.of(), true);
     }
@@ -334,7 +333,7 @@ public final class Rebalancer {
 
   /** Among few nodes, redoing without one of them costs more than the epoch that brings it back. */
   boolean canSpareANode() {
-    return state.view().live().size() > FEW_NODES;
+    return !ClusterSize.isSmall(state.view().live().size());
   }
 
   /** A handover would rewind it again before it has made up for the last time. */

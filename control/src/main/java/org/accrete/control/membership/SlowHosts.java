@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Member;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 
 /**
@@ -21,7 +22,7 @@ import org.accrete.core.env.NodeId;
  * and one of them is answering the leader. So a lost host is given no extra time.
  */
 final class SlowHosts {
-  private static final int FEWEST_NODES = 16;
+
   private static final int WITNESSES = 3;
   private static final int TIMEOUTS_TOLERATED = 5;
 
@@ -83,7 +84,8 @@ final class SlowHosts {
 
   private Stream<NodeId> others(NodeId node) {
     List<NodeId> all = hostmates(node).toList();
-    return all.stream().filter(other -> all.size() >= FEWEST_NODES && !other.equals(node));
+    return all.stream()
+        .filter(other -> ClusterSize.isCrowdedHost(all.size()) && !other.equals(node));
   }
 
   /** The live nodes of this one's host, itself among them. */

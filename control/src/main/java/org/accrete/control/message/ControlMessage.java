@@ -2,6 +2,7 @@ package org.accrete.control.message;
 
 import java.util.List;
 import org.accrete.control.state.Edits;
+import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
 
@@ -30,22 +31,34 @@ public sealed interface ControlMessage {
       List<FileReport> reports)
       implements ControlMessage {}
 
-  /** Committed edits that take the shared state from one version to a later one. */
-  record Update(long from, long to, Edits edits) implements ControlMessage {
+  /**
+   * Committed edits that take the shared state from one version to a later one.
+   *
+   * @param term that of the leader who committed the later version
+   */
+  record Update(long term, long from, long to, Edits edits) implements ControlMessage {
     /** The {@code from} of an update that replaces everything. */
     public static final long ANY = -1;
   }
 
-  /** To the coordinators, from a node that is not a member or has lost touch. */
-  record JoinRequest(NodeIdentity identity) implements ControlMessage {}
+  /**
+   * From a node that is not a member or has lost touch.
+   *
+   * @param asked all the nodes to which it has sent this
+   */
+  record JoinRequest(NodeIdentity identity, List<NodeId> asked) implements ControlMessage {}
+
+  /** Tells a node that may be looking for the leader in the wrong places where to ask. */
+  record Referral(List<NodeId> coordinators) implements ControlMessage {}
+
+  /** Tells a node why its folder keeps it out. */
+  record JoinRefused(String reason) implements ControlMessage {}
 
   /** Asks for an {@link ProbeReply}. Only a round trip shows that a link works both ways. */
   record Probe() implements ControlMessage {}
 
-  
-
-  /** The answer to a {@link Probe} . */
-  record ProbeReply(long incarnation) implements ControlMessage {}
+  /** The answer to a {@link Probe}, with the latest state that the node has acted on. */
+  record ProbeReply(long incarnation, HistoryPosition position) implements ControlMessage {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */
   record Suspicion(NodeId peer, Symptom symptom, long epoch, long forNanos)

@@ -107,7 +107,7 @@ public final class NodeSpeeds {
 
   private Member rated(Member node) {
     int speed = (int) Math.round(estimate(node) * Member.USUAL_SPEED);
-    return new Member(node.identity(), node.live(), node.draining(), speed);
+    return node.withSpeed(speed);
   }
 
   private double estimate(Member node) {

@@ -2,6 +2,7 @@ package org.accrete.control.placement;
 
 import java.util.List;
 import org.accrete.control.state.Member;
+import org.accrete.core.env.ClusterSize;
 
 /**
  * What each node's share of the replicas is in proportion to: its workers, with one exception.
@@ -13,17 +14,14 @@ final class NodeWeights {
   private static final int PER_WORKER = 6;
   private static final int TOKEN = 1;
 
-  /** Among fewer, leading is light work and the coordinators' workers would be missed. */
-  private static final int MANY_NODES = 20;
-
   private final boolean many;
 
   NodeWeights(List<Member> live) {
-    many = live.size() >= MANY_NODES;
+    many = ClusterSize.leadingTakesACore(live.size());
   }
 
   boolean isSpared(Member node) {
-    return many && node.identity().coordinator() && node.identity().workers() == 1;
+    return many && node.coordinator() && node.identity().workers() == 1;
   }
 
   int of(Member node) {

@@ -8,6 +8,7 @@ import java.util.function.BiPredicate;
 import java.util.stream.Stream;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 
 /**
@@ -21,7 +22,6 @@ import org.accrete.core.env.NodeId;
 public final class Placement {
   private static final int PARTITIONS_PER_WORKER = 3;
   private static final int FEWEST_PARTITIONS = 24;
-  private static final int MOST_NODES_FOR_EVEN_LOSS = 8;
 
   /** So that a slow node has some to give up, until there are so many that they cost more. */
   private static final int PARTITIONS_PER_NODE = 6;
@@ -52,7 +52,7 @@ public final class Placement {
 
   /** Whether equal shares, also after a loss, matter more here than shares by speed. */
   static boolean isSmall(List<Member> nodes) {
-    return nodes.size() <= MOST_NODES_FOR_EVEN_LOSS;
+    return ClusterSize.isSmall(nodes.size());
   }
 
   /** A placement for a cluster that holds nothing. */

@@ -1,10 +1,15 @@
 package org.accrete.control.port;
 
+import java.util.List;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.env.NodeId;
 
-/** A coordinator's part in the replicated log. Safe for any thread, and never blocks. */
+/**
+ * A node's part in the replicated log, which is none unless it is a coordinator. Safe for any
+ * thread, and never blocks.
+ */
 public interface Consensus {
   /** What the log's entries mean. Called from one thread at a time. */
   interface StateMachine {
@@ -16,6 +21,15 @@ public interface Consensus {
 
     /** Replaces everything applied so far. */
     void restore(byte[] snapshot);
+  }
+
+  /**
+   * The coordinators.
+   *
+   * @param voting those that have caught up since they started, and answer the leader
+   */
+  record Voters(List<NodeId> members, Set<NodeId> voting) {
+    public static final Voters NONE = new Voters(List.of(), Set.of());
   }
 
   /**
@@ -37,5 +51,30 @@ public interface Consensus {
    */
   CompletableFuture<Void> confirm();
 
-  
+  /** As the leader sees them. Polled every few milliseconds. */
+  Voters voters();
+
+  /**
+   * Has the leader copy the log to the successor, and then swap the two in the configuration. That
+   * takes a while and may fail; {@link #voters} shows the outcome.
+   *
+   * @return false if nothing was begun, because another change is under way
+   */
+  boolean replace(NodeId lost, NodeId successor);
+
+  /**
+   * Tells a node that has never joined a cluster of one with these coordinators. If it is founding
+   * another, it gives that up, unless it is too late.
+   *
+   * @return whether it may join; if not, ask again
+   */
+  default boolean mayJoin(List<NodeId> coordinators) {
+    return true;
+  }
+
+  /**
+   * Says that this node is a member and no coordinator, so its part may rest until a leader calls
+   * on it. It forgets nothing, and so is safe even if the news is stale.
+   */
+  void standBy();
 }

@@ -21,7 +21,7 @@ public record Tuning(
           RuntimeLimits.standard());
 
   /** The same, with the timings of {@link Timings#forCluster}. */
-  public Tuning forCluster(int nodes, int slack) {
-    return new Tuning(timings.forCluster(nodes, slack), planner, storage, routing, limits);
+  public Tuning forCluster(int nodes, long timeoutNanos) {
+    return new Tuning(timings.forCluster(nodes, timeoutNanos), planner, storage, routing, limits);
   }
 }

@@ -78,6 +78,10 @@ public final class Catalogue {
     return find(Epoch.class, 0).orElse(Epoch.NONE);
   }
 
+  public ClusterHistory history() {
+    return find(ClusterHistory.class, 0).orElse(ClusterHistory.NONE);
+  }
+
   public IdCounters counters() {
     return find(IdCounters.class, 0).orElse(IdCounters.FIRST);
   }

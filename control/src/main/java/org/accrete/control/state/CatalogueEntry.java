@@ -26,7 +26,8 @@ public sealed interface CatalogueEntry
         PublishedSnapshot,
         PolicyEntry,
         TimelineEntry,
-        RequestReceipt {
+        RequestReceipt,
+        ClusterHistory {
 
   /** Putting an entry replaces the one with the same key. */
   EntryKey key();

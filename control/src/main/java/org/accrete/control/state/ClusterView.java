@@ -13,6 +13,7 @@ public final class ClusterView {
   private final Epoch epoch;
   private final List<Member> live;
   private final List<NodeId> ids;
+  private final List<NodeId> coordinators;
   private final Map<NodeId, Member> byId = new HashMap<>();
   private final List<ReplicaSet> placement;
 
@@ -21,6 +22,7 @@ public final class ClusterView {
     this.live = members.stream().filter(Member::live).toList();
     this.ids = live.stream().map(Member::id).toList();
     this.placement = placement;
+    this.coordinators = members.stream().filter(Member::coordinator).map(Member::id).toList();
     live.forEach(member -> byId.put(member.id(), member));
   }
 
@@ -35,6 +37,11 @@ public final class ClusterView {
 
   public List<NodeId> liveIds() {
     return ids;
+  }
+
+  /** Live or not. One that has never joined is left out. */
+  public List<NodeId> coordinators() {
+    return coordinators;
   }
 
   /** By partition; empty until the first table is made. */

@@ -1,6 +1,8 @@
 package org.accrete.control.state;
 
+import java.util.Optional;
 import org.accrete.control.port.Consensus;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.wire.StoredCodec;
 
@@ -51,6 +53,13 @@ public final class CommittedState implements Consensus.StateMachine {
   /** The change that makes the present state out of nothing. */
   public synchronized LogEntry asLogEntry() {
     return new LogEntry(version, author, time, catalogue.everything());
+  }
+
+  /** Why a node whose folder is at this position may not lead from this state, if that is so. */
+  public synchronized Optional<String> objection(NodeId node, HistoryPosition position) {
+    ClusterHistory history = catalogue.history();
+    ClusterHistory.Term next = new ClusterHistory.Term(0, version + 1);
+    return (version == 0 ? history : history.with(next, "")).objection(node, position);
   }
 
   /** Whether this change is the last that took effect. */

@@ -50,7 +50,9 @@ public enum EntryKind {
   @Tag(31)
   TIMELINE(TimelineEntry.class, false),
   @Tag(18)
-  RECEIPT(RequestReceipt.class, false);
+  RECEIPT(RequestReceipt.class, false),
+  @Tag(19)
+  CLUSTER_HISTORY(ClusterHistory.class, true);
 
   private static final Map<Class<?>, EntryKind> BY_TYPE =
       Arrays.stream(values()).collect(Collectors.toMap(kind -> kind.type, kind -> kind));

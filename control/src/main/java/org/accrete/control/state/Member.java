@@ -7,19 +7,37 @@ import org.accrete.core.wire.Tag;
  * A node that has joined at some time. It is live from its admission until its eviction.
  *
  * @param speed of each of its workers, where a typical one has {@link #USUAL_SPEED}
+ * @param coordinator a copy of what consensus has decided, for the nodes that take no part in it
  */
 @Tag(3)
 public record Member(
     @Tag(1) NodeIdentity identity,
     @Tag(2) boolean live,
     @Tag(3) boolean draining,
-    @Tag(4) int speed)
+    @Tag(4) int speed,
+    @Tag(5) boolean coordinator)
     implements CatalogueEntry {
   public static final int USUAL_SPEED = 20;
 
-  /** A member that has not been found slower or faster than the rest. */
-  public Member(NodeIdentity identity, boolean live, boolean draining) {
-    this(identity, live, draining, USUAL_SPEED);
+  /** A live worker that has not been found slower or faster than the rest. */
+  public static Member admitted(NodeIdentity identity) {
+    return new Member(identity, true, false, USUAL_SPEED, false);
+  }
+
+  public Member evicted() {
+    return new Member(identity, false, draining, speed, coordinator);
+  }
+
+  public Member withDraining(boolean value) {
+    return new Member(identity, live, value, speed, coordinator);
+  }
+
+  public Member withSpeed(int value) {
+    return new Member(identity, live, draining, value, coordinator);
+  }
+
+  public Member withCoordinator(boolean value) {
+    return new Member(identity, live, draining, speed, value);
   }
 
   public NodeId id() {

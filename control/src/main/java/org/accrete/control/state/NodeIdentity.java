@@ -1,6 +1,7 @@
 package org.accrete.control.state;
 
 import org.accrete.core.env.NodeId;
+import org.accrete.core.wire.RetiredTags;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -8,12 +9,12 @@ import org.accrete.core.wire.Tag;
  *
  * @param incarnation drawn at random when it starts, since a disk that counted might be rolled back
  */
+@RetiredTags(6)
 public record NodeIdentity(
     @Tag(1) NodeId id,
     @Tag(2) String host,
     @Tag(3) int workers,
     @Tag(4) long memoryBytes,
     @Tag(5) long incarnation,
-    @Tag(6) boolean coordinator,
     @Tag(7) long pid,
     @Tag(8) String dataDirectory) {}

@@ -31,7 +31,7 @@ public final class ControlTree {
         view.live().stream()
             .sorted(
                 Comparator.comparing((Member member) -> !member.id().equals(leader))
-                    .thenComparing(member -> !member.identity().coordinator())
+                    .thenComparing(member -> !member.coordinator())
                     .thenComparing(member -> placeOnHost.get(member.id())))
             .map(Member::id)
             .toList();

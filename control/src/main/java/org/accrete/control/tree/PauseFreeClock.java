@@ -15,7 +15,7 @@ public final class PauseFreeClock {
 
   /** Makes a clock that must be read at least once a heartbeat. */
   public PauseFreeClock(Scheduler scheduler, Timings timings) {
-    
+
     this.scheduler = scheduler;
     this.longestStepNanos = timings.heartbeatNanos();
     this.readAt = scheduler.nanos();

@@ -8,10 +8,12 @@ import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.HistoryPosition;
 
 /**
  * A node's copy of the shared state. It only ever holds a committed version, and only moves to
- * later ones, whichever leader or relay they come from.
+ * later ones, whichever leader or relay they come from. It ignores any state whose {@link
+ * ClusterHistory} does not include the last one that this node acted on, also before it started.
  */
 public final class SharedStateCopy {
   private static final int UPDATES_KEPT = 64;
@@ -20,6 +22,17 @@ public final class SharedStateCopy {
   private final Deque<ControlMessage.Update> recent = new ArrayDeque<>();
   private Catalogue state = new Catalogue();
   private long version;
+  private HistoryPosition position;
+
+  /** Starts empty, on a folder that is at this position. */
+  public SharedStateCopy(HistoryPosition position) {
+    this.position = position;
+  }
+
+  /** The latest version that this node has acted on, in this process or an earlier one. */
+  public HistoryPosition position() {
+    return position;
+  }
 
   public Catalogue state() {
     return state;
@@ -32,17 +45,25 @@ public final class SharedStateCopy {
   /** Applies the update, or keeps it until those before it come. Returns those that it applied. */
   List<ControlMessage.Update> accept(ControlMessage.Update update) {
     List<ControlMessage.Update> applied = new ArrayList<>();
-    if (update.to() <= version) {
+    if (update.to() <= version || update.to() < position.version()) {
       return applied;
     }
     if (update.from() == ControlMessage.Update.ANY) {
+      Catalogue offered = new Catalogue();
+      offered.apply(update.edits());
+      if (!offered.history().includes(position)) {
+        return applied;
+      }
       state = new Catalogue();
       recent.clear();
       apply(update, applied);
     } else {
       early.put(update.from(), update);
     }
-    for (var next = early.remove(version); next != null; next = early.remove(version)) {
+    // A term's first update replaces everything, so the others follow one of their own term.
+    for (var next = early.remove(version);
+        next != null && next.term() == position.term();
+        next = early.remove(version)) {
       apply(next, applied);
       recent.addLast(next);
     }
@@ -61,13 +82,16 @@ public final class SharedStateCopy {
     List<ControlMessage.Update> missed =
         recent.stream().dropWhile(u -> u.from() != earlier).toList();
     return missed.isEmpty()
-        ? List.of(new ControlMessage.Update(ControlMessage.Update.ANY, version, state.everything()))
+        ? List.of(
+            new ControlMessage.Update(
+                position.term(), ControlMessage.Update.ANY, version, state.everything()))
         : missed;
   }
 
   private void apply(ControlMessage.Update update, List<ControlMessage.Update> applied) {
     state.apply(update.edits());
     version = update.to();
+    position = state.history().at(version);
     applied.add(update);
   }
 }

@@ -9,6 +9,8 @@ import java.util.function.Consumer;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.FileReport;
+import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.LastSeen;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.NodeIdentity;
@@ -32,13 +34,14 @@ public final class TreeNode {
   }
 
   private final NodeIdentity self;
-  private final List<NodeId> coordinators;
+  private final CoordinatorDirectory coordinators;
+  private final FolderIdentity folder;
   private final Timings timings;
   private final Scheduler clock;
   private final ControlSender sender;
   private final PeerMonitor peerMonitor;
   private final Consumer<FileReport> reported;
-  private final SharedStateCopy sharedState = new SharedStateCopy();
+  private final SharedStateCopy sharedState;
   private final Map<NodeId, Child> children = new LinkedHashMap<>();
   private Optional<NodeId> parent = Optional.empty();
   private List<NodeId> ancestors = List.of();
@@ -53,7 +56,8 @@ public final class TreeNode {
   /** Makes a tree node that tells {@code reported} of each new report from its subtree. */
   public TreeNode(
       NodeIdentity self,
-      List<NodeId> coordinators,
+      CoordinatorDirectory coordinators,
+      FolderIdentity folder,
       Timings timings,
       Scheduler clock,
       ControlSender sender,
@@ -61,6 +65,8 @@ public final class TreeNode {
       Consumer<FileReport> reported) {
     this.self = self;
     this.coordinators = coordinators;
+    this.folder = folder;
+    this.sharedState = new SharedStateCopy(folder.lastSeen().position());
     this.timings = timings;
     this.clock = clock;
     this.sender = sender;
@@ -92,8 +98,12 @@ public final class TreeNode {
     if (now >= beatAt) {
       beatAt = now + timings.heartbeatNanos();
       children.forEach(this::ping);
+      if (coordinators.isCoordinator(self.id())) {
+        coordinators.referFormerFounders(sharedState.state().view(), sender);
+      }
       if (isTurnToAskToJoin(now) && outOfTouch(now)) {
-        sender.send(coordinators, new ControlMessage.JoinRequest(self));
+        List<NodeId> contacts = coordinators.contacts();
+        sender.send(contacts, new ControlMessage.JoinRequest(self, contacts));
       }
     }
     if (owesReports() && now >= reportAt) {
@@ -105,10 +115,22 @@ public final class TreeNode {
   public void update(ControlMessage.Update update) {
     List<ControlMessage.Update> applied = sharedState.accept(update);
     ClusterView view = sharedState.state().view();
+    if (!applied.isEmpty()) {
+      folder.record(new LastSeen(sharedState.position(), view.coordinators()));
+      coordinators.follow(view.coordinators(), view.isLive(self.id(), self.incarnation()));
+    }
     if (view.epoch().reportVersion() != reportVersion) {
       joinTree(view);
     }
     applied.forEach(next -> sender.send(children.keySet(), next));
+  }
+
+  /** Refers a node to the coordinators, if its request has missed the leader. */
+  public void joinRequested(NodeId from, ControlMessage.JoinRequest request) {
+    ClusterView view = sharedState.state().view();
+    if (!outOfTouch(clock.nanos()) && !request.asked().contains(view.epoch().leader())) {
+      sender.send(from, new ControlMessage.Referral(view.coordinators()));
+    }
   }
 
   public void ping(NodeId from, ControlMessage.Ping ping) {
@@ -182,7 +204,7 @@ public final class TreeNode {
     long period = timings.joinRequestNanos();
     long last = joinRequestTurn;
     joinRequestTurn = Math.floorDiv(now + Math.floorMod(self.incarnation(), period), period);
-    return self.coordinator()
+    return coordinators.isCoordinator(self.id())
         || period == timings.heartbeatNanos()
         || (last != Long.MIN_VALUE && joinRequestTurn != last);
   }

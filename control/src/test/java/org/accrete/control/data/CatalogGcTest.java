@@ -29,6 +29,7 @@ import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
 import org.accrete.core.query.QueryState;
 import org.junit.jupiter.api.Test;
 
@@ -120,10 +121,23 @@ class CatalogGcTest {
           public CompletableFuture<Void> confirm() {
             return new CompletableFuture<>();
           }
+
+          @Override
+          public Voters voters() {
+            return Voters.NONE;
+          }
+
+          @Override
+          public boolean replace(NodeId lost, NodeId successor) {
+            return false;
+          }
+
+          @Override
+          public void standBy() {}
         };
     return new LeaderContext(
         Members.of(1, 1, 1).getFirst().identity(),
-        List.of(Members.id(0)),
+        "",
         4,
         Timings.DEFAULT,
         PlannerThresholds.DEFAULT,

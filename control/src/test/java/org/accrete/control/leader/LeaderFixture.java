@@ -17,6 +17,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
@@ -34,6 +35,7 @@ import org.accrete.control.port.Consensus;
 import org.accrete.control.port.Timings;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
+import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.Members;
@@ -79,36 +81,46 @@ final class LeaderFixture implements Consensus {
   /** By how much the leader's wall clock is wrong. */
   long wallErrorMillis;
 
+  /** What the next leader runs. */
+  String build = "first";
+
+  /** The positions of the nodes' folders, where they are not empty. */
+  final Map<NodeId, HistoryPosition> folders = new HashMap<>();
+
+  List<NodeId> coordinators = Members.ids(0, 1, 2);
+
   private final ManualClock clock = new ManualClock();
   final CommittedState committedState = new CommittedState(clock);
   private final Queue<Runnable> tasks = new ArrayDeque<>();
   private final Queue<Runnable> rounds = new ArrayDeque<>();
   private final Map<Long, LeaderReply> replies = new HashMap<>();
   private final Map<NodeId, NodeIdentity> up = new TreeMap<>();
-  private final LeaderContext context;
+
   private Leader leader;
   private long serial;
 
   LeaderFixture() {
-    context =
-        new LeaderContext(
-            NODES.getFirst(),
-            NODES.stream().limit(3).map(NodeIdentity::id).toList(),
-            4,
-            Timings.DEFAULT,
-            PlannerThresholds.DEFAULT,
-            clock,
-            () -> Instant.ofEpochMilli(clock.millis() + wallErrorMillis),
-            new ControlSender((to, _, frame) ->
-                tasks.add(() -> deliver(to, Codec.decode(ControlMessage.class, frame)))),
-            this,
-            committedState,
-            tasks::add,
-            new PlanningPool(clock, tasks::add),
-            _ -> progress,
-            _ -> {});
     leader = nextLeader();
     NODES.forEach(this::start);
+  }
+
+  private LeaderContext context() {
+    return new LeaderContext(
+        NODES.getFirst(),
+        build,
+        4,
+        Timings.DEFAULT,
+        PlannerThresholds.DEFAULT,
+        clock,
+        () -> Instant.ofEpochMilli(clock.millis() + wallErrorMillis),
+        new ControlSender((to, _, frame) ->
+            tasks.add(() -> deliver(to, Codec.decode(ControlMessage.class, frame)))),
+        this,
+        committedState,
+        tasks::add,
+        new PlanningPool(clock, tasks::add),
+        _ -> progress,
+        _ -> {});
   }
 
   /** The committed state. */
@@ -251,17 +263,36 @@ final class LeaderFixture implements Consensus {
     return CompletableFuture.runAsync(() -> {}, rounds::add);
   }
 
+  @Override
+  public Voters voters() {
+    return new Voters(
+        coordinators, coordinators.stream().filter(up::containsKey).collect(Collectors.toSet()));
+  }
+
+  @Override
+  public boolean replace(NodeId lost, NodeId successor) {
+    coordinators = coordinators.stream().map(node -> node.equals(lost) ? successor : node).toList();
+    return true;
+  }
+
+  @Override
+  public void standBy() {}
+
   private Leader nextLeader() {
-    return new Leader(context, ++serial, OptionalLong.empty(), _ -> {});
+    return new Leader(context(), ++serial, OptionalLong.empty(), _ -> {});
   }
 
   private void deliver(NodeId to, ControlMessage message) {
     NodeIdentity node = up.get(to);
     if (message instanceof ControlMessage.CallReply(long id, LeaderReply reply)) {
       replies.put(id, reply);
-    } else if (message instanceof ControlMessage.Probe
-        && node != null) {
-      leader.membership().probeAnswered(to, node.incarnation());
+    } else if (message instanceof ControlMessage.Probe && node != null) {
+      leader
+          .membership()
+          .probeAnswered(
+              to,
+              new ControlMessage.ProbeReply(
+                  node.incarnation(), folders.getOrDefault(to, HistoryPosition.NONE)));
     }
   }
 

@@ -142,7 +142,7 @@ class PlacementTest {
   void aDrainingNodeIsLeftWithNothing() {
     List<Member> members = new ArrayList<>(Members.of(4, 1, 2));
     List<ReplicaSet> before = fresh(members);
-    members.set(0, new Member(members.getFirst().identity(), true, true));
+    members.set(0, members.getFirst().withDraining(true));
     for (ReplicaSet replicaSet : Placement.balanced(before, members)) {
       assertFalse(replicaSet.holders().contains(members.getFirst().id()));
       assertEquals(2, view(members).hosts(replicaSet.holders().stream()));

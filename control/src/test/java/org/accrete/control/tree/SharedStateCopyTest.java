@@ -4,12 +4,17 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.state.ClusterHistory;
 import org.accrete.control.state.Edits;
+import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.IdCounters;
 import org.junit.jupiter.api.Test;
 
 class SharedStateCopyTest {
-  private final SharedStateCopy sharedState = new SharedStateCopy();
+  private static final ClusterHistory HISTORY =
+      new ClusterHistory(7, "", List.of(new ClusterHistory.Term(7, 1)));
+
+  private final SharedStateCopy sharedState = new SharedStateCopy(HistoryPosition.NONE);
 
   @Test
   void anUpdateThatOvertookAnotherWaitsForIt() {
@@ -36,8 +41,33 @@ class SharedStateCopyTest {
     assertEquals(List.of(update(ControlMessage.Update.ANY, 9)), sharedState.since(2));
   }
 
+  @Test
+  void anotherClustersStateIsIgnoredHoweverFarItHasGot() {
+    SharedStateCopy restarted = new SharedStateCopy(HISTORY.at(5));
+    ClusterHistory newborn = new ClusterHistory(9, "", List.of(new ClusterHistory.Term(9, 1)));
+    assertEquals(List.of(), restarted.accept(update(newborn, ControlMessage.Update.ANY, 50)));
+    assertEquals(1, restarted.accept(update(ControlMessage.Update.ANY, 6)).size());
+  }
+
+  @Test
+  void soIsThatOfCoordinatorsThatWentBackInTime() {
+    sharedState.accept(update(ControlMessage.Update.ANY, 5));
+    ClusterHistory fork = HISTORY.with(new ClusterHistory.Term(8, 5), "");
+    assertEquals(List.of(), sharedState.accept(update(fork, 5, 6)));
+    assertEquals(List.of(), sharedState.accept(update(fork, ControlMessage.Update.ANY, 50)));
+    ClusterHistory sequel = HISTORY.with(new ClusterHistory.Term(8, 6), "");
+    assertEquals(1, sharedState.accept(update(sequel, ControlMessage.Update.ANY, 50)).size());
+  }
+
   private static ControlMessage.Update update(long from, long to) {
+    return update(HISTORY, from, to);
+  }
+
+  private static ControlMessage.Update update(ClusterHistory history, long from, long to) {
     return new ControlMessage.Update(
-        from, to, new Edits(List.of(new IdCounters(to, 1)), List.of()));
+        history.at(to).term(),
+        from,
+        to,
+        new Edits(List.of(new IdCounters(to, 1), history), List.of()));
   }
 }

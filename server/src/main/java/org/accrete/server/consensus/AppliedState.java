@@ -2,6 +2,7 @@ package org.accrete.server.consensus;
 
 import java.util.Optional;
 import org.accrete.control.port.Consensus;
+import org.accrete.core.wire.MalformedMessage;
 import org.accrete.server.process.Halt;
 
 /**
@@ -30,6 +31,10 @@ final class AppliedState {
     }
   }
 
+  synchronized boolean isEmpty() {
+    return index < 0;
+  }
+
   /** The state as of an index; nothing if the machine is already past it. */
   synchronized Optional<byte[]> snapshot(long at) {
     return at < index ? Optional.empty() : Optional.of(machine.snapshot());
@@ -39,6 +44,8 @@ final class AppliedState {
   private static void guarded(Runnable change) {
     try {
       change.run();
+    } catch (MalformedMessage e) {
+      Halt.withUnreadableLog(e);
     } catch (RuntimeException e) {
       Halt.because("the coordinators' state machine", e);
     }

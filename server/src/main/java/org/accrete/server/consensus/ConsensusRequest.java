@@ -15,6 +15,14 @@ sealed interface ConsensusRequest {
 
   record ReadIndex(byte[] message) implements ConsensusRequest {}
 
+  /**
+   * A request as it travels.
+   *
+   * @param cluster the id of the sender's cluster, or 0 if it has never joined one
+   * @param configuration the coordinators as the sender knows them
+   */
+  record Envelope(long cluster, VoterConfiguration configuration, ConsensusRequest request) {}
+
   /** Ratis's answer to a candidate, and whether the voter was proven when it gave it. */
   record Ballot(byte[] message, boolean proven) {}
 }

@@ -1,24 +1,28 @@
 package org.accrete.server.consensus;
 
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.Timings;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.accrete.server.rpc.RpcChannel;
 
-/**
- * The other coordinators, and the means to ask them things.
- *
- * @param slack how many times the usual silence is tolerated from them
- */
-record CoordinatorPeers(NodeId self, List<NodeId> others, RpcChannel rpc, int slack) {
-
-  Quorums quorums() {
-    return new Quorums(others.size() + 1);
+/** This node, and the means to ask coordinators things. */
+record CoordinatorPeers(NodeId self, RpcChannel rpc, FolderIdentity identity, Timings timings) {
+  /** The id of this node's cluster, or 0 if it has never joined one. */
+  long cluster() {
+    return identity.lastSeen().position().cluster();
   }
 
-  CompletableFuture<byte[]> ask(NodeId other, ConsensusRequest request, Duration patience) {
-    return rpc.call(other, Codec.encode(ConsensusRequest.class, request), patience);
+  /** The floor of the failure timeout. */
+  Duration timeout() {
+    return Duration.ofNanos(timings.silenceNanos());
+  }
+
+  CompletableFuture<byte[]> ask(
+      NodeId other, VoterConfiguration own, ConsensusRequest request, Duration patience) {
+    ConsensusRequest.Envelope envelope = new ConsensusRequest.Envelope(cluster(), own, request);
+    return rpc.call(other, Codec.encode(ConsensusRequest.Envelope.class, envelope), patience);
   }
 }

@@ -7,7 +7,7 @@ import java.util.Comparator;
  *
  * @param openingId drawn at random each time that it opens its log
  * @param witnessed whether it has heard enough terms to follow anyone
- * @param proven see {@link Quorums}
+ * @param proven see {@link VoterConfiguration}
  * @param syncedIndex the last entry that is safe on its disk
  * @param leaderless whether it knows no leader, or finds it dead, silent or in {@link
  *     LeaderDiskLag}

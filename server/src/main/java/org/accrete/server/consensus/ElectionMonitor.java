@@ -14,6 +14,11 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.logging.Logger;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.control.membership.AdaptiveTimeout;
+import org.accrete.control.port.Consensus;
+import org.accrete.control.port.Timings;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 
@@ -27,19 +32,22 @@ import org.accrete.core.wire.Codec;
  */
 final class ElectionMonitor {
   private static final Logger LOG = Logger.getLogger(ElectionMonitor.class.getName());
-  private static final Duration SILENCE = Duration.ofMillis(1200);
-  private static final Duration LONGEST_LAG = Duration.ofSeconds(4);
+
+  /** A disk may be this many failure timeouts behind the others before its leader is replaced. */
+  private static final int TIMEOUTS_OF_DISK_LAG = 3;
+
   private static final long ROUND_NANOS = 100_000_000;
   private static final long HURRIED_ROUND_NANOS = 10_000_000;
   private static final long FRESH_NANOS = 3 * ROUND_NANOS;
 
-  private static final String SEE = "; see 'A coordinator that is gone' in docs/operations.md";
+  static final String SEE = "; see 'A coordinator that is gone' in docs/operations.md";
 
   private record Heard(CoordinatorStatus status, long atNanos) {}
 
   private final CoordinatorPeers peers;
   private final RatisServer server;
   private final Map<NodeId, Heard> heard = new ConcurrentHashMap<>();
+  private final Map<NodeId, AdaptiveTimeout> timeouts = new ConcurrentHashMap<>();
   private final Set<NodeId> broken = ConcurrentHashMap.newKeySet();
   private final Map<NodeId, CompletableFuture<?>> asking = new HashMap<>();
   private final Map<NodeId, CompletableFuture<?>> admitting = new HashMap<>();
@@ -62,6 +70,12 @@ final class ElectionMonitor {
     return server.status(leaderLags || server.leader().map(this::isLost).orElse(true));
   }
 
+  Consensus.Voters voters() {
+    List<NodeId> members = server.configuration().current();
+    return new Consensus.Voters(
+        members, members.stream().filter(this::isVoting).collect(Collectors.toSet()));
+  }
+
   /** What may be keeping the group from having a leader, in words for the operator. */
   Optional<String> obstacle() {
     Map<NodeId, CoordinatorStatus> all = fresh();
@@ -72,7 +86,7 @@ final class ElectionMonitor {
             .map(Map.Entry::getKey)
             .toList();
     List<NodeId> missing = missing();
-    if (empty.size() >= peers.quorums().majority() && empty.size() < all.size()) {
+    if (server.configuration().isMajority(empty) && empty.size() < all.size()) {
       return Optional.of("the coordinators " + empty + " have lost their logs" + SEE);
     } else if (missing.isEmpty()) {
       return Optional.empty();
@@ -87,19 +101,20 @@ final class ElectionMonitor {
 
   /** Notes a broken link, and says whether that is news of a coordinator. */
   boolean unreachable(NodeId node) {
-    return peers.others().contains(node) && broken.add(node);
+    return server.configuration().contains(node) && broken.add(node);
   }
-
-  
 
   /** Does one round, and says how soon the next is due. */
   long round() throws IOException {
     long now = System.nanoTime();
-    if (now - lastRoundNanos > SILENCE.toNanos() / 2) {
+    if (now - lastRoundNanos > peers.timeout().toNanos() / 2) {
       awakeSinceNanos = now; // The silence was our own.
     }
     lastRoundNanos = now;
-    peers.others().forEach(other -> once(asking, other, () -> ask(other)));
+    Stream.concat(
+            server.configuration().all().stream(), server.restartGuard().wantedWitnesses().stream())
+        .filter(node -> !node.equals(peers.self()))
+        .forEach(other -> once(asking, other, () -> ask(other)));
     stepDownIfDeposed();
     Optional<NodeId> leader = server.leader();
     leaderLags = leader.map(fresh()::get).filter(it -> lags(it, now)).isPresent();
@@ -116,26 +131,39 @@ final class ElectionMonitor {
       LOG.info(leader.map(lost -> lost + fault).orElse("no leader") + ": calling an election");
     }
     boolean settling =
-        (own.leaderless() || !own.proven()) && missing().size() < peers.quorums().majority();
+        (own.leaderless() || !own.proven())
+            && server
+                .configuration()
+                .isMajority(
+                    Stream.concat(Stream.of(peers.self()), fresh().keySet().stream()).toList());
     return settling ? HURRIED_ROUND_NANOS : ROUND_NANOS;
   }
 
   private boolean lags(CoordinatorStatus leader, long now) {
-    return diskLag.observe(leader, status(), now) > LONGEST_LAG.toNanos() * peers.slack();
+    return diskLag.observe(leader, status(), now)
+        > TIMEOUTS_OF_DISK_LAG
+            * Math.max(peers.timings().silenceNanos(), Timings.DEFAULT.silenceNanos());
   }
 
   /** Ends when it is time to ask again. An answer that comes later still counts. */
   private CompletableFuture<?> ask(NodeId other) {
+    long askedAt = System.nanoTime();
     return peers
-        .ask(other, new ConsensusRequest.GetStatus(), SILENCE.multipliedBy(peers.slack()))
+        .ask(
+            other,
+            server.configuration(),
+            new ConsensusRequest.GetStatus(),
+            Duration.ofNanos(timeout(other).nanos(askedAt)))
         .thenAccept(answer -> {
           CoordinatorStatus status = Codec.decode(CoordinatorStatus.class, answer);
-          heard.put(other, new Heard(status, System.nanoTime()));
+          long now = System.nanoTime();
+          timeout(other).observe(now - askedAt, now);
+          heard.put(other, new Heard(status, now));
           broken.remove(other);
           server.restartGuard().witness(other, status.term());
         })
         .copy()
-        .orTimeout(SILENCE.toNanos() / 3, TimeUnit.NANOSECONDS);
+        .orTimeout(peers.timings().suspicionNanos(), TimeUnit.NANOSECONDS);
   }
 
   private void stepDownIfDeposed() throws IOException {
@@ -157,10 +185,12 @@ final class ElectionMonitor {
     Map<NodeId, CoordinatorStatus> willing = new TreeMap<>(fresh());
     willing.put(peers.self(), own);
     willing.values().removeIf(each -> !each.leaderless());
-    if (willing.size() < peers.quorums().unprovenVotes()) {
+    VoterConfiguration voters = server.configuration();
+    if (!voters.isLargerQuorum(willing.keySet())) {
       willing.values().removeIf(each -> !each.proven());
     }
-    return willing.size() >= peers.quorums().majority()
+    return voters.contains(peers.self())
+        && voters.isMajority(willing.keySet())
         && willing.values().stream().allMatch(CoordinatorStatus::witnessed)
         && Collections.max(willing.entrySet(), Map.Entry.comparingByValue(CoordinatorStatus.BY_LOG))
             .getKey()
@@ -168,9 +198,12 @@ final class ElectionMonitor {
   }
 
   private Map<NodeId, CoordinatorStatus> fresh() {
+    VoterConfiguration voters = server.configuration();
     Map<NodeId, CoordinatorStatus> fresh = new TreeMap<>();
     heard.forEach((node, last) -> {
-      if (System.nanoTime() - last.atNanos() < FRESH_NANOS && !broken.contains(node)) {
+      if (System.nanoTime() - last.atNanos() < FRESH_NANOS
+          && !broken.contains(node)
+          && voters.contains(node)) {
         fresh.put(node, last.status());
       }
     });
@@ -178,14 +211,23 @@ final class ElectionMonitor {
   }
 
   private List<NodeId> missing() {
-    return peers.others().stream().filter(this::isLost).toList();
+    return server.configuration().all().stream().filter(this::isLost).toList();
   }
 
   private boolean isLost(NodeId node) {
     Heard last = heard.get(node);
     long since = last == null ? awakeSinceNanos : Math.max(awakeSinceNanos, last.atNanos());
     return !node.equals(peers.self())
-        && (broken.contains(node) || lastRoundNanos - since > SILENCE.toNanos() * peers.slack());
+        && (broken.contains(node) || lastRoundNanos - since > timeout(node).nanos(lastRoundNanos));
+  }
+
+  private boolean isVoting(NodeId node) {
+    Heard last = heard.get(node);
+    return node.equals(peers.self()) || (last != null && last.status().proven() && !isLost(node));
+  }
+
+  private AdaptiveTimeout timeout(NodeId node) {
+    return timeouts.computeIfAbsent(node, _ -> new AdaptiveTimeout(peers.timings()));
   }
 
   /** Starts something for a node unless the last one is still under way. */

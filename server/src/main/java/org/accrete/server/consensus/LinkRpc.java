@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.rpc.RpcChannel;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
@@ -29,36 +30,39 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 
 /** What Ratis sends, carried over the node's links. {@link RatisServer} takes what arrives. */
 final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
-  /** A follower's fsync may queue behind a load's, and a resend would only queue behind both. */
-  private static final Duration WRITE_PATIENCE = Duration.ofSeconds(3);
-
-  private static final Duration HEARTBEAT_PATIENCE = Duration.ofSeconds(1);
 
   private final CoordinatorPeers peers;
   private final VoteCollector voteCollector;
+  private final Supplier<VoterConfiguration> configuration;
 
-  LinkRpc(CoordinatorPeers peers, RestartGuard restartGuard) {
+  LinkRpc(
+      CoordinatorPeers peers,
+      RestartGuard restartGuard,
+      Supplier<VoterConfiguration> configuration) {
+    this.configuration = configuration;
     this.peers = peers;
     voteCollector = new VoteCollector(peers, restartGuard);
   }
 
   @Override
   public RequestVoteReplyProto requestVote(RequestVoteRequestProto request) throws IOException {
-    return voteCollector.requestVote(addressee(request.getServerRequest()), request);
+    return voteCollector.requestVote(
+        addressee(request.getServerRequest()), configuration.get(), request);
   }
 
   @Override
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     NodeId to = addressee(request.getServerRequest());
-    Duration patience = request.getEntriesCount() == 0 ? HEARTBEAT_PATIENCE : WRITE_PATIENCE;
+    Duration patience = request.getEntriesCount() == 0 ? peers.timeout() : writePatience();
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             RpcChannel.await(
                 peers.ask(
                     to,
+                    configuration.get(),
                     new ConsensusRequest.Append(request.toByteArray()),
-                    patience.multipliedBy(peers.slack()))));
+                    patience)));
     withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
     return reply;
   }
@@ -71,7 +75,10 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
         InstallSnapshotReplyProto.parseFrom(
             RpcChannel.await(
                 peers.ask(
-                    to, new ConsensusRequest.Install(request.toByteArray()), WRITE_PATIENCE)));
+                    to,
+                    configuration.get(),
+                    new ConsensusRequest.Install(request.toByteArray()),
+                    writePatience())));
     withholdIf(reply.getResult() == InstallSnapshotResult.NOT_LEADER);
     return reply;
   }
@@ -80,7 +87,11 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   public CompletableFuture<ReadIndexReplyProto> readIndexAsync(ReadIndexRequestProto request) {
     NodeId to = addressee(request.getServerRequest());
     return peers
-        .ask(to, new ConsensusRequest.ReadIndex(request.toByteArray()), WRITE_PATIENCE)
+        .ask(
+            to,
+            configuration.get(),
+            new ConsensusRequest.ReadIndex(request.toByteArray()),
+            writePatience())
         .thenApply(answer -> {
           try {
             return ReadIndexReplyProto.parseFrom(answer);
@@ -140,6 +151,11 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
     if (deposed) {
       throw new IOException("the follower knows a later term");
     }
+  }
+
+  /** A follower's fsync may queue behind a load's, and a resend would only queue behind both. */
+  private Duration writePatience() {
+    return peers.timeout().multipliedBy(3);
   }
 
   private static NodeId addressee(RaftRpcRequestProto request) {

@@ -33,6 +33,10 @@ record LogFolder(Path root) {
     return Files.exists(damaged());
   }
 
+  boolean hasLog() {
+    return Files.exists(log().resolve(RatisIds.GROUP.getUuid().toString()));
+  }
+
   boolean isFull() {
     return root.toFile().exists() && root.toFile().getUsableSpace() < WORKING_BYTES;
   }

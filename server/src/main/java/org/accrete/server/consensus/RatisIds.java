@@ -2,10 +2,10 @@ package org.accrete.server.consensus;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.Collection;
+import java.util.List;
 import java.util.UUID;
-import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
-import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftGroupId;
 import org.apache.ratis.protocol.RaftPeer;
 import org.apache.ratis.protocol.RaftPeerId;
@@ -26,12 +26,13 @@ final class RatisIds {
     return new NodeId(id.toStringUtf8());
   }
 
-  static RaftGroup group(CoordinatorPeers peers) {
-    return RaftGroup.valueOf(
-        GROUP,
-        Stream.concat(Stream.of(peers.self()), peers.others().stream())
-            .sorted()
-            .map(node -> RaftPeer.newBuilder().setId(id(node)).setAddress(node.address()).build())
-            .toList());
+  static List<RaftPeer> peers(List<NodeId> nodes) {
+    return nodes.stream()
+        .map(node -> RaftPeer.newBuilder().setId(id(node)).setAddress(node.address()).build())
+        .toList();
+  }
+
+  static List<NodeId> nodes(Collection<RaftPeer> peers) {
+    return peers.stream().map(peer -> node(peer.getId().toByteString())).sorted().toList();
   }
 }

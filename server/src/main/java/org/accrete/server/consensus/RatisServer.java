@@ -1,6 +1,7 @@
 package org.accrete.server.consensus;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
@@ -17,12 +18,17 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.Message;
+import org.apache.ratis.protocol.RaftClientReply;
 import org.apache.ratis.protocol.RaftClientRequest;
+import org.apache.ratis.protocol.RaftGroup;
 import org.apache.ratis.protocol.RaftPeerId;
+import org.apache.ratis.protocol.SetConfigurationRequest;
+import org.apache.ratis.server.RaftConfiguration;
 import org.apache.ratis.server.RaftServer;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.storage.RaftStorage.StartupOption;
 import org.apache.ratis.statemachine.SnapshotInfo;
+import org.apache.ratis.util.function.CheckedSupplier;
 
 /** A coordinator's Ratis server, from opening its log until it stops or fails. */
 final class RatisServer implements AutoCloseable {
@@ -30,27 +36,43 @@ final class RatisServer implements AutoCloseable {
   private final AtomicLong callNumbers = new AtomicLong();
   private final RestartGuard restartGuard;
   private final RatisStateMachine reader;
+  private final CoordinatorPeers peers;
   private final boolean hadLog;
   private final RaftServer server;
   private final RaftServer.Division division;
+  private volatile boolean started;
 
-  /** Fails if the log is damaged or the disk is full. */
-  RatisServer(LogFolder folder, CoordinatorPeers peers, AppliedState applied) throws IOException {
-    restartGuard = new RestartGuard(peers.quorums());
+  /**
+   * Fails if the log is damaged or the disk is full.
+   *
+   * @param group the coordinators, unless the log says otherwise; none if they are not known
+   * @param alone whether this is the only coordinator, so that no other has the log
+   */
+  RatisServer(
+      LogFolder folder,
+      CoordinatorPeers peers,
+      List<NodeId> group,
+      boolean alone,
+      AppliedState applied)
+      throws IOException {
+    this.peers = peers;
+    restartGuard = new RestartGuard(peers.self());
     reader = new RatisStateMachine(applied, restartGuard);
     hadLog = folder.hadLog();
     server =
         RaftServer.newBuilder()
             .setServerId(RatisIds.id(peers.self()))
-            .setGroup(RatisIds.group(peers))
+            .setGroup(RaftGroup.valueOf(RatisIds.GROUP, RatisIds.peers(group)))
             .setStateMachine(reader)
-            .setProperties(RatisSettings.of(folder.log(), peers))
-            .setParameters(LinkRpcType.parameters(new LinkRpc(peers, restartGuard)))
+            .setProperties(RatisSettings.of(folder.log(), alone, peers.timeout()))
+            .setParameters(
+                LinkRpcType.parameters(new LinkRpc(peers, restartGuard, this::configuration)))
             .setOption(StartupOption.RECOVER)
             .build();
     try {
       server.start();
       division = server.getDivision(RatisIds.GROUP);
+      started = true;
     } catch (IOException | RuntimeException e) {
       server.close();
       throw new IOException(e);
@@ -59,6 +81,17 @@ final class RatisServer implements AutoCloseable {
 
   RestartGuard restartGuard() {
     return restartGuard;
+  }
+
+  VoterConfiguration configuration() {
+    if (!started) {
+      return VoterConfiguration.NONE;
+    }
+    RaftConfiguration own = division.getRaftConf();
+    return new VoterConfiguration(
+        own.getLogEntryIndex(),
+        RatisIds.nodes(own.getCurrentPeers()),
+        RatisIds.nodes(own.getPreviousPeers()));
   }
 
   long term() {
@@ -86,7 +119,7 @@ final class RatisServer implements AutoCloseable {
     TermIndex last = lastEntry();
     return new CoordinatorStatus(
         restartGuard.openingId(),
-        restartGuard.witnessed(),
+        restartGuard.witnessed(configuration()),
         restartGuard.proven(),
         term(),
         last.getTerm(),
@@ -101,6 +134,25 @@ final class RatisServer implements AutoCloseable {
 
   CompletableFuture<Void> read() {
     return submit(RaftClientRequest.readRequestType(), Message.EMPTY);
+  }
+
+  /** Ratis first copies the log to the successor, and gives up if that makes no progress. */
+  CompletableFuture<Void> replace(NodeId lost, NodeId successor) {
+    List<NodeId> before = configuration().current();
+    List<NodeId> after = before.stream().map(node -> node.equals(lost) ? successor : node).toList();
+    if (before.contains(successor)) {
+      return CompletableFuture.completedFuture(null);
+    }
+    SetConfigurationRequest.Arguments change =
+        SetConfigurationRequest.Arguments.newBuilder()
+            .setMode(SetConfigurationRequest.Mode.COMPARE_AND_SET)
+            .setServersInCurrentConf(RatisIds.peers(before))
+            .setServersInNewConf(RatisIds.peers(after))
+            .build();
+    return succeeded(() ->
+        server.setConfigurationAsync(
+            new SetConfigurationRequest(
+                client, server.getId(), RatisIds.GROUP, callNumbers.incrementAndGet(), change)));
   }
 
   /**
@@ -127,11 +179,11 @@ final class RatisServer implements AutoCloseable {
             .build());
   }
 
-  byte[] vote(byte[] message) throws IOException {
+  byte[] vote(byte[] message, VoterConfiguration senders) throws IOException {
     RequestVoteRequestProto request = RequestVoteRequestProto.parseFrom(message);
     // A pre-vote binds nobody, and its answer is how a candidate learns the latest term.
-    requireCurrentTerm(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm());
-    if (hadLog && request.getCandidateLastEntry().getTerm() <= 0) {
+    requireCurrentTerm(request.getPreVote() ? Long.MAX_VALUE : request.getCandidateTerm(), senders);
+    if ((hadLog || peers.cluster() != 0) && request.getCandidateLastEntry().getTerm() <= 0) {
       throw new IOException("this cluster had a log, and must not start again without one");
     }
     boolean proven = restartGuard.proven();
@@ -140,15 +192,15 @@ final class RatisServer implements AutoCloseable {
     return Codec.encode(ConsensusRequest.Ballot.class, ballot);
   }
 
-  byte[] appendEntries(byte[] message) throws IOException {
+  byte[] appendEntries(byte[] message, VoterConfiguration senders) throws IOException {
     AppendEntriesRequestProto request = AppendEntriesRequestProto.parseFrom(message);
-    requireCurrentTerm(request.getLeaderTerm());
+    requireCurrentTerm(request.getLeaderTerm(), senders);
     return server.appendEntries(request).toByteArray();
   }
 
-  byte[] installSnapshot(byte[] message) throws IOException {
+  byte[] installSnapshot(byte[] message, VoterConfiguration senders) throws IOException {
     InstallSnapshotRequestProto request = InstallSnapshotRequestProto.parseFrom(message);
-    requireCurrentTerm(request.getLeaderTerm());
+    requireCurrentTerm(request.getLeaderTerm(), senders);
     if (reader.isReloading()) {
       // Ratis would take it, forget to load it, and wait for ever for the entries that it covers.
       throw new IOException("still loading the last snapshot");
@@ -167,8 +219,8 @@ final class RatisServer implements AutoCloseable {
   }
 
   /** Once proven, Ratis's own term is high enough, and it tells stale leaders to step down. */
-  private void requireCurrentTerm(long term) throws IOException {
-    if (!restartGuard.proven() && !restartGuard.mayFollow(term)) {
+  private void requireCurrentTerm(long term, VoterConfiguration senders) throws IOException {
+    if (!restartGuard.proven() && !restartGuard.mayFollow(term, senders)) {
       throw new IOException("not yet sure that term " + term + " is the latest");
     }
   }
@@ -198,9 +250,14 @@ final class RatisServer implements AutoCloseable {
             .setType(type)
             .setMessage(message)
             .build();
+    return succeeded(() -> server.submitClientRequestAsync(request));
+  }
+
+  private static CompletableFuture<Void> succeeded(
+      CheckedSupplier<CompletableFuture<RaftClientReply>, IOException> request) {
     try {
-      return server
-          .submitClientRequestAsync(request)
+      return request
+          .get()
           .thenAccept(reply -> {
             if (!reply.isSuccess()) {
               throw new CompletionException(reply.getException());

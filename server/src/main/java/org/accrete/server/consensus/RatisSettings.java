@@ -1,6 +1,7 @@
 package org.accrete.server.consensus;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
@@ -18,12 +19,13 @@ import org.apache.ratis.util.TimeDuration;
 /** Where we depart from Ratis's defaults, and why. */
 final class RatisSettings {
   static final int ENTRIES_PER_SNAPSHOT = 1024;
+  private static final long LEAST_TIMEOUT_MILLIS = 1500;
   private static final long MEBIBYTE = 1 << 20;
   static final long MAX_ENTRY_BYTES = 16 * MEBIBYTE;
 
   private RatisSettings() {}
 
-  static RaftProperties of(Path folder, CoordinatorPeers peers) {
+  static RaftProperties of(Path folder, boolean alone, Duration failureTimeout) {
     RaftProperties properties = new RaftProperties();
     RaftConfigKeys.Rpc.setType(properties, new LinkRpcType());
     RaftServerConfigKeys.setStorageDir(properties, List.of(folder.toFile()));
@@ -31,21 +33,26 @@ final class RatisSettings {
     // One thread hands proposals over, so that they reach the log in the order they were made.
     ThreadPool.setClientCached(properties, false);
     ThreadPool.setClientSize(properties, 1);
-    if (peers.quorums().coordinators() > 1) {
+    if (!alone) {
       // A power cut can tear the last entry on every disk at once. Keeping the good prefix is
       // safe: it is a rolled-back log, which is what RestartGuard is for.
       Log.setCorruptionPolicy(properties, Log.CorruptionPolicy.WARN_AND_RETURN);
     }
-    timing(properties, peers.slack());
+    timing(properties, failureTimeout);
     sizes(properties);
     return properties;
   }
 
-  /** {@link ElectionMonitor} calls elections first; these timeouts are the fallback. */
-  private static void timing(RaftProperties properties, long slack) {
-    Rpc.setTimeoutMin(properties, millis(1500 * slack));
-    Rpc.setTimeoutMax(properties, millis(2000 * slack));
-    LeaderElection.setLeaderStepDownWaitTime(properties, millis(2000 * slack));
+  /**
+   * {@link ElectionMonitor} calls elections first; these timeouts are the fallback. A leader steps
+   * down if no follower has answered for the longest of them, and a follower answers only after its
+   * fsync, which may queue behind an index build's writes.
+   */
+  private static void timing(RaftProperties properties, Duration failureTimeout) {
+    long floor = Math.max(LEAST_TIMEOUT_MILLIS, failureTimeout.toMillis());
+    Rpc.setTimeoutMin(properties, millis(floor));
+    Rpc.setTimeoutMax(properties, millis(3 * floor));
+    LeaderElection.setLeaderStepDownWaitTime(properties, millis(floor));
     // By default a server shuts down for good after a pause of one minute.
     RaftServerConfigKeys.setCloseThreshold(properties, TimeDuration.valueOf(3650, TimeUnit.DAYS));
   }

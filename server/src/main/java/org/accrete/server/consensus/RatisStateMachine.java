@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.server.process.ChecksummedFile;
 import org.apache.ratis.proto.RaftProtos.LogEntryProto;
 import org.apache.ratis.protocol.Message;
 import org.apache.ratis.protocol.RaftGroupId;
@@ -99,7 +100,7 @@ final class RatisStateMachine extends BaseStateMachine {
       return RaftLog.INVALID_LOG_INDEX;
     }
     File file = snapshots.getSnapshotFile(last.getTerm(), last.getIndex());
-    SnapshotFile.write(file.toPath(), state.get());
+    ChecksummedFile.write(file.toPath(), state.get());
     MD5FileUtil.computeAndSaveMd5ForFile(file);
     snapshots.loadLatestSnapshot();
     return last.getIndex();
@@ -115,7 +116,7 @@ final class RatisStateMachine extends BaseStateMachine {
   public void reinitialize() throws IOException {
     SingleFileSnapshotInfo snapshot = snapshots.loadLatestSnapshot();
     if (snapshot != null) {
-      applied.restore(snapshot.getIndex(), SnapshotFile.read(snapshot.getFile().getPath()));
+      applied.restore(snapshot.getIndex(), ChecksummedFile.read(snapshot.getFile().getPath()));
       setLastAppliedTermIndex(snapshot.getTermIndex());
     }
     if (paused) {

@@ -1,23 +1,27 @@
 package org.accrete.server.consensus;
 
-import java.util.HashSet;
-import java.util.Set;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.logging.Logger;
 import org.accrete.core.env.NodeId;
 
-/** Keeps a coordinator that has just opened its log from acting on what it may have forgotten. */
+/**
+ * Keeps a coordinator that has just opened its log from acting on what it may have forgotten. That
+ * may include who the coordinators are, so it judges each request by its sender's configuration.
+ */
 final class RestartGuard {
   private static final Logger LOG = Logger.getLogger(RestartGuard.class.getName());
 
   private final long openingId = ThreadLocalRandom.current().nextLong();
-  private final Quorums quorums;
-  private final Set<NodeId> witnesses = new HashSet<>();
-  private long highestTerm;
+  private final NodeId self;
+  private final Map<NodeId, Long> terms = new HashMap<>();
+  private volatile List<NodeId> wantedWitnesses = List.of();
   private volatile boolean proven;
 
-  RestartGuard(Quorums quorums) {
-    this.quorums = quorums;
+  RestartGuard(NodeId self) {
+    this.self = self;
   }
 
   long openingId() {
@@ -40,17 +44,24 @@ final class RestartGuard {
    * Notes another coordinator's term, from an answer to a question asked since the log was opened.
    */
   synchronized void witness(NodeId other, long term) {
-    if (!witnessed() && witnesses.add(other)) {
-      highestTerm = Math.max(highestTerm, term);
-    }
+    terms.putIfAbsent(other, term);
   }
 
-  synchronized boolean witnessed() {
-    return proven || witnesses.size() >= quorums.witnesses();
+  /** Those whose terms the last request had to wait for. */
+  List<NodeId> wantedWitnesses() {
+    return proven ? List.of() : wantedWitnesses;
+  }
+
+  synchronized boolean witnessed(VoterConfiguration configuration) {
+    return proven || configuration.areEnoughWitnesses(self, terms.keySet());
   }
 
   /** Whether a leader or candidate of this term is no older than any that was known before. */
-  synchronized boolean mayFollow(long term) {
-    return witnessed() && term >= highestTerm;
+  synchronized boolean mayFollow(long term, VoterConfiguration senders) {
+    if (!witnessed(senders)) {
+      wantedWitnesses = senders.all();
+      return false;
+    }
+    return senders.all().stream().allMatch(other -> terms.getOrDefault(other, 0L) <= term);
   }
 }

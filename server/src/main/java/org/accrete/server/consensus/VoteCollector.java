@@ -3,7 +3,11 @@ package org.accrete.server.consensus;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
@@ -13,7 +17,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferException;
 
 /**
- * Collects a candidate's votes by the rules of {@link Quorums}.
+ * Collects a candidate's votes by the rules of {@link VoterConfiguration}.
  *
  * <p>Ratis counts to a majority. A vote is shown to it only if voter and candidate are both proven,
  * or the larger quorum has voted the same way, so any majority that Ratis sees is a safe one.
@@ -35,36 +39,44 @@ final class VoteCollector {
     this.restartGuard = restartGuard;
   }
 
-  RequestVoteReplyProto requestVote(NodeId voter, RequestVoteRequestProto request)
-      throws IOException {
+  RequestVoteReplyProto requestVote(
+      NodeId voter, VoterConfiguration voters, RequestVoteRequestProto request) throws IOException {
+    if (peers.cluster() != 0 && request.getCandidateLastEntry().getTerm() <= 0) {
+      throw new IOException("this cluster had a log, and must not start again without one");
+    }
     boolean proven = restartGuard.proven();
-    Vote vote = RpcChannel.await(ask(voter, request));
-    if (!vote.granted() || (proven && vote.proven()) || hasLargerQuorum(voter, request)) {
+    Vote vote = RpcChannel.await(ask(voter, voters, request));
+    if (!vote.granted() || (proven && vote.proven()) || hasLargerQuorum(voter, voters, request)) {
       return vote.reply();
     }
     throw new IOException("too few coordinators have caught up for " + voter + "'s vote to count");
   }
 
   /** A voter that is asked twice in a term answers the same, so asking again is harmless. */
-  private boolean hasLargerQuorum(NodeId voter, RequestVoteRequestProto request)
-      throws IOException {
-    List<CompletableFuture<Boolean>> rest =
-        peers.others().stream()
-            .filter(other -> !other.equals(voter))
-            .map(other -> ask(other, request).handle((vote, _) -> vote != null && vote.granted()))
-            .toList();
-    int votes = 2;
-    for (CompletableFuture<Boolean> granted : rest) {
-      votes += RpcChannel.await(granted) ? 1 : 0;
+  private boolean hasLargerQuorum(
+      NodeId voter, VoterConfiguration voters, RequestVoteRequestProto request) throws IOException {
+    Set<NodeId> votes = new HashSet<>(List.of(peers.self(), voter));
+    Map<NodeId, CompletableFuture<Boolean>> rest = new HashMap<>();
+    for (NodeId other : voters.all()) {
+      if (!votes.contains(other)) {
+        rest.put(
+            other, ask(other, voters, request).handle((vote, _) -> vote != null && vote.granted()));
+      }
     }
-    return votes >= peers.quorums().unprovenVotes();
+    for (Map.Entry<NodeId, CompletableFuture<Boolean>> granted : rest.entrySet()) {
+      if (RpcChannel.await(granted.getValue())) {
+        votes.add(granted.getKey());
+      }
+    }
+    return voters.isLargerQuorum(votes);
   }
 
-  private CompletableFuture<Vote> ask(NodeId voter, RequestVoteRequestProto request) {
+  private CompletableFuture<Vote> ask(
+      NodeId voter, VoterConfiguration voters, RequestVoteRequestProto request) {
     RequestVoteRequestProto.Builder addressed = request.toBuilder();
     addressed.getServerRequestBuilder().setReplyId(RatisIds.id(voter).toByteString());
     return peers
-        .ask(voter, new ConsensusRequest.Vote(addressed.build().toByteArray()), PATIENCE)
+        .ask(voter, voters, new ConsensusRequest.Vote(addressed.build().toByteArray()), PATIENCE)
         .thenApply(VoteCollector::read);
   }
 

@@ -1,7 +1,5 @@
 package org.accrete.server.process;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.channels.OverlappingFileLockException;
@@ -9,22 +7,31 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
-import java.util.TreeSet;
+import org.accrete.control.port.FolderIdentity;
 
 /** A node's folder, locked so that no second node works in it. */
 public final class DataFolder implements AutoCloseable {
-  private static final String COORDINATORS = "coordinators: ";
 
   private final Path root;
   private final FileChannel lock;
+  private final IdentityFiles identity;
 
+  /** Refuses, and leaves untouched, a folder that this build cannot read. */
   public DataFolder(Path root) throws IOException {
     this.root = Files.createDirectories(root).toAbsolutePath().normalize();
+    List<Path> subfolders = List.of(tables(), consensus().resolve("log"));
+    IdentityFiles.readCluster(this.root, subfolders);
     lock =
         FileChannel.open(root.resolve("lock"), StandardOpenOption.CREATE, StandardOpenOption.WRITE);
     if (!tryLock()) {
       lock.close();
       throw new IOException("another node is using it");
+    }
+    try {
+      identity = new IdentityFiles(this.root, subfolders);
+    } catch (IOException e) {
+      lock.close();
+      throw e;
     }
   }
 
@@ -40,29 +47,13 @@ public final class DataFolder implements AutoCloseable {
     return root.resolve("consensus");
   }
 
-  /**
-   * Refuses a folder that belongs to other coordinators, who would have its tables deleted as
-   * unknown. A note that is missing or garbled is written again: a bad disk must not stop a node.
-   */
-  public void claimFor(List<String> coordinators) throws IOException {
-    Path file = root.resolve("cluster");
-    String wanted = COORDINATORS + String.join(",", new TreeSet<>(coordinators));
-    String note = wanted + "\n" + wanted.hashCode() + "\n";
-    List<String> found =
-        Files.exists(file)
-            ? new String(Files.readAllBytes(file), UTF_8).lines().toList()
-            : List.of();
-    boolean intact = found.size() == 2 && found.getLast().equals("" + found.getFirst().hashCode());
-    if (intact && !found.getFirst().equals(wanted)) {
-      throw new IOException("it belongs to the cluster with the " + found.getFirst());
-    }
-    if (!intact && Files.getFileStore(root).getUsableSpace() > 0) {
-      Files.writeString(file, note);
-    }
+  public FolderIdentity identity() {
+    return identity;
   }
 
   @Override
   public void close() throws IOException {
+    identity.close();
     lock.close();
   }
 

@@ -35,6 +35,11 @@ public final class Halt {
     halt("the data folder is gone or broken; start the node again on a sound disk", failure);
   }
 
+  /** The entry's checksum was right, so it is from another release, and the log must be kept. */
+  public static void withUnreadableLog(RuntimeException failure) {
+    halt("this release cannot read the coordinators' log; start the one that wrote it", failure);
+  }
+
   private static void halt(String reason, Throwable failure) {
     try {
       LOG.log(Level.SEVERE, "stopping: " + reason, failure);

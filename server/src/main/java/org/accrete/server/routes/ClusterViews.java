@@ -26,7 +26,12 @@ final class ClusterViews {
         status.underReplicated(),
         status.moving(),
         status.redundant(),
-        nodes);
+        nodes,
+        status.coordination().clusterId(),
+        status.degraded(),
+        status.coordination().coordinators(),
+        status.coordination().voting(),
+        status.coordination().warnings());
   }
 
   static DatasetInfo dataset(DatasetStatus status) {

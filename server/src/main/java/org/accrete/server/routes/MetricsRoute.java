@@ -73,6 +73,13 @@ final class MetricsRoute {
     page.one(
         "partitions_under_replicated", "Partitions that lack a copy", status.underReplicated());
     page.one("partitions_moving", "Partitions being handed over", status.moving());
+    page.one(
+        "degraded",
+        "1 if a partition lacks a copy, or a coordinator cannot vote",
+        status.degraded() ? 1 : 0);
+    page.one(
+        "coordinators", "Coordinators that there should be", status.coordination().coordinators());
+    page.one("coordinators_voting", "Those that can vote", status.coordination().voting());
     page.byState(
         "nodes",
         ClusterReport.State.values(),

@@ -23,11 +23,14 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.Timings;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 
 /** Real Ratis servers on real folders, joined by a network that a test can cut. */
 final class TestCoordinators implements AutoCloseable {
+  private static final int SPARES = 4;
   private static final Duration PATIENCE = Duration.ofSeconds(90);
 
   /** A state machine that lists its entries. */
@@ -55,7 +58,9 @@ final class TestCoordinators implements AutoCloseable {
   private record Member(RaftConsensus consensus, Entries entries) {}
 
   private final Path root;
+  private final int size;
   private final List<NodeId> ids;
+  private final Map<Integer, FolderIdentity> identities = new ConcurrentHashMap<>();
   private final Map<Integer, Member> running = new ConcurrentHashMap<>();
   private final List<RaftConsensus> lives = new ArrayList<>();
   private final Set<Integer> cut = ConcurrentHashMap.newKeySet();
@@ -65,9 +70,22 @@ final class TestCoordinators implements AutoCloseable {
 
   TestCoordinators(Path root, int size) {
     this.root = root;
-    ids = IntStream.range(0, size).mapToObj(i -> new NodeId("coordinator" + i + ":1")).toList();
+    this.size = size;
+    ids =
+        IntStream.range(0, size + SPARES)
+            .mapToObj(i -> new NodeId("coordinator" + i + ":1"))
+            .toList();
     IntStream.range(0, size).forEach(this::start);
     awaitCaughtUp();
+  }
+
+  NodeId id(int member) {
+    return ids.get(member);
+  }
+
+  /** Has no cluster unless the test gives it one, as the control agent would. */
+  FolderIdentity identity(int member) {
+    return identities.computeIfAbsent(member, _ -> FolderIdentity.inMemory());
   }
 
   Path folder(int member) {
@@ -82,7 +100,14 @@ final class TestCoordinators implements AutoCloseable {
   void start(int member, Path folder) {
     Entries entries = new Entries();
     Network network = (to, _, frame) -> deliver(member, entries, ids.indexOf(to), frame);
-    RaftConsensus consensus = new RaftConsensus(folder, ids.get(member), ids, network, 1);
+    RaftConsensus consensus =
+        new RaftConsensus(
+            folder,
+            ids.get(member),
+            ids.subList(0, size),
+            identity(member),
+            network,
+            Timings.DEFAULT);
     lives.add(consensus);
     running.put(member, new Member(consensus, entries));
     consensus.start(entries);

@@ -103,9 +103,27 @@ public final class DrillCluster {
     return cluster.machines.stream().map(machine -> machine.id).toList();
   }
 
+  public List<NodeId> coordinators() {
+    return cluster.log.voters();
+  }
+
+  public CoordinatorDisks emptyCoordinatorDisks() {
+    return CoordinatorDisks.empty(cluster);
+  }
+
+  public CoordinatorDisks copyCoordinatorDisks() {
+    return CoordinatorDisks.copyOf(cluster);
+  }
+
+  /** Returns the disks that they had. */
+  public CoordinatorDisks restartCoordinatorsOn(CoordinatorDisks disks) {
+    timeline.log("the coordinators are restarted on other disks");
+    return disks.swapInto(cluster);
+  }
+
   /** The nodes that are not coordinators. */
   public List<NodeId> workers() {
-    return nodes().stream().filter(node -> !cluster.coordinators.contains(node)).toList();
+    return nodes().stream().filter(node -> !cluster.log.voters().contains(node)).toList();
   }
 
   /** The holders of some partition, without whom the coordinators still have a majority. */

@@ -49,7 +49,7 @@ final class ScaledTunings {
                 usual.silenceNanos(),
                 small ? random.oneOf(1, 2, 32) : usual.fanOut(),
                 usual.joinRequestNanos())
-            .forCluster(shape.nodes(), 1),
+            .forCluster(shape.nodes(), Timings.DEFAULT.silenceNanos()),
         thresholds,
         new Chunking((int) random.logUniform(200L * scale, 100_000)),
         small && random.chance(0.4) ? new RoutingPolicy(0) : RoutingPolicy.DEFAULT,

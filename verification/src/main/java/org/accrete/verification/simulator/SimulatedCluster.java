@@ -26,7 +26,10 @@ final class SimulatedCluster implements AutoCloseable {
   final Tuning tuning;
   final SimulatedNetwork network;
   final SimulatedLog log;
+
+  /** The first coordinators, whose addresses every node is started with. */
   final List<NodeId> coordinators;
+
   final List<SimulatedMachine> machines = new ArrayList<>();
   final Map<String, Long> counters = new TreeMap<>();
 
@@ -46,7 +49,7 @@ final class SimulatedCluster implements AutoCloseable {
     this.latencies = latencies;
     this.tuning = tuning;
     network = new SimulatedNetwork(timeline, latencies, random.fork());
-    log = new SimulatedLog(timeline, latencies, random.fork(), network, shape.coordinators());
+
     for (int index = 0; index < shape.nodes(); index++) {
       add("host" + index / shape.nodesPerHost(), random);
     }
@@ -54,6 +57,7 @@ final class SimulatedCluster implements AutoCloseable {
         IntStream.range(0, shape.coordinators())
             .mapToObj(host -> machines.get(host * shape.nodesPerHost()).id)
             .toList();
+    log = new SimulatedLog(timeline, latencies, random.fork(), network, coordinators);
   }
 
   /** A machine that has yet to be started. */

@@ -5,12 +5,12 @@ import java.util.Optional;
 import java.util.function.Consumer;
 import org.accrete.control.ControlSettings;
 import org.accrete.control.Node;
-import org.accrete.control.port.Consensus;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.world.LogReplica;
 import org.accrete.verification.simulator.world.SimulatedDisk;
+import org.accrete.verification.simulator.world.SimulatedIdentity;
 import org.accrete.verification.simulator.world.SimulatedMemory;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
 import org.accrete.verification.simulator.world.SimulatedProcess;
@@ -78,10 +78,7 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
     SimulatedMemory memory =
         new SimulatedMemory(
             cluster.budgetBytes, what -> cluster.counters.merge(what, 1L, Long::sum));
-    Optional<LogReplica> replica =
-        cluster.coordinators.contains(id)
-            ? Optional.of(cluster.log.join(id, process))
-            : Optional.empty();
+    LogReplica replica = cluster.log.join(id, process);
     ControlSettings settings =
         new ControlSettings(
             id,
@@ -104,10 +101,11 @@ final class SimulatedMachine implements SimulatedNetwork.Endpoint {
             network,
             disk,
             memory,
-            replica.map(Consensus.class::cast),
+            new SimulatedIdentity(disk),
+            replica,
             news -> cluster.timeline.log(id + ": " + news));
     node.onDeparture(peer -> cluster.network.hangUp(id, peer));
-    replica.ifPresent(it -> it.drive(node.stateMachine()));
+    replica.drive(node.stateMachine());
     incarnation = new Incarnation(starts, process, memory, node);
   }
 

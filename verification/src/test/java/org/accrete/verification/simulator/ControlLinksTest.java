@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.port.Timings;
 import org.accrete.control.port.Tuning;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
@@ -48,7 +49,11 @@ class ControlLinksTest {
     private int peak;
 
     Trial(int nodes) {
-      large = new LargeCluster(nodes, NODES_PER_HOST, Tuning.DEFAULT.forCluster(nodes, SLACK));
+      large =
+          new LargeCluster(
+              nodes,
+              NODES_PER_HOST,
+              Tuning.DEFAULT.forCluster(nodes, SLACK * Timings.DEFAULT.silenceNanos()));
       timeline = large.timeline;
       cluster = large.cluster;
       cluster.network.watch(frame -> {

@@ -2,6 +2,7 @@ package org.accrete.cli.command.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -11,6 +12,7 @@ import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.cli.local.UserHome;
 import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.Units;
 import org.accrete.server.MemoryPlan;
 import org.accrete.server.NodeProcess;
 import org.accrete.server.ServerSettings;
@@ -54,7 +56,9 @@ public final class NodeCommand extends Subcommand {
       required = true,
       split = ",",
       hideParamSyntax = true,
-      description = "The HOST:PORT of the nodes that coordinate: usually 3, on different hosts.")
+      description =
+          "The HOST:PORT of the first coordinators: usually 3, on different hosts. To join later,"
+              + " any members.")
   private List<String> coordinators;
 
   @Option(
@@ -86,6 +90,14 @@ public final class NodeCommand extends Subcommand {
       paramLabel = "FOLDER",
       description = "Let `load --on-nodes` read here.")
   private List<Path> allowed = new ArrayList<>();
+
+  @Option(
+      names = "--failure-timeout",
+      paramLabel = "TIME",
+      description =
+          "The least silence after which a node counts as lost. Default: 1.5s, and more above 200"
+              + " nodes.")
+  private @Nullable String failureTimeout;
 
   @Option(names = "--tls", description = "Use TLS even on loopback.")
   private boolean tls;
@@ -151,7 +163,20 @@ public final class NodeCommand extends Subcommand {
         sized.partitions(),
         credentials != null ? credentials : usualCredentials(),
         encryption,
-        allowed);
+        allowed,
+        failureTimeout());
+  }
+
+  private Optional<Duration> failureTimeout() {
+    try {
+      Optional<Duration> timeout = Optional.ofNullable(failureTimeout).map(Units::parseTime);
+      if (timeout.filter(time -> time.toMillis() < 250 || time.toSeconds() > 30).isPresent()) {
+        throw new IllegalArgumentException("it must be from 0.25s to 30s");
+      }
+      return timeout;
+    } catch (IllegalArgumentException e) {
+      throw CommandFailure.badInput("--failure-timeout: " + e.getMessage());
+    }
   }
 
   private String advertised() throws IOException {

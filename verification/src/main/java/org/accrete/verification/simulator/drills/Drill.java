@@ -36,6 +36,10 @@ public enum Drill {
   BRIEF_EVICTION(DrillSettings.slow(5), RejoinDrills::beforeItsWorkerNotices),
   PARTITIONS_RETURN(DrillSettings.of(8), RejoinDrills::besideASlowNode),
 
+  COORDINATORS_DESTROYED(DrillSettings.slow(8), CoordinatorDrills::allOfTheFirstAreDestroyed),
+  START_ON_EMPTY_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnEmptyDisks),
+  START_ON_OLD_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnOldDisks),
+
   RISING_COUNT(DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
   SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),
   MANY_LINKS(

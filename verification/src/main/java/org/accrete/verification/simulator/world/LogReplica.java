@@ -13,9 +13,9 @@ import org.accrete.verification.simulator.world.SimulatedLog.Compaction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One coordinator's view of the {@link SimulatedLog}. It replays old states after a restart, goes
- * on believing that it leads after it was deposed, and sometimes commits an entry, even twice,
- * while reporting failure.
+ * One node's view of the {@link SimulatedLog}. It replays old states after a restart, goes on
+ * believing that it leads after it was deposed, and sometimes commits an entry, even twice, while
+ * reporting failure.
  */
 public final class LogReplica implements Consensus {
   private record Waiter(int entries, CompletableFuture<Void> future) {}
@@ -40,7 +40,7 @@ public final class LogReplica implements Consensus {
   /** Starts from a snapshot, or from nothing. */
   public void drive(StateMachine stateMachine) {
     machine = stateMachine;
-    if (log.compaction().isPresent() && log.random.chance(0.5)) {
+    if (log.voters().contains(node) && log.compaction().isPresent() && log.random.chance(0.5)) {
       stateMachine.restore(log.compaction().get().state());
       applied = log.compaction().get().entries();
     }
@@ -86,7 +86,18 @@ public final class LogReplica implements Consensus {
     return future;
   }
 
-  
+  @Override
+  public Voters voters() {
+    return new Voters(log.voters(), log.voting(this));
+  }
+
+  @Override
+  public boolean replace(NodeId lost, NodeId successor) {
+    return log.replace(this, term, lost, successor);
+  }
+
+  @Override
+  public void standBy() {}
 
   NodeId node() {
     return node;

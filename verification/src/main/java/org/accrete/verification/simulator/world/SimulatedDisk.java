@@ -122,9 +122,19 @@ public final class SimulatedDisk implements Disk {
             random.chance(0.35) ? Arrays.copyOf(bytes, random.between(0, bytes.length)) : bytes);
   }
 
-  /** The names of all files. */
+  /** The names of all files but the folder's identity. */
   public List<String> names() {
-    return List.copyOf(files.keySet());
+    return files.keySet().stream()
+        .filter(name -> !name.startsWith(SimulatedIdentity.FOLDER))
+        .toList();
+  }
+
+  /** Replaces a folder's files by one empty file, at once and durably, even on a full disk. */
+  void mark(String folder, String name) {
+    for (NavigableMap<String, byte[]> copy : List.of(files, synced)) {
+      copy.subMap(folder + "/", folder + "0").clear();
+      copy.put(folder + "/" + name, new byte[0]);
+    }
   }
 
   /** While full, the disk takes half of each write and then refuses. */

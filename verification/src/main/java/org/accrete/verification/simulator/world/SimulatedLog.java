@@ -3,8 +3,14 @@ package org.accrete.verification.simulator.world;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
 import org.jspecify.annotations.Nullable;
@@ -21,12 +27,18 @@ public final class SimulatedLog {
   final LatencyModel latencies;
   final SeededRandom random;
   private final SimulatedNetwork network;
-  private final int majority;
-  private final List<LogReplica> replicas = new ArrayList<>();
+  private final Map<NodeId, LogReplica> latest = new HashMap<>();
+  private List<NodeId> voters;
+  private boolean replacing;
+
   private final List<byte[]> entries = new ArrayList<>();
   private Optional<Compaction> compaction = Optional.empty();
   private @Nullable LogReplica leader;
   private long term;
+
+  /** Those that think that they lead, which one that was replaced meanwhile may still do. */
+  private final Set<LogReplica> believers = new LinkedHashSet<>();
+
   private int patience;
 
   /** The state after the first {@code entries} entries. */
@@ -38,20 +50,55 @@ public final class SimulatedLog {
       LatencyModel latencies,
       SeededRandom random,
       SimulatedNetwork network,
-      int coordinators) {
+      List<NodeId> founders) {
     this.timeline = timeline;
     this.latencies = latencies;
     this.random = random;
     this.network = network;
-    this.majority = coordinators / 2 + 1;
+    this.voters = founders;
     timeline.after(0, this::tick);
   }
 
-  /** The part of one incarnation of a coordinator. */
+  /** The part of one incarnation of a node, which takes none unless it is a coordinator. */
   public LogReplica join(NodeId node, SimulatedProcess process) {
-    replicas.removeIf(replica -> replica.node().equals(node));
-    replicas.add(new LogReplica(this, node, process));
-    return replicas.getLast();
+    LogReplica replica = new LogReplica(this, node, process);
+    latest.put(node, replica);
+    return replica;
+  }
+
+  /** The coordinators at present. */
+  public List<NodeId> voters() {
+    return voters;
+  }
+
+  /** The coordinators that would answer this one. */
+  Set<NodeId> voting(LogReplica asking) {
+    return replicas().stream()
+        .filter(voter -> answers(voter, asking))
+        .map(LogReplica::node)
+        .collect(Collectors.toSet());
+  }
+
+  /** Swaps the two after a while, if the leader then has a majority both before and after. */
+  boolean replace(LogReplica asking, long inTerm, NodeId lost, NodeId successor) {
+    if (replacing) {
+      return false;
+    }
+    replacing = true;
+    timeline.after(
+        random.logUniform(TICK, 25 * TICK),
+        () -> {
+          replacing = false;
+          LogReplica recruit = latest.get(successor);
+          if (leads(asking, inTerm)
+              && !voters.contains(successor)
+              && recruit != null
+              && answers(recruit, asking)) {
+            voters = voters.stream().map(node -> node.equals(lost) ? successor : node).toList();
+            timeline.log("the coordinators are now " + voters);
+          }
+        });
+    return true;
   }
 
   public Optional<NodeId> leader() {
@@ -63,8 +110,6 @@ public final class SimulatedLog {
     leader = null;
   }
 
-  
-
   /** Whether the replica could commit an entry now. */
   boolean leads(LogReplica replica, long inTerm) {
     return replica.equals(leader) && inTerm == term && hasQuorum(replica);
@@ -72,17 +117,27 @@ public final class SimulatedLog {
 
   /** Whether the replica could learn of the latest entry now. */
   boolean reachesLeader(LogReplica replica) {
-    return leader != null && hasQuorum(leader) && network.connects(leader.node(), replica.node());
+    return voters.contains(replica.node())
+        && leader != null
+        && hasQuorum(leader)
+        && network.connects(leader.node(), replica.node());
   }
 
   void append(byte[] entry) {
     entries.add(entry);
-    replicas.forEach(LogReplica::catchUpSoon);
+    replicas().forEach(LogReplica::catchUpSoon);
   }
 
   /** To be read only. */
   public List<byte[]> entries() {
     return entries;
+  }
+
+  /** For coordinators that are all stopped, and are given other disks. */
+  public void replaceEntries(List<byte[]> others) {
+    entries.clear();
+    entries.addAll(others);
+    compaction = Optional.empty();
   }
 
   Optional<Compaction> compaction() {
@@ -97,23 +152,30 @@ public final class SimulatedLog {
     if (leader != null && leader.believesItLeads() && hasQuorum(leader)) {
       patience = random.between(3, 25);
     } else if (patience-- <= 0) {
-      List<LogReplica> candidates = replicas.stream().filter(this::hasQuorum).toList();
+      List<LogReplica> candidates = replicas().stream().filter(this::hasQuorum).toList();
       if (!candidates.isEmpty()) {
         leader = random.pick(candidates);
         timeline.log(leader.node() + " is elected in term " + ++term);
         leader.elect(term);
+        believers.add(leader);
       }
     }
-    replicas.forEach(LogReplica::tick);
+    Set<LogReplica> ticking = new LinkedHashSet<>(replicas());
+    ticking.addAll(believers);
+    ticking.forEach(LogReplica::tick);
+    believers.removeIf(replica -> !replica.believesItLeads());
     timeline.after(TICK, this::tick);
   }
 
   private boolean hasQuorum(LogReplica replica) {
-    return replica.isRunning()
-        && replicas.stream()
-                .filter(
-                    voter -> voter.isRunning() && network.connects(replica.node(), voter.node()))
-                .count()
-            >= majority;
+    return replica.isRunning() && voting(replica).size() > voters.size() / 2;
+  }
+
+  private boolean answers(LogReplica voter, LogReplica asking) {
+    return voter.isRunning() && network.connects(asking.node(), voter.node());
+  }
+
+  private List<LogReplica> replicas() {
+    return voters.stream().flatMap(node -> Stream.ofNullable(latest.get(node))).toList();
   }
 }

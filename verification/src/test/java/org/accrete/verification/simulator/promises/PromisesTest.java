@@ -136,8 +136,14 @@ final class PromisesTest {
         new Observation.Overdue(List.of("a load")));
     breaksAtTheEnd(
         new RedundancyReturns(),
-        new Observation.Settled(new ClusterReport(1, 4, 0, 0, true, List.of()), 0),
-        new Observation.Settled(new ClusterReport(1, 4, 1, 0, true, List.of()), 0));
+        new Observation.Settled(
+            new ClusterReport(
+                1, 4, 0, 0, true, List.of(), new ClusterReport.Coordination("", 3, 3, List.of())),
+            0),
+        new Observation.Settled(
+            new ClusterReport(
+                1, 4, 1, 0, true, List.of(), new ClusterReport.Coordination("", 3, 3, List.of())),
+            0));
     breaksAtTheEnd(
         new NothingLeaks(),
         new Observation.Emptied(0, List.of()),

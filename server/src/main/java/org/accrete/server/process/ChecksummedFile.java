@@ -1,4 +1,4 @@
-package org.accrete.server.consensus;
+package org.accrete.server.process;
 
 import java.io.FileOutputStream;
 import java.io.IOException;
@@ -10,11 +10,11 @@ import java.nio.file.StandardCopyOption;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
-/** A snapshot on disk: its CRC-32C and then its bytes, there whole or not at all. */
-final class SnapshotFile {
-  private SnapshotFile() {}
+/** A small file: its CRC-32C and then its bytes, there whole or not at all. */
+public final class ChecksummedFile {
+  private ChecksummedFile() {}
 
-  static void write(Path file, byte[] state) throws IOException {
+  public static void write(Path file, byte[] state) throws IOException {
     ByteBuffer contents = ByteBuffer.allocate(Integer.BYTES + state.length);
     contents.putInt(checksum(state)).put(state);
     Path draft = file.resolveSibling("draft");
@@ -29,7 +29,7 @@ final class SnapshotFile {
     }
   }
 
-  static byte[] read(Path file) throws IOException {
+  public static byte[] read(Path file) throws IOException {
     byte[] contents = Files.readAllBytes(file);
     if (contents.length >= Integer.BYTES) {
       byte[] state = Arrays.copyOfRange(contents, Integer.BYTES, contents.length);

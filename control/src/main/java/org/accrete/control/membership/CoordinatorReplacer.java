@@ -1,0 +1,157 @@
+package org.accrete.control.membership;
+
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.Consensus;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
+import org.accrete.core.env.NodeId;
+
+/**
+ * Keeps the number of voting coordinators up, by having a worker take the place of one that stays
+ * away. Consensus makes the change safely whatever is asked of it; this class only chooses.
+ *
+ * <p>A replacement costs one copy of the log, and the old coordinator can return as a worker. So
+ * there is no need to be sure that it is gone for good.
+ */
+final class CoordinatorReplacer {
+  /** Long enough for a restart, in failure timeouts: about ten seconds. */
+  private static final int TIMEOUTS_BEFORE_REPLACEMENT = 7;
+
+  private final LeaderContext context;
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final Map<NodeId, Long> absentSinceMillis = new HashMap<>();
+  private final Map<NodeId, Integer> attempts = new HashMap<>();
+  private List<NodeId> published = List.of();
+  private long lookAtMillis;
+  private long replaceAtMillis;
+  private int referrals;
+
+  CoordinatorReplacer(LeaderContext context, WorkingState workingState) {
+    this.context = context;
+    this.workingState = workingState;
+    this.state = workingState.state();
+  }
+
+  void step() {
+    Consensus.Voters voters = context.consensus().voters();
+    if (!voters.members().equals(published)) {
+      publish(voters.members());
+    }
+    long now = workingState.millis();
+    if (now < lookAtMillis) {
+      return;
+    }
+    lookAtMillis = now + context.timings().heartbeatNanos() / 1_000_000;
+    List<NodeId> longAbsent = longAbsent(voters, now);
+    referOneOf(longAbsent);
+    if (now >= replaceAtMillis) {
+      for (NodeId lost : voters.members()) {
+        if (longAbsent.contains(lost) && replace(lost, voters)) {
+          replaceAtMillis = now + context.timings().silenceNanos() / 1_000_000;
+          return;
+        }
+      }
+    }
+  }
+
+  /** For the operator: each coordinator that cannot vote, and what will be done about it. */
+  List<String> warnings() {
+    Consensus.Voters voters = context.consensus().voters();
+    return absent(voters).stream()
+        .map(lost ->
+            "coordinator %s is not voting; %s"
+                .formatted(
+                    lost,
+                    successor(lost, voters).isPresent()
+                        ? "a worker will replace it unless it returns"
+                        : "start it, or add a node on another host to replace it"))
+        .toList();
+  }
+
+  List<NodeId> absent(Consensus.Voters voters) {
+    return voters.members().stream()
+        .filter(node -> !voters.voting().contains(node) || !state.view().isLive(node))
+        .toList();
+  }
+
+  /** Marks the coordinators in the shared state, from which every node learns them. */
+  private void publish(List<NodeId> coordinators) {
+    if (coordinators.isEmpty()) {
+      return; // Consensus has stopped, and this term is over.
+    }
+    published = coordinators;
+    attempts.clear();
+    for (Member member : state.all(Member.class)) {
+      boolean coordinator = coordinators.contains(member.id());
+      if (member.coordinator() != coordinator) {
+        workingState.put(member.withCoordinator(coordinator));
+        workingState.put(state.epoch().nextReportVersion());
+        workingState.logAfterCommit(
+            "node " + member.id() + (coordinator ? " is now" : " is no longer") + " a coordinator");
+      }
+    }
+  }
+
+  /** Members that are down, and coordinators that cannot vote, for longer than a restart takes. */
+  private List<NodeId> longAbsent(Consensus.Voters voters, long now) {
+    Set<NodeId> absent = new TreeSet<>(absent(voters));
+    state.all(Member.class).stream().filter(m -> !m.live()).forEach(m -> absent.add(m.id()));
+    absentSinceMillis.keySet().retainAll(absent);
+    long limitMillis = TIMEOUTS_BEFORE_REPLACEMENT * context.timings().silenceNanos() / 1_000_000;
+    return absent.stream()
+        .filter(node -> now - absentSinceMillis.computeIfAbsent(node, _ -> now) >= limitMillis)
+        .toList();
+  }
+
+  /** A node that has been away may know only coordinators that are gone, and cannot ask them. */
+  private void referOneOf(List<NodeId> absent) {
+    if (!absent.isEmpty()) {
+      NodeId next = absent.get(Math.floorMod(referrals++, absent.size()));
+      context.sender().send(next, new ControlMessage.Referral(published));
+    }
+  }
+
+  private boolean replace(NodeId lost, Consensus.Voters voters) {
+    Optional<NodeId> successor = successor(lost, voters);
+    if (successor.isPresent() && context.consensus().replace(lost, successor.get())) {
+      attempts.merge(successor.get(), 1, Integer::sum);
+      workingState.logAfterCommit("replacing coordinator " + lost + " by " + successor.get());
+      return true;
+    }
+    return false;
+  }
+
+  /**
+   * A worker on the host with the fewest other coordinators. It is never one that would put more
+   * coordinators on a host than the lost one's had. One that was tried in vain goes to the back.
+   */
+  private Optional<NodeId> successor(NodeId lost, Consensus.Voters voters) {
+    Map<String, Integer> staying = new HashMap<>();
+    voters.members().stream()
+        .filter(node -> !node.equals(lost))
+        .forEach(node -> staying.merge(hostOf(node), 1, Integer::sum));
+    int most = staying.getOrDefault(hostOf(lost), 0);
+    return state.view().live().stream()
+        .filter(node -> !voters.members().contains(node.id()) && !node.draining())
+        .filter(node -> staying.getOrDefault(node.host(), 0) <= most)
+        .min(
+            Comparator.comparing((Member node) -> attempts.getOrDefault(node.id(), 0))
+                .thenComparing(node -> staying.getOrDefault(node.host(), 0))
+                .thenComparing(node -> node.host().equals(hostOf(lost))))
+        .map(Member::id);
+  }
+
+  private String hostOf(NodeId node) {
+    return state.find(Member.class, node.address()).map(Member::host).orElse(node.address());
+  }
+}

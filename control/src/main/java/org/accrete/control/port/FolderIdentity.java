@@ -1,0 +1,32 @@
+package org.accrete.control.port;
+
+import java.util.Objects;
+import java.util.concurrent.atomic.AtomicReference;
+
+/** Where a node's folder records which cluster it belongs to. Safe for any thread. */
+public interface FolderIdentity {
+  /** The latest that was recorded. After a crash it may be older, but names the same cluster. */
+  LastSeen lastSeen();
+
+  /**
+   * The first call in a folder's life returns once the cluster's id is durable. Later ones never
+   * wait for the disk.
+   */
+  void record(LastSeen latest);
+
+  /** For a node whose folder does not outlive it. */
+  static FolderIdentity inMemory() {
+    AtomicReference<LastSeen> recorded = new AtomicReference<>(LastSeen.NOTHING);
+    return new FolderIdentity() {
+      @Override
+      public LastSeen lastSeen() {
+        return Objects.requireNonNull(recorded.get());
+      }
+
+      @Override
+      public void record(LastSeen latest) {
+        recorded.set(latest);
+      }
+    };
+  }
+}

@@ -1,0 +1,69 @@
+package org.accrete.control.tree;
+
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.control.message.ControlMessage;
+import org.accrete.control.message.ControlSender;
+import org.accrete.control.state.ClusterView;
+import org.accrete.core.env.NodeId;
+
+/**
+ * Where this node looks for the leader. Coordinators are replaced over time, so the addresses that
+ * the node was started with are only a beginning.
+ */
+public final class CoordinatorDirectory {
+  private final List<NodeId> seeds;
+  private List<NodeId> known;
+  private List<NodeId> referred = List.of();
+  private boolean member;
+
+  /**
+   * Starts from what the node has when it starts.
+   *
+   * @param seeds the addresses that the operator gave
+   * @param remembered the coordinators when this node last ran
+   */
+  public CoordinatorDirectory(List<NodeId> seeds, List<NodeId> remembered) {
+    this.seeds = seeds;
+    this.known = remembered;
+  }
+
+  /** The nodes to ask. */
+  public List<NodeId> contacts() {
+    return Stream.of(known, referred, member ? List.<NodeId>of() : seeds)
+        .flatMap(List::stream)
+        .distinct()
+        .toList();
+  }
+
+  /** Whether the node is a coordinator, as far as is known. */
+  public boolean isCoordinator(NodeId node) {
+    return (known.isEmpty() ? seeds : known).contains(node);
+  }
+
+  /** Takes another node's word for who the coordinators are. */
+  public void refer(List<NodeId> coordinators) {
+    referred = coordinators;
+  }
+
+  /**
+   * Tells the founders that were replaced, and are not members, who the coordinators are. If all of
+   * them came back on empty folders and heard nothing, they would found a new cluster.
+   */
+  void referFormerFounders(ClusterView view, ControlSender sender) {
+    if (!known.isEmpty()) {
+      sender.send(
+          seeds.stream().filter(seed -> !known.contains(seed) && !view.isLive(seed)).toList(),
+          new ControlMessage.Referral(known));
+    }
+  }
+
+  /** Takes the committed state's word. */
+  void follow(List<NodeId> coordinators, boolean isMember) {
+    if (!coordinators.equals(known)) {
+      known = coordinators;
+      referred = List.of();
+    }
+    member = isMember;
+  }
+}

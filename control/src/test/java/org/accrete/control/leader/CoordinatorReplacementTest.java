@@ -1,0 +1,60 @@
+package org.accrete.control.leader;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.message.LeaderReply;
+import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.Members;
+import org.accrete.control.state.NodeIdentity;
+import org.junit.jupiter.api.Test;
+
+class CoordinatorReplacementTest {
+  private final LeaderFixture cluster = new LeaderFixture();
+
+  @Test
+  void oneThatRestartsKeepsItsPlace() {
+    cluster.kill(1);
+    cluster.pass(5_000);
+    assertTrue(status().degraded());
+    cluster.start(LeaderFixture.NODES.get(1));
+    cluster.pass(30_000);
+    assertEquals(Members.ids(0, 1, 2), cluster.coordinators);
+    assertFalse(status().degraded());
+  }
+
+  @Test
+  void oneThatStaysAwayIsReplacedAndReturnsAsAWorker() {
+    cluster.kill(1);
+    assertEquals(2, status().coordination().voting());
+    cluster.pass(12_000);
+    assertEquals(3, status().coordination().voting());
+    cluster.start(LeaderFixture.NODES.get(1));
+    assertEquals(Members.ids(0, 2, 3), cluster.state().view().coordinators());
+  }
+
+  @Test
+  void noHostGetsASecondCoordinator() {
+    cluster.kill(3);
+    cluster.start(worker(4, "host0"));
+    cluster.kill(1);
+    cluster.pass(30_000);
+    assertEquals(Members.ids(0, 1, 2), cluster.coordinators);
+    assertTrue(
+        status().coordination().warnings().getFirst().contains("add a node on another host"));
+
+    cluster.start(worker(5, "host5"));
+    cluster.pass(1_000);
+    assertEquals(Members.ids(0, 5, 2), cluster.coordinators);
+  }
+
+  private static NodeIdentity worker(int node, String host) {
+    return new NodeIdentity(Members.id(node), host, 1, 1 << 30, node, node, "data");
+  }
+
+  private ClusterReport status() {
+    return cluster.ask(new LeaderRequest.DescribeCluster(), LeaderReply.Cluster.class).status();
+  }
+}

@@ -1,0 +1,48 @@
+package org.accrete.core.env;
+
+/**
+ * Everything that depends on how many nodes there are. Behaviour switches at three sizes of cluster
+ * and one of host, and two intervals stretch gradually.
+ */
+public final class ClusterSize {
+  /** Among more nodes than this, rows travel by relays and not by a link to each node. */
+  public static final int MOST_DIRECTLY_LINKED = 48;
+
+  private static final int MOST_IN_SMALL_CLUSTER = 8;
+  private static final int FEWEST_TO_BUSY_A_LEADER = 20;
+  private static final int FEWEST_ON_CROWDED_HOST = 16;
+
+  private ClusterSize() {}
+
+  /**
+   * Whether one node is a large share of the cluster. Partitions then divide evenly also after a
+   * loss, and do not follow the nodes' speeds; a node that returns is let in at once; and there are
+   * too few links for packets to need a budget.
+   */
+  public static boolean isSmall(int nodes) {
+    return nodes <= MOST_IN_SMALL_CLUSTER;
+  }
+
+  /** Whether a coordinator with one thread must be spared from stages, in case it leads. */
+  public static boolean leadingTakesACore(int nodes) {
+    return nodes >= FEWEST_TO_BUSY_A_LEADER;
+  }
+
+  /** Whether so many nodes share a host's network that some of their links are always stalled. */
+  public static boolean isCrowdedHost(int nodesOnHost) {
+    return nodesOnHost >= FEWEST_ON_CROWDED_HOST;
+  }
+
+  /**
+   * By how much the failure timeout's floor is multiplied, unless the operator sets it. The longest
+   * stall among many nodes is longer than among few, and so is the recovery from a wrong guess.
+   */
+  public static int timeoutMultiplier(int nodes) {
+    return Math.clamp(Math.ceilDiv(nodes, 200), 1, 4);
+  }
+
+  /** By how much less often requests are repeated, so that a slow leader is not made slower. */
+  public static int resendMultiplier(int nodes) {
+    return Math.clamp(nodes / 100, 1, 8);
+  }
+}

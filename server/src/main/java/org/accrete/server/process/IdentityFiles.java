@@ -1,0 +1,185 @@
+package org.accrete.server.process;
+
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.LastSeen;
+import org.accrete.control.state.HistoryPosition;
+import org.accrete.core.wire.MalformedMessage;
+import org.accrete.core.wire.StoredCodec;
+
+/**
+ * The files that say what a node's folder is.
+ *
+ * <p>The format version and the cluster's id are the <i>name</i> of an empty file, such as {@code
+ * format-1.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
+ * they can be written on a full disk. Each subfolder with data has that marker too, since it may be
+ * mounted or copied by itself. The file {@code last-seen} has the rest of a {@link LastSeen}. It is
+ * written in the background, and ignored if its checksum is wrong.
+ */
+final class IdentityFiles implements FolderIdentity, AutoCloseable {
+  /** Raised with every release that changes anything stored; see docs/storage-format.md. */
+  static final int FORMAT_VERSION = 1;
+
+  private static final Pattern MARKER =
+      Pattern.compile("format-([0-9]{1,9})\\.cluster-([0-9a-f]{16})");
+  private static final Duration BETWEEN_WRITES = Duration.ofMillis(100);
+
+  private final Path lastSeenFile;
+  private final List<Path> marked;
+  private final ExecutorService writer =
+      Executors.newSingleThreadExecutor(Thread.ofPlatform().name("identity").daemon().factory());
+  private final AtomicBoolean writeQueued = new AtomicBoolean();
+  private volatile LastSeen latest;
+
+  /**
+   * Marks whatever lacks its marker.
+   *
+   * @throws IOException as {@link #readCluster} does
+   */
+  IdentityFiles(Path root, List<Path> subfolders) throws IOException {
+    long cluster = readCluster(root, subfolders);
+    lastSeenFile = root.resolve("last-seen");
+    marked = Stream.concat(Stream.of(root), subfolders.stream()).toList();
+    mark(cluster);
+    latest =
+        readLastSeen()
+            .filter(seen -> seen.position().cluster() == cluster)
+            .orElse(LastSeen.only(cluster));
+  }
+
+  /**
+   * The id of the folder's cluster, or 0 if it has never joined one. Changes nothing.
+   *
+   * @throws IOException if this build cannot read the folder
+   */
+  static long readCluster(Path root, List<Path> subfolders) throws IOException {
+    Set<Long> clusters = new TreeSet<>(readMarkers(root));
+    boolean holdsData = false;
+    for (Path subfolder : subfolders) {
+      clusters.addAll(readMarkers(subfolder));
+      holdsData |= holdsFiles(subfolder);
+    }
+    if (clusters.isEmpty() && holdsData) {
+      throw new IOException(
+          "it holds data but no format version, so it was written by an earlier release");
+    }
+    clusters.remove(0L);
+    if (clusters.size() > 1) {
+      throw new IOException(
+          "it mixes the files of the clusters "
+              + clusters.stream().map(HistoryPosition::format).toList());
+    }
+    return clusters.stream().findAny().orElse(0L);
+  }
+
+  @Override
+  public LastSeen lastSeen() {
+    return latest;
+  }
+
+  @Override
+  public synchronized void record(LastSeen seen) {
+    if (!latest.position().hasCluster()) {
+      try {
+        mark(seen.position().cluster());
+      } catch (IOException e) {
+        Halt.withoutDisk(e);
+      }
+    }
+    latest = seen;
+    if (!writeQueued.getAndSet(true)) {
+      writer.execute(this::writeLastSeen);
+    }
+  }
+
+  @Override
+  public void close() {
+    writer.close();
+  }
+
+  private void mark(long cluster) throws IOException {
+    for (Path folder : marked) {
+      Path marker = Files.createDirectories(folder).resolve(markerName(cluster));
+      Path unjoined = folder.resolve(markerName(0));
+      if (Files.exists(marker)) {
+        continue;
+      } else if (Files.exists(unjoined)) {
+        Files.move(unjoined, marker, StandardCopyOption.ATOMIC_MOVE);
+      } else {
+        Files.createFile(marker);
+      }
+      try (FileChannel names = FileChannel.open(folder)) {
+        names.force(true);
+      }
+    }
+  }
+
+  private void writeLastSeen() {
+    writeQueued.set(false);
+    try {
+      ChecksummedFile.write(lastSeenFile, StoredCodec.encode(LastSeen.class, latest));
+    } catch (IOException full) {
+      // An older position is still a true one, and only checks the coordinators less strictly.
+    }
+    LockSupport.parkNanos(BETWEEN_WRITES.toNanos());
+  }
+
+  private Optional<LastSeen> readLastSeen() {
+    try {
+      return Optional.of(StoredCodec.decode(LastSeen.class, ChecksummedFile.read(lastSeenFile)));
+    } catch (IOException | MalformedMessage missingOrDamaged) {
+      return Optional.empty();
+    }
+  }
+
+  private static String markerName(long cluster) {
+    return "format-" + FORMAT_VERSION + ".cluster-" + HistoryPosition.format(cluster);
+  }
+
+  /** The clusters that the folder's markers name. */
+  private static List<Long> readMarkers(Path folder) throws IOException {
+    List<Long> clusters = new ArrayList<>();
+    for (String name : Objects.requireNonNullElse(folder.toFile().list(), new String[0])) {
+      Matcher marker = MARKER.matcher(name);
+      if (!marker.matches()) {
+        continue;
+      }
+      if (Integer.parseInt(marker.group(1)) != FORMAT_VERSION) {
+        throw new IOException(
+            "it has format version %s, and this release reads only version %d"
+                .formatted(marker.group(1), FORMAT_VERSION));
+      }
+      clusters.add(HexFormat.fromHexDigitsToLong(marker.group(2)));
+    }
+    return clusters;
+  }
+
+  private static boolean holdsFiles(Path folder) throws IOException {
+    if (!Files.exists(folder)) {
+      return false;
+    }
+    try (Stream<Path> files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
+      return files.anyMatch(Files::isRegularFile);
+    }
+  }
+}

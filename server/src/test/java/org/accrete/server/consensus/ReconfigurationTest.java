@@ -1,0 +1,159 @@
+package org.accrete.server.consensus;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.logging.Level;
+import org.accrete.control.port.LastSeen;
+import org.accrete.server.process.Logs;
+import org.apache.ratis.util.FileUtils;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
+
+/** Coordinators 0 to 2 are replaced by the nodes from 3 on, whose seeds are still 0 to 2. */
+@Execution(ExecutionMode.CONCURRENT)
+class ReconfigurationTest {
+  /** Long enough for several elections, were any possible. */
+  private static final Duration TEMPTATION = Duration.ofSeconds(5);
+
+  @TempDir Path root;
+
+  @BeforeAll
+  static void quiet() {
+    Logs.configure(Level.SEVERE);
+  }
+
+  @Test
+  void theSuccessorsRestartTogetherEvenWithOneDiskLost() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      replaceAll(group);
+      List.of(3, 4, 5).forEach(group::stop);
+      FileUtils.deleteFully(group.folder(4));
+      List.of(3, 4, 5).forEach(group::start);
+      assertEquals(List.of("0", "1", "2"), group.confirmed(4));
+    }
+  }
+
+  @Test
+  void aFounderThatLostItsDiskVotesForCoordinatorsThatItNeverKnew() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      replace(group, 1, 3);
+      replace(group, 2, 4);
+      List.of(0, 3, 4).forEach(group::stop);
+      FileUtils.deleteFully(group.folder(0));
+      List.of(0, 3, 4).forEach(group::start);
+      assertEquals(List.of("1", "2"), group.confirmed(0));
+    }
+  }
+
+  @Test
+  void theFoundersCannotMakeASecondHistoryWhenTheyReturn() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      replaceAll(group);
+      List.of(3, 4, 5).forEach(group::cutOff);
+      List.of(0, 1, 2).forEach(group::start);
+      Thread.sleep(TEMPTATION);
+      assertEquals(Optional.empty(), group.findLeader());
+      group.heal();
+      group.commit("after");
+      assertEquals(List.of("0", "1", "2", "after"), group.confirmed(3));
+    }
+  }
+
+  /** Node 0 is needed by both, and hears first from the other founders. */
+  @Test
+  void foundersOnEmptyDisksGiveUpWhenTheyHearOfTheCluster() throws Exception {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      replace(group, 1, 3);
+      replace(group, 2, 4);
+      List.of(3, 4).forEach(member -> group.identity(member).record(LastSeen.only(1)));
+      group.stop(0);
+      List.of(3, 4).forEach(group::cutOff);
+      for (int founder = 0; founder < 3; founder++) {
+        FileUtils.deleteFully(group.folder(founder));
+        group.start(founder);
+      }
+      group.awaitCaughtUp();
+      group.heal();
+      TestCoordinators.await("the right log", () -> !group.entries(0).isEmpty());
+      assertEquals(List.of("1", "2"), group.confirmed(0));
+    }
+  }
+
+  @Test
+  void aSuccessorCatchesUpFromASnapshotAndOneThatWasReplacedCanServeAgain() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      for (int entry = 0; entry < 2 * RatisSettings.ENTRIES_PER_SNAPSHOT; entry++) {
+        group.commit("x");
+      }
+      replace(group, 0, 3);
+      replace(group, 1, 0);
+      group.stop(2);
+      group.commit("after");
+      assertEquals(List.of("x", "0", "1", "after"), group.confirmed(0));
+    }
+  }
+
+  @Test
+  void aSuccessorThatNeverAnswersLeavesTheGroupAsItWas() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      int lost = (group.leader() + 1) % 3;
+      assertTrue(group.consensus(group.leader()).replace(group.id(lost), group.id(6)));
+      replace(group, lost, 3);
+    }
+  }
+
+  @Test
+  void aLongerLogOfAnotherClusterOverwritesNothing() throws Exception {
+    Path foreign;
+    try (TestCoordinators other = new TestCoordinators(root.resolve("other"), 3)) {
+      List.of("a", "b", "c").forEach(other::commit);
+      other.stop(other.leader());
+      other.commit("foreign");
+      foreign = other.folder(other.leader());
+    }
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("ours");
+      List.of(0, 1, 2).forEach(group::stop);
+      List.of(0, 1, 2)
+          .forEach(member -> group.identity(member).record(LastSeen.only(member == 0 ? 2 : 1)));
+      group.start(0, foreign);
+      List.of(1, 2).forEach(group::start);
+      Thread.sleep(TEMPTATION);
+      assertEquals(Optional.empty(), group.findLeader());
+      assertTrue(group.consensus(1).obstacle().orElseThrow().contains("refuse each other"));
+
+      group.stop(0);
+      group.identity(0).record(LastSeen.only(1));
+      group.start(0);
+      assertEquals(List.of("ours"), group.confirmed(0));
+    }
+  }
+
+  private static void replaceAll(TestCoordinators group) {
+    for (int founder = 0; founder < 3; founder++) {
+      replace(group, founder, founder + 3);
+    }
+  }
+
+  private static void replace(TestCoordinators group, int lost, int successor) {
+    group.stop(lost);
+    group.commit(Integer.toString(lost));
+    group.start(successor);
+    TestCoordinators.await(
+        "a successor that votes",
+        () -> {
+          RaftConsensus leader = group.consensus(group.leader());
+          leader.replace(group.id(lost), group.id(successor));
+          return leader.voters().voting().contains(group.id(successor));
+        });
+  }
+}

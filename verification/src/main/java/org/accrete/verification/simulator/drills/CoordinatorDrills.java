@@ -1,0 +1,84 @@
+package org.accrete.verification.simulator.drills;
+
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
+import java.util.List;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.LoadRequest;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.rows.Heading;
+import org.accrete.verification.simulator.CoordinatorDisks;
+import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
+
+/** Coordinators that never come back, or come back on the wrong disks. */
+final class CoordinatorDrills {
+  private CoordinatorDrills() {}
+
+  /** Afterwards, a worker with an empty disk knows no address but theirs. */
+  static void allOfTheFirstAreDestroyed(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 200));
+    for (NodeId founder : cluster.coordinators()) {
+      cluster.inject(FaultType.DESTRUCTION, founder, SECOND);
+      cluster.advance(3 * SECOND);
+      cluster.assertAtMost("coordinators said to vote", voting(cluster), 2);
+      cluster.advance(20 * SECOND);
+      cluster.assertAtMost("coordinators that are missing", 3 - voting(cluster), 0);
+      for (int waited = 0; cluster.ask(ClusterService::cluster).degraded(); waited++) {
+        cluster.assertAtMost("seconds more until everything has two copies", waited, 60);
+        cluster.advance(SECOND);
+      }
+    }
+    cluster.finish(query);
+    cluster.inject(FaultType.EMPTY_DISK, cluster.workers().getLast(), 5 * SECOND);
+    cluster.advance(10 * SECOND);
+    cluster.settle();
+    cluster.finish(cluster.submitAgain(query));
+  }
+
+  static void startOnEmptyDisks(DrillCluster cluster) {
+    wrongStart(cluster, cluster.emptyCoordinatorDisks());
+  }
+
+  static void startOnOldDisks(DrillCluster cluster) {
+    wrongStart(cluster, cluster.copyCoordinatorDisks());
+  }
+
+  /** The wrong coordinators issue table ids beyond those of the workers' files. */
+  private static void wrongStart(DrillCluster cluster, CoordinatorDisks wrong) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
+    cluster.finish(query);
+    cluster.settle();
+    CoordinatorDisks right = cluster.restartCoordinatorsOn(wrong);
+    cluster.inject(FaultType.KILL, cluster.workers().getFirst(), SECOND);
+    cluster.advance(15 * SECOND);
+    NodeId coordinator = cluster.coordinators().getFirst();
+    for (int i = 0; i < 50; i++) {
+      LoadRequest load =
+          new LoadRequest("load" + i, "d" + i, List.of(Heading.ofNumbers("e", "x")), false);
+      long id =
+          cluster.await(
+              cluster.askAt(coordinator, service -> service.beginLoad(Caller.OPERATOR, load)));
+      cluster.await(
+          cluster.askAt(coordinator, service -> service.commitLoad(Caller.OPERATOR, id, 0)));
+    }
+    cluster.advance(60 * SECOND);
+    ClusterReport status = cluster.await(cluster.askAt(coordinator, ClusterService::cluster));
+
+    cluster.restartCoordinatorsOn(right);
+    cluster.settle();
+    cluster.finish(cluster.submitAgain(query));
+    cluster.assertAtMost(
+        "workers that were not reported as kept out",
+        cluster.workers().size() - status.coordination().warnings().size(),
+        0);
+  }
+
+  private static int voting(DrillCluster cluster) {
+    return cluster.ask(ClusterService::cluster).coordination().voting();
+  }
+}

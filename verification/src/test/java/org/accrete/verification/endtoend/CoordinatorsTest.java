@@ -1,0 +1,219 @@
+package org.accrete.verification.endtoend;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.cli.files.Folders;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Real processes whose coordinators are lost for good, or started on the wrong folders. */
+class CoordinatorsTest {
+  private static final String SMALL = " --threads 1 --memory 512M";
+  private static final String QUERY = "query shortest-paths --dataset web";
+
+  private final Shell shell;
+  private final List<Process> started = new ArrayList<>();
+
+  CoordinatorsTest(@TempDir Path folder) {
+    shell = new Shell(folder);
+  }
+
+  @AfterEach
+  void stopCluster() throws Exception {
+    killStarted();
+    shell.run("cluster stop");
+  }
+
+  @Test
+  void eightNodesOutliveAllTheirFirstCoordinators() throws Exception {
+    JsonNode answer = startWithData(8);
+    List<JsonNode> founders = coordinators(shell.json("cluster status"));
+    for (JsonNode founder : founders) {
+      kill(founder);
+      Folders.delete(folder(founder));
+      shell.until("cluster status", now -> now.get("coordinators_voting").asInt() == 2);
+      assertTrue(shell.run("cluster status").out().contains("degraded"));
+      assertEquals(answer, shell.json(QUERY).get("outputs"));
+      shell.until("cluster status", now -> !now.get("degraded").asBoolean());
+    }
+
+    // A node that is new to the cluster, and a client, each know one worker and nothing else.
+    JsonNode status = shell.json("cluster status");
+    String worker = worker(status).get("id").asText();
+    startNode(freeAddress(), shell.path("new"), worker);
+    Shell throughWorker = shell.with("ACCRETE_CLUSTER", worker);
+    throughWorker.until("cluster status", now -> up(now) == 6);
+
+    // The founders return on empty disks, and must not found a second cluster.
+    kill(coordinators(status).getFirst());
+    kill(worker(status));
+    shell.json("cluster start --dir cluster");
+    shell.until("cluster status", now -> up(now) == 9 && !now.get("degraded").asBoolean());
+
+    killStarted();
+    shell.until("cluster status", now -> up(now) == 8 && !now.get("degraded").asBoolean());
+    shell.json("cluster stop");
+    assertEquals(
+        status.get("cluster_id"), shell.json("cluster start --dir cluster").get("cluster_id"));
+    assertEquals(answer, shell.json(QUERY).get("outputs"));
+  }
+
+  @Test
+  void coordinatorsOnEmptyFoldersMakeNoWorkerDeleteAnything() throws Exception {
+    survivesAWrongStart("belongs to cluster", false);
+  }
+
+  @Test
+  void norDoCoordinatorsOnOldFolders() throws Exception {
+    survivesAWrongStart("old folders", true);
+  }
+
+  @Test
+  void startingANodeOnAnotherClustersFolderFailsWithTheReason() throws Exception {
+    JsonNode node =
+        coordinators(shell.json("cluster start --dir cluster --nodes 3" + SMALL)).getFirst();
+    kill(node);
+    Folders.delete(folder(node));
+    shell.write(folder(node) + "/format-1.cluster-00000000000000aa", "");
+    shell.run("cluster start --dir cluster").expect(2, "belongs to cluster 00000000000000aa");
+  }
+
+  /** One worker runs throughout, and the other is restarted with the coordinators. */
+  private void survivesAWrongStart(String reason, boolean old) throws Exception {
+    List<JsonNode> coordinators =
+        coordinators(shell.json("cluster start --dir cluster --nodes 5" + SMALL));
+    if (old) {
+      shell.json("cluster stop");
+      for (JsonNode node : coordinators) {
+        for (Path file : Folders.tree(folder(node))) {
+          Files.copy(file, sibling(node, "old").resolve(folder(node).relativize(file)));
+        }
+      }
+    }
+    JsonNode answer = startWithData(5);
+    JsonNode status = shell.json("cluster status");
+    kill(worker(status));
+    coordinators(status).forEach(CoordinatorsTest::kill);
+    List<Path> parts = workersParts(status);
+    for (JsonNode node : coordinators) {
+      Files.move(folder(node), sibling(node, "right"));
+      if (old) {
+        Files.move(sibling(node, "old"), folder(node));
+      }
+    }
+
+    String founders =
+        coordinators.stream().map(node -> node.get("id").asText()).collect(Collectors.joining(","));
+    for (JsonNode node : Stream.concat(coordinators.stream(), Stream.of(worker(status))).toList()) {
+      startNode(node.get("id").asText(), folder(node), founders);
+    }
+    JsonNode wrong =
+        shell.until(
+            "cluster status",
+            now -> now.get("ready").asBoolean() && now.get("warnings").size() == 2);
+    wrong.get("warnings").forEach(each -> assertTrue(each.asText().contains(reason), each::asText));
+    shell.write("small.dl", ".decl n(x: number) .output n n(0). n(x + 1) :- n(x), x < 3.");
+    for (int query = 0; query < 12; query++) {
+      shell.json("query small.dl");
+    }
+    assertEquals(List.of(), parts.stream().filter(Files::notExists).toList());
+
+    killStarted();
+    for (JsonNode node : coordinators) {
+      Folders.delete(folder(node));
+      Files.move(sibling(node, "right"), folder(node));
+    }
+    assertEquals(
+        status.get("cluster_id"), shell.json("cluster start --dir cluster").get("cluster_id"));
+    assertEquals(answer, shell.json(QUERY).get("outputs"));
+  }
+
+  private JsonNode startWithData(int nodes) throws Exception {
+    shell.json("cluster start --dir cluster --nodes " + nodes + SMALL);
+    shell.json("generate graph --rows 300k --dataset web");
+    return shell.json(QUERY).get("outputs");
+  }
+
+  private void startNode(String address, Path data, String seeds) throws IOException {
+    started.add(
+        shell.start(
+            "node --listen %s --host-id %<s --data %s --coordinators %s --credentials cluster/credentials"
+                    .formatted(address, data, seeds)
+                + SMALL));
+  }
+
+  private void killStarted() throws InterruptedException {
+    for (Process node : started) {
+      node.destroyForcibly().waitFor();
+    }
+  }
+
+  private static String freeAddress() throws IOException {
+    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      return "127.0.0.1:" + free.getLocalPort();
+    }
+  }
+
+  private static List<Path> workersParts(JsonNode status) throws IOException {
+    List<Path> parts = new ArrayList<>();
+    for (JsonNode node : status.get("nodes")) {
+      if (!node.get("coordinator").asBoolean()) {
+        parts.addAll(Folders.tree(folder(node).resolve("store/parts")));
+      }
+    }
+    assertTrue(parts.size() > 4, parts::toString);
+    return parts;
+  }
+
+  private static List<JsonNode> coordinators(JsonNode status) {
+    return status
+        .get("nodes")
+        .valueStream()
+        .filter(node -> node.get("coordinator").asBoolean())
+        .toList();
+  }
+
+  private static JsonNode worker(JsonNode status) {
+    return status
+        .get("nodes")
+        .valueStream()
+        .filter(
+            node -> !node.get("coordinator").asBoolean() && node.get("state").asText().equals("up"))
+        .findFirst()
+        .orElseThrow();
+  }
+
+  private static int up(JsonNode status) {
+    return Collections.frequency(status.findValuesAsText("state"), "up");
+  }
+
+  private static Path folder(JsonNode node) {
+    return Path.of(node.get("data_dir").asText());
+  }
+
+  private static Path sibling(JsonNode node, String suffix) {
+    return Path.of(folder(node) + "." + suffix);
+  }
+
+  private static void kill(JsonNode node) {
+    ProcessHandle process = ProcessHandle.of(node.get("pid").asLong()).orElseThrow();
+    process.destroyForcibly();
+    while (process.info().commandLine().isPresent()) {
+      LockSupport.parkNanos(10_000_000);
+    }
+  }
+}
