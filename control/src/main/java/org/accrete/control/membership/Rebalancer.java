@@ -43,6 +43,10 @@ public final class Rebalancer {
   /** Members that have not changed for this long are not in the middle of starting. */
   private static final long STEADY_MILLIS = 5_000;
 
+  /** Each handover stalls and rewinds a long stage, so a run of faults must not cause a run of them. */
+  private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
+
+
   private final NodeSpeeds speeds = new NodeSpeeds();
   private final LeaderContext context;
   private final WorkingState workingState;
@@ -58,6 +62,7 @@ public final class Rebalancer {
   private long sizeCheckedAtMillis;
   private long targetChosenAtMillis;
   private long waitingSinceMillis;
+ private long nextHandoverMillis = Long.MIN_VALUE;
   private List<Member> placedFor = List.of();
 
   public Rebalancer(
@@ -188,8 +193,8 @@ public final class Rebalancer {
       awaitsSeal = false;
       workingState.put(state.epoch().nextReportVersion());
     } else {
-      handOverIfDue();
-    }
+ addStandInBackups();
+ handOverIfDue(); }
   }
 
   /**
@@ -197,6 +202,9 @@ public final class Rebalancer {
    * ready do not wait long for the rest.
    */
   private void handOverIfDue() {
+    if (workingState.millis() < nextHandoverMillis && hasLongStage()) {
+      return;
+    }
     long waitedMillis = workingState.millis() - waitingSinceMillis;
     if (waitedMillis < LONGEST_DELAY_MILLIS
         && canSpareANode()
@@ -226,6 +234,9 @@ public final class Rebalancer {
     Set<ReplicaSet> moved = Set.copyOf(next);
     moving = moving.stream().filter(replicaSet -> !moved.contains(replicaSet)).toList();
     waitingSinceMillis = workingState.millis();
+    if (ownersChange) {
+      nextHandoverMillis = workingState.millis() + HANDOVER_INTERVAL_MILLIS;
+    }
     commitPlacement(moving.isEmpty() ? target : next, ownersChange);
   }
 
@@ -320,6 +331,30 @@ public final class Rebalancer {
     }
     targetsAreBackups = true;
     commitPlacement(widened, false);
+  }
+
+  /**
+   * Where an owner is to become the backup during a long stage, a third node holds a checkpoint
+   * meanwhile. Without one the handover would wait for the stage to end.
+   */
+  private void addStandInBackups() {
+    ClusterView view = state.view();
+    for (ReplicaSet aim : hasLongStage() ? moving : List.<ReplicaSet>of()) {
+      ReplicaSet now = view.placement().get(aim.partition());
+      if (aim.backups().contains(now.owner()) && aim.holders().containsAll(now.holders())) {
+        List<NodeId> others =
+            fullDisks.eligible().stream()
+                .filter(member -> !member.draining())
+                .map(Member::id)
+                .filter(node -> view.hosts(Stream.concat(now.holders().stream(), Stream.of(node))) > view.hosts(now.holders().stream()))
+                .toList();
+        if (!others.isEmpty()) {
+          List<NodeId> holders = now.holders();
+          holders.add(others.get(aim.partition() % others.size()));
+          commitPlacement(List.of(ReplicaSet.of(aim.partition(), holders, now.formerHolders())), false);
+        }
+      }
+    }
   }
 
   /** An owner and its only backup cannot change places in a long stage: see {@link #towards}. */

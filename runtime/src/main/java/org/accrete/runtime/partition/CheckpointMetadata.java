@@ -6,17 +6,18 @@ import org.accrete.core.plan.EvaluationError;
 import org.accrete.runtime.state.SequentialPending;
 
 /**
- * All of a partition but its stores' facts. It closes each checkpoint of a checkpoint.
+ * All of a partition but its stores' facts. It closes each checkpoint of a stream.
  *
  * @param attempt the last of the stage's rewinds that the partition has undergone
  * @param covers every consequence of a firing up to this generation that was meant for the
  *     partition is in it
+ * @param discardedUpTo rows of exchanges that were fired up to this generation are missing
  * @param marks of each origin that is fired by a cursor, in order
  * @param merged for each store, how many of its backlog's rows in this stream no longer wait
  */
 public record CheckpointMetadata(
     int attempt,
-    int covers,
+    int covers, int discardedUpTo,
     Set<EvaluationError> errors,
     List<List<SequentialPending.Mark>> marks,
     List<Long> merged) {}

@@ -64,6 +64,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private PartitionState state = PartitionState.RESTORING;
   private int attempt;
   private int covers = Rewind.NOTHING;
+ private int discardedUpTo = Rewind.NOTHING;
 
   /** An empty partition, with all its input pending. Its backlogs have a memory of their own. */
   public Partition(
@@ -269,6 +270,22 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return isFinished() ? covers : Math.min(covers, earliestMissedRewind(rewinds));
   }
 
+  /**
+   * Drops the backlogs' rows that were fired up to this generation. A rewind to an earlier point
+   * would need them again, and so must go back to the start, which has them sent again.
+   */
+  public void discardFiredRows(int generation) {
+    for (SequentialPending cursor : cursors()) {
+      discardedUpTo = Math.max(discardedUpTo, cursor.discardFired(generation));
+    }
+  }
+
+  /** The earliest point, other than the start, that the next rewind may have. */
+  public int earliestRewind(List<Rewind> rewinds) {
+    int missed = earliestMissedRewind(rewinds);
+    return missed > Rewind.NOTHING && missed < discardedUpTo ? Generation.EVERYTHING : discardedUpTo;
+  }
+
   /** Undergoes the rewinds that it has missed, and says how many facts that makes pending again. */
   public long rewind(List<Rewind> rewinds) {
     int point = earliestMissedRewind(rewinds);
@@ -319,8 +336,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public CheckpointMetadata metadata() {
     return new CheckpointMetadata(
         attempt,
-        covers,
-        new LinkedHashSet<>(errors),
+        covers, discardedUpTo, new LinkedHashSet<>(errors),
         cursors().stream().map(SequentialPending::marks).toList(),
         backlogs.stream().limit(stores.size()).map(Backlog::savedAndTaken).toList());
   }
@@ -328,6 +344,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public void restore(CheckpointMetadata metadata) {
     attempt = metadata.attempt();
     covers = metadata.covers();
+ discardedUpTo = metadata.discardedUpTo();
     errors.addAll(metadata.errors());
     List<SequentialPending> cursors = cursors();
     for (int i = 0; i < cursors.size(); i++) {

@@ -23,6 +23,11 @@ public record Rewind(long epoch, int point, int ahead, List<Integer> behind) {
     return new Rewind(epoch, NOTHING, NOTHING, List.of());
   }
 
+  /** The same rewind, but with every fact pending again. */
+  public Rewind toTheStart() {
+    return new Rewind(epoch, NOTHING, ahead, behind);
+  }
+
   /** Goes back to the least that any partition covers. One that was ever restored is behind. */
   public Rewind next(long nextEpoch, Map<Integer, Integer> covers, Set<Integer> restored) {
     Set<Integer> everRestored = new TreeSet<>(behind);

@@ -10,11 +10,12 @@ import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageOrder;
-import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.port.StageProgress.Phase;
+import org.accrete.runtime.port.StageProgress;
 import org.accrete.runtime.progress.WaveMessage.Gather;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.termination.TerminationDetector;
@@ -58,6 +59,7 @@ final class StageCoordinator {
   private Gather gather = Gather.NOTHING;
   private @Nullable CompletableFuture<StageOutput> gathered;
   private long waves;
+ private int checkpointed = Rewind.NOTHING;
   private long effort = -1;
   private long effortNanos;
   private long usageNanos;
@@ -128,7 +130,7 @@ final class StageCoordinator {
         id,
         phase,
         generations.current(),
-        generations.drained(),
+        generations.drained(), checkpointed,
         window.horizon(),
         snapshot,
         gather,
@@ -167,8 +169,8 @@ final class StageCoordinator {
 
   private void chooseRewind(WaveReport report, long nowNanos) {
     WaveReport.PartitionCounts counts = report.counts();
-    decisions.rewind(
-        order.id(), order.rewinds().getLast().next(epoch, counts.covers(), counts.restored()));
+    Rewind next = order.rewinds().getLast().next(epoch, counts.covers(), counts.restored());
+    decisions.rewind(order.id(), next.point() < counts.earliestRewind() ? next.toTheStart() : next);
     pacer.delay(nowNanos, SECOND_NANOS);
   }
 
@@ -181,7 +183,8 @@ final class StageCoordinator {
       gather = Gather.ROWS;
     }
     generations.observe(report.activity().older(), nowNanos - metrics.startNanos, nowNanos);
-    window.observe(report.workload().frontier(), nowNanos);
+    checkpointed = report.workload().checkpointed();
+ window.observe(report.workload().frontier(), nowNanos);
     if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {
       pacer.sendNow(nowNanos);
     }

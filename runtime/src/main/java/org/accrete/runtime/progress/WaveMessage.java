@@ -27,6 +27,7 @@ public sealed interface WaveMessage {
    * @param phase {@code SEALING} says that the fixpoint has been reached
    * @param generation to fire in from now on
    * @param drained the latest generation of which, with all before it, every batch is merged
+   * @param checkpointed every partition's backups hold a checkpoint that covers this generation
    * @param horizon the highest rank that may fire, in the stores that have a {@link
    *     DeltaSteppingWindow}
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
@@ -37,8 +38,7 @@ public sealed interface WaveMessage {
       Id id,
       StageProgress.Phase phase,
       int generation,
-      int drained,
-      long horizon,
+      int drained, int checkpointed, long horizon,
       long snapshot,
       Gather gather,
       Map<NodeId, WaveReport.NodeUsage> usageForNextLeader)

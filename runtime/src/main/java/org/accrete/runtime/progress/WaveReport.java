@@ -14,6 +14,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.port.PipelineStats;
+import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.state.FrontierStats;
@@ -42,22 +43,22 @@ public record WaveReport(
    * @param answered those that are ready for the wave's phase; the wave counts only if all are
    * @param covers what each of those covers, in a wave that is recovering
    * @param restored those of them that have not been with their worker since the stage began
+   * @param earliestRewind the earliest point, other than the start, to which all of them can rewind
    */
   public record PartitionCounts(
       int answered,
       Map<Integer, Integer> covers,
-      Set<Integer> restored,
-      int snapshotted,
+      Set<Integer> restored, int earliestRewind, int snapshotted,
       int sealed) {
-    public static final PartitionCounts NONE = new PartitionCounts(0, Map.of(), Set.of(), 0, 0);
-    public static final PartitionCounts ANSWERED = new PartitionCounts(1, Map.of(), Set.of(), 0, 0);
+    public static final PartitionCounts NONE = new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 0);
+    public static final PartitionCounts ANSWERED = new PartitionCounts(1, Map.of(), Set.of(), 0, 0, 0);
     public static final PartitionCounts SNAPSHOTTED =
-        new PartitionCounts(0, Map.of(), Set.of(), 1, 0);
-    public static final PartitionCounts SEALED = new PartitionCounts(0, Map.of(), Set.of(), 0, 1);
+        new PartitionCounts(0, Map.of(), Set.of(), 0, 1, 0);
+    public static final PartitionCounts SEALED = new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 1);
 
-    public static PartitionCounts covering(int partition, int generation, boolean restored) {
+    public static PartitionCounts covering(int partition, int generation, boolean restored, int earliestRewind) {
       return new PartitionCounts(
-          1, Map.of(partition, generation), restored ? Set.of(partition) : Set.of(), 0, 0);
+          1, Map.of(partition, generation), restored ? Set.of(partition) : Set.of(), earliestRewind, 0, 0);
     }
 
     PartitionCounts plus(PartitionCounts other) {
@@ -68,8 +69,7 @@ public record WaveReport(
       return new PartitionCounts(
           answered + other.answered,
           bothCovers,
-          bothRestored,
-          snapshotted + other.snapshotted,
+          bothRestored, Math.max(earliestRewind, other.earliestRewind), snapshotted + other.snapshotted,
           sealed + other.sealed);
     }
   }
@@ -79,11 +79,12 @@ public record WaveReport(
    *
    * @param effort rises whenever a worker does anything
    * @param paused firing is waiting for a checkpoint
+   * @param checkpointed every partition's backups hold a checkpoint that covers this generation
    * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
    */
   public record Workload(
       long effort,
-      boolean paused,
+      boolean paused, int checkpointed,
       long redoneEpoch,
       long pending,
       long memoryBytes,
@@ -92,7 +93,7 @@ public record WaveReport(
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
-          paused || other.paused,
+          paused || other.paused, Math.min(checkpointed, other.checkpointed),
           Math.min(redoneEpoch, other.redoneEpoch),
           pending + other.pending,
           memoryBytes + other.memoryBytes,
@@ -154,7 +155,7 @@ public record WaveReport(
       StageOutput output,
       Optional<StageFailure> failure,
       Optional<String> refusal) {
-    Workload nothing = new Workload(0, false, Long.MAX_VALUE, 0, 0, List.of(), FrontierStats.NONE);
+    Workload nothing = new Workload(0, false, Generation.EVERYTHING, Long.MAX_VALUE, 0, 0, List.of(), FrontierStats.NONE);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 

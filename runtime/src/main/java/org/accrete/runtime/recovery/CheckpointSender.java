@@ -54,6 +54,8 @@ public final class CheckpointSender {
   private boolean replacesBackup;
   private boolean skipsFullCheckpoints;
   private int checkpointCovers;
+ private int confirmedCovers = Rewind.NOTHING;
+ private int checkpointedEverywhere = Rewind.NOTHING;
   private long checkpointStartNanos;
   private long remindNanos;
   private long retryNanos;
@@ -115,6 +117,16 @@ public final class CheckpointSender {
   public void resume(long nowNanos) {
     skipsFullCheckpoints = false;
     retryNanos = nowNanos;
+  }
+
+  /** What the last checkpoint that reached the backups covers. */
+  public int confirmedCovers() {
+    return confirmedCovers;
+  }
+
+  /** No single crash can now rewind past this generation, so a new stream leaves out its history. */
+  public void allHaveCheckpointed(int generation) {
+    checkpointedEverywhere = Math.max(checkpointedEverywhere, generation);
   }
 
   /** From now on it only adds to a checkpoint that the backups have already. */
@@ -194,7 +206,8 @@ public final class CheckpointSender {
       chunks = 0;
       checkpointsCompleted = 0;
       storedByBackup.replaceAll((_, _) -> 0);
-      partition.checkpointed().forEach(Checkpointed::markAllDirty);
+      partition.discardFiredRows(checkpointedEverywhere);
+ partition.checkpointed().forEach(Checkpointed::markAllDirty);
     }
     replacesBackup &= checkpointsCompleted == 0;
     checkpoint = new IncrementalCheckpoint(partition);
@@ -233,6 +246,9 @@ public final class CheckpointSender {
   private void forgetConfirmed() {
     int confirmed = storedByBackup.values().stream().min(Integer::compare).orElse(chunks);
     unconfirmed.removeIf(chunk -> chunk.number() < confirmed);
+    if (checkpointsCompleted > 0 && checkpoint == null && unconfirmed.isEmpty()) {
+      confirmedCovers = checkpointCovers;
+    }
   }
 
   private void abandon() {

@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * memory is short. They are checkpointed, so they hold no generation open.
  *
  * <p>Rows for a store are {@link #take}n and merged, and then need not be kept. Rows of an exchange
- * are fired like any other feed's, and stay in case of a rewind.
+ * are fired like any other feed's, and stay until every checkpoint is past their firing.
  */
 public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   private static final int CHUNK_BYTES_PER_VECTOR_ROW = 256;
@@ -66,8 +66,18 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
           return batch;
         }
         firstRow += rowsOf(batch);
-        offset += length;
+        offset += length; } }
+
+    /** Copies rows from one batch into the columns, starting at {@code at}, and says how many. */
+    int read(long from, long limit, long[][] columns, int at) {
+      MemorySegment batch = seek(from);
+      int skipped = (int) (from - firstRow);
+      int count = (int) Math.min(limit, rowsOf(batch) - skipped);
+      long[][] unpacked = unpack(batch);
+      for (int column = 0; column < types.size(); column++) {
+        System.arraycopy(unpacked[column], skipped, columns[column], at, count);
       }
+      return count;
     }
   }
 
@@ -104,11 +114,7 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   }
 
   public void add(long[][] columns, int count) {
-    ByteSink packed = new ByteSink();
-    for (int column = 0; column < types.size(); column++) {
-      ColumnCodec.write(packed, types.get(column), columns[column], count, scratch.symbols);
-    }
-    add(count, ByteBuffer.wrap(packed.take()));
+    add(count, ByteBuffer.wrap(pack(columns, count)));
   }
 
   @Override
@@ -127,21 +133,18 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
 
   @Override
   public int read(long from, int limit, long[][] columns) {
-    MemorySegment batch = reader.seek(from);
-    int skipped = (int) (from - reader.firstRow);
-    int count = Math.min(limit, rowsOf(batch) - skipped);
-    long[][] unpacked = unpack(batch);
-    for (int column = 0; column < types.size(); column++) {
-      System.arraycopy(unpacked[column], skipped, columns[column], 0, count);
-    }
-    return count;
-  }
+    return reader.read(from, limit, columns, 0); }
 
   /** Hands the oldest waiting batch to its store, and says how many rows that was. */
   public int take(ObjIntConsumer<long[][]> store) {
     MemorySegment batch = reader.seek(taken);
-    int rows = rowsOf(batch);
-    store.accept(unpack(batch), rows);
+    int skipped = (int) (taken - reader.firstRow);
+    int rows = rowsOf(batch) - skipped;
+    long[][] columns = unpack(batch);
+    for (int column = 0; skipped > 0 && column < types.size(); column++) {
+      System.arraycopy(columns[column], skipped, columns[column], 0, rows);
+    }
+    store.accept(columns, rows);
     savedAndTaken += taken < saved ? rows : 0;
     discard(taken + rows);
     return rows;
@@ -153,6 +156,18 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
    */
   public long savedAndTaken() {
     return savedAndTaken;
+  }
+
+  @Override
+  public boolean discardBefore(long row) {
+    boolean any = row > taken;
+    discard(Math.max(row, taken));
+    return any;
+  }
+
+  @Override
+  public long discarded() {
+    return taken;
   }
 
   /** Stops waiting for the rows before this one. */
@@ -175,14 +190,29 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
       return false;
     }
     MemorySegment batch = saver.seek(saved);
+    if (saver.firstRow < saved || 2 * rowsOf(batch) <= scratch.vectorRows) {
+      saveCoalesced(out);
+      return true;
+    }
     int length = (int) batch.byteSize() - HEADER_BYTES;
     out.putInt(rowsOf(batch)).putInt(length).put(batch, HEADER_BYTES, length);
     saved += rowsOf(batch);
     return true;
   }
 
-  @Override
-  public void markAllDirty() {
+  /** Among many partitions a batch has few rows, and its headers would outweigh them. */
+  private void saveCoalesced(ByteSink out) {
+    int rows = (int) Math.min(scratch.vectorRows, cutEnd - saved);
+    long[][] columns = new long[types.size()][rows];
+    for (int at = 0; at < rows; ) {
+      at += saver.read(saved + at, rows - at, columns, at);
+    }
+    byte[] packed = pack(columns, rows);
+    out.putInt(rows).putInt(packed.length).put(packed);
+    saved += rows;
+  }
+
+  @Override public void markAllDirty() {
     saved = taken;
     savedAndTaken = 0;
   }
@@ -193,6 +223,14 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
     int length = section.getInt();
     add(rows, section.slice(section.position(), length));
     section.position(section.position() + length);
+  }
+
+  private byte[] pack(long[][] columns, int count) {
+    ByteSink packed = new ByteSink();
+    for (int column = 0; column < types.size(); column++) {
+      ColumnCodec.write(packed, types.get(column), columns[column], count, scratch.symbols);
+    }
+    return packed.take();
   }
 
   private long[][] unpack(MemorySegment batch) {

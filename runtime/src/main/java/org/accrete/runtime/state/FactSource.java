@@ -30,4 +30,14 @@ public interface FactSource {
   default boolean holdsMemory() {
     return false;
   }
+
+  /** Frees what it can of the rows before this one, and says whether that was any. */
+  default boolean discardBefore(long row) {
+    return false;
+  }
+
+  /** The rows before this one can no longer be read. */
+  default long discarded() {
+    return 0;
+  }
 }

@@ -2,6 +2,7 @@ package org.accrete.runtime.state;
 
 import java.util.ArrayList;
 import java.util.List;
+import org.accrete.runtime.port.Rewind;
 
 /**
  * Fires a {@link FactSource} in order. The rows before the cursor are fired and the rest are
@@ -80,8 +81,21 @@ public final class SequentialPending implements PendingFacts {
     return before - position;
   }
 
+  /**
+   * Lets the source drop the rows that were fired up to this generation. Says up to which they had
+   * been, or {@link Rewind#NOTHING} if it dropped none.
+   */
+  public int discardFired(int generation) {
+    Mark last = null;
+    for (Mark mark : marks) {
+      last = mark.generation() <= generation ? mark : last;
+    }
+    return last != null && source.discardBefore(last.position()) ? last.generation() : Rewind.NOTHING;
+  }
+
+  /** For a checkpoint, which holds no discarded rows and so numbers the others from 0. */
   public List<Mark> marks() {
-    return List.copyOf(marks);
+    return marks.stream().map(mark -> new Mark(mark.generation(), Math.max(0, mark.position() - source.discarded()))).toList();
   }
 
   public void restore(List<Mark> saved) {
@@ -91,6 +105,6 @@ public final class SequentialPending implements PendingFacts {
   }
 
   private long markedPosition() {
-    return marks.isEmpty() ? 0 : marks.getLast().position();
+    return Math.max(source.discarded(), marks.isEmpty() ? 0 : marks.getLast().position());
   }
 }

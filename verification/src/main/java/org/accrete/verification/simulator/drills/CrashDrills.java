@@ -84,17 +84,7 @@ final class CrashDrills {
 
   /** Leaders crash too, while an index is built and while rows pass through an exchange. */
   static void throughoutAQuery(DrillCluster cluster) {
-    String text =
-        DrillPrograms.EDGES
-            + """
-            .decl leap(vertex: number, min length: number) .output leap
-            leap(0, 0).
-            leap(y, w) :- edge(0, y, w).
-            leap(z, d + v + w + k) :- leap(x, d), edge(x, y, v), edge(y, z, w), k = range(0, TRIES).
-            """;
-    Example job =
-        DrillPrograms.withRepeatedWork(
-            text, Map.of("edge", DrillPrograms.tree(cluster.random(), 4_000, 2_000)), 10);
+    Example job = DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 4_000, 2_000), 10);
     crashThroughout(cluster, job, cluster.nodes(), FaultType.KILL, FaultType.POWER_CUT);
   }
 

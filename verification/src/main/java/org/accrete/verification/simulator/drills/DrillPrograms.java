@@ -37,6 +37,20 @@ final class DrillPrograms {
         tries);
   }
 
+  /** Shortest paths two edges at a time, so that every row passes through an exchange. */
+  static Example leaps(List<List<Value>> edges, int tries) {
+    return withRepeatedWork(
+        EDGES
+            + """
+            .decl leap(vertex: number, min length: number) .output leap
+            leap(0, 0).
+            leap(y, w) :- edge(0, y, w).
+            leap(z, d + v + w + k) :- leap(x, d), edge(x, y, v), edge(y, z, w), k = range(0, TRIES).
+            """,
+        Map.of("edge", edges),
+        tries);
+  }
+
   /** The one component of a scattered tree, too large for the reference. Every link matters. */
   static Example component(SeededRandom random, int vertices) {
     String text =

@@ -64,6 +64,20 @@ final class RewindDrills {
     cluster.finish(query);
   }
 
+  /**
+   * One crash makes new checkpoints, which leave out old rows of the exchange. The next finds a
+   * checkpoint from before them.
+   */
+  static void pastDiscardedRows(DrillCluster cluster) {
+    long query = cluster.submit(DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 2_000, 1_000), 10));
+    List<NodeId> victims = cluster.random().shuffled(cluster.workers());
+    cluster.advance(20 * SECOND);
+    cluster.inject(FaultType.KILL, victims.get(0), 60 * SECOND);
+    cluster.advance(10 * SECOND);
+    cluster.inject(FaultType.KILL_WITH_STALE_CHECKPOINTS, victims.get(1), 60 * SECOND);
+    cluster.finish(query);
+  }
+
   /** For this long, the checkpoint chunks that the node sends never arrive. */
   private static void loseCheckpointsOf(DrillCluster cluster, NodeId node, long nanos) {
     long until = cluster.timeline().now() + nanos;

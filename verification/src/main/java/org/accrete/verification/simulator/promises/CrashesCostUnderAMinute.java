@@ -33,6 +33,11 @@ final class CrashesCostUnderAMinute extends QueryPromise {
       return severity == FaultSeverity.CRASH;
     }
 
+    /** What a disaster destroys stays destroyed. */
+    boolean matters(long since) {
+      return severity == FaultSeverity.DISASTER || at + nanos >= since;
+    }
+
     /** How much it may delay work that began at {@code since}. */
     long explains(long since) {
       long inForce = at + nanos - Math.max(at, since);
@@ -122,7 +127,7 @@ final class CrashesCostUnderAMinute extends QueryPromise {
   }
 
   private List<Fault> faultsSince(long since) {
-    return faults.stream().filter(fault -> fault.at() + fault.nanos() >= since).toList();
+    return faults.stream().filter(fault -> fault.matters(since)).toList();
   }
 
   private static long explained(Stream<Fault> met, long since) {

@@ -20,8 +20,7 @@ final class DrillsTest {
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
       names = {
-        "RUN_OF_CRASHES_SHORT_OF_MEMORY",
-        "INSTANT_RESTART",
+        
         "ROUNDS_WITH_A_HUB",
         "AGGREGATES_IN_ROUNDS",
         "EMPTY_RANGE_BESIDE_A_JOIN"

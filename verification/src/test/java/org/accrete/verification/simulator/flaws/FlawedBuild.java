@@ -6,6 +6,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.io.ByteArrayOutputStream;
 import java.io.File;
 import java.io.IOException;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
@@ -14,6 +17,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import javax.tools.ToolProvider;
 import org.accrete.verification.simulator.Scenario;
 import org.accrete.verification.simulator.SimulateCommand;
@@ -44,7 +48,10 @@ final class FlawedBuild implements AutoCloseable {
     for (String entry : classPath.split(File.pathSeparator, -1)) {
       path.add(Path.of(entry).toUri().toURL());
     }
-    loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+    for (Path tests : SourceFiles.testClasses()) {
+ path.add(tests.toUri().toURL());
+ }
+ loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
   /**
@@ -62,8 +69,23 @@ final class FlawedBuild implements AutoCloseable {
     }
   }
 
-  @Override
-  public void close() throws IOException {
+  /** What the test throws when it runs against the flawed copy, if anything. */
+  Optional<Throwable> failure(Catcher.UnitTest test) throws IOException, ReflectiveOperationException {
+    Class<?> type = loader.loadClass(SourceFiles.qualifiedName(SourceFiles.find("test", test.type())));
+    Constructor<?> constructor = type.getDeclaredConstructor();
+    Method method = type.getDeclaredMethod(test.method());
+    constructor.setAccessible(true);
+    method.setAccessible(true);
+    Object instance = constructor.newInstance();
+    try {
+      method.invoke(instance);
+      return Optional.empty();
+    } catch (InvocationTargetException e) {
+      return Optional.ofNullable(e.getCause());
+    }
+  }
+
+  @Override public void close() throws IOException {
     loader.close();
   }
 }

@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
-import java.util.stream.LongStream;
+import java.util.function.LongFunction;
 import org.accrete.verification.simulator.Scenario;
 import org.accrete.verification.simulator.ScenarioBatch;
 import org.junit.jupiter.api.io.TempDir;
@@ -16,34 +16,38 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * The simulator catches each {@link Flaw}. Any change to the code moves every schedule, so no seed
- * is recorded here: the search goes on until one catches it.
+ * Each {@link Flaw} is caught by the check that it names. Any change to the code moves every
+ * schedule, so no seed is recorded: a flaw names a series in which many seeds catch it.
  */
 final class PlantedFlawsTest {
-  private static final int MOST_SEEDS = 20_000;
+  private static final int MOST_SEEDS = 300;
 
   @ParameterizedTest
   @EnumSource
   @Execution(ExecutionMode.CONCURRENT)
-  void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException {
+  void isCaught(Flaw flaw, @TempDir Path scratch) throws IOException, ReflectiveOperationException {
     ScenarioBatch.silenceNodes();
-    int widest = 2 * Runtime.getRuntime().availableProcessors();
-    Optional<Scenario> caught = Optional.empty();
     try (FlawedBuild build = new FlawedBuild(flaw, scratch)) {
-      // Most are caught at once, so the batches begin small.
-      for (long first = 1, batch; first <= MOST_SEEDS && caught.isEmpty(); first += batch) {
-        batch = Math.min(2 * first, widest);
-        caught =
-            LongStream.range(first, first + batch)
-                .parallel()
-                .mapToObj(flaw::scenario)
-                .filter(scenario -> !build.verdict(scenario).contains("# passed"))
-                .findFirst();
-      }
+      Optional<String> caught =
+          switch (flaw.catcher()) {
+            case Catcher.Simulated(LongFunction<Scenario> nth) -> search(build, nth);
+            case Catcher.UnitTest test -> build.failure(test).filter(AssertionError.class::isInstance).map(Throwable::toString);
+          };
       assertTrue(caught.isPresent(), flaw + " was not caught");
-      System.out.println(flaw + ": " + build.verdict(caught.get()));
+      System.out.println(flaw + ": " + caught.get());
     }
-    assertEquals(
-        Optional.empty(), caught.get().run().failure(), "that seed fails without the flaw too");
+  }
+
+  /** The verdict on the first scenario that fails with the flaw, and must pass without it. */
+  private static Optional<String> search(FlawedBuild build, LongFunction<Scenario> nth) {
+    for (long seed = 1; seed <= MOST_SEEDS; seed++) {
+      Scenario scenario = nth.apply(seed);
+      String verdict = build.verdict(scenario);
+      if (!verdict.contains("# passed")) {
+        assertEquals(Optional.empty(), scenario.run().failure(), scenario.replayCommand() + " fails without the flaw too");
+        return Optional.of(verdict);
+      }
+    }
+    return Optional.empty();
   }
 }

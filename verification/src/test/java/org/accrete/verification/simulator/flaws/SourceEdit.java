@@ -4,13 +4,9 @@ import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
-import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Replaces some code, however it is laid out.
@@ -18,20 +14,12 @@ import java.util.stream.Stream;
  * @param type the simple name of a class of the product, wherever it lives
  */
 record SourceEdit(String type, String sound, String flawed) {
-  private static final List<String> SIMULATED_MODULES =
-      List.of("core", "compiler", "runtime", "storage", "control");
+  
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
   /** The class's source file. */
   Path file() throws IOException {
-    List<Path> found = new ArrayList<>();
-    for (String module : SIMULATED_MODULES) {
-      try (Stream<Path> files = Files.walk(Path.of("..", module, "src", "main", "java"))) {
-        files.filter(file -> file.endsWith(type + ".java")).forEach(found::add);
-      }
-    }
-    assertEquals(1, found.size(), () -> "one class should be called " + type + ": " + found);
-    return found.getFirst();
+    return SourceFiles.find("main", type);
   }
 
   String applyTo(String source) {

@@ -1,0 +1,13 @@
+package org.accrete.verification.simulator.flaws;
+
+import java.util.function.LongFunction;
+import org.accrete.verification.simulator.Scenario;
+
+/** The check that must notice a {@link Flaw}. */
+sealed interface Catcher {
+  /** One of a series of simulations must fail. */
+  record Simulated(LongFunction<Scenario> nth) implements Catcher {}
+
+  /** A test of the flawed module must fail. It takes no arguments and needs no set-up method. */
+  record UnitTest(String type, String method) implements Catcher {}
+}
