@@ -81,8 +81,9 @@ final class LocalCommand implements Callable<Integer> {
         injector.keepLogs(logs);
       }
     }
-    System.out.println("times that a worker ran short of memory: " + count(logs, "take turns"));
-    return CheckCommand.check(options.record, faultList);
+    int exitCode = CheckCommand.check(options.record, faultList);
+ System.out.println("times that a worker ran short of memory: " + count(logs, "take turns"));
+ return exitCode;
   }
 
   private static long count(Path logs, String words) throws IOException {

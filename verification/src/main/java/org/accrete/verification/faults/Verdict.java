@@ -25,15 +25,38 @@ import org.accrete.verification.faults.promises.RecoveryTimes;
 final class Verdict {
   private static final int BREACHES_SHOWN = 8;
 
+  private record Judgement(String promise, List<String> breaches, List<String> excuses) {
+    void print(PrintStream out) {
+      out.println(promise + (breaches.isEmpty() ? ": kept" : ": BROKEN " + breaches.size() + " times"));
+      breaches.stream().limit(BREACHES_SHOWN).forEach(breach -> out.println("    " + breach));
+      excuses.forEach(excuse -> out.println("    excused: " + excuse));
+    }
+  }
+
   private Verdict() {}
 
   /** Prints it, and returns whether every promise was kept. */
   static boolean print(History history, PrintStream out) {
+    List<Judgement> judgements =
+        Promise.all().stream()
+            .map(promise -> new Judgement(promise.name(), promise.breaches(history).toList(), promise.excuses(history).toList()))
+            .toList();
+    long broken = judgements.stream().filter(each -> !each.breaches().isEmpty()).count();
+    out.printf(
+        "%s, with %d excuses%n",
+        broken == 0 ? "all %d promises KEPT".formatted(judgements.size()) : "%d of %d promises BROKEN".formatted(broken, judgements.size()),
+        judgements.stream().mapToInt(each -> each.excuses().size()).sum());
+    printStatistics(history, out);
+    judgements.forEach(judgement -> judgement.print(out));
+    return broken == 0;
+  }
+
+  private static void printStatistics(History history, PrintStream out) {
     out.println("requests: " + history.all(Exchange.class).count());
     out.println("faults: " + tally(history.faults().stream().map(Fault::what)));
     out.println("loads: " + tally(history.all(Loaded.class).map(Verdict::outcome)));
     out.println("queries: " + tally(history.queries().stream().map(Verdict::outcome)));
-    out.println("complete: " + tally(complete(history).map(Verdict::kind)));
+    out.println("complete: " + tally(complete(history).map(QueryHistory::kind)));
     out.println(
         "seconds that those took: " + spread(complete(history).mapToDouble(Verdict::seconds)));
     out.println(
@@ -47,7 +70,8 @@ final class Verdict {
         "complete queries that ran beside another: "
             + complete(history).filter(query -> hadCompany(query, history)).count());
     out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
-    out.println("seconds that a query lost to a crash: " + spread(RecoveryTimes.reported(history)));
+    out.println("seconds that a crash added to a query: " + spread(RecoveryTimes.compared(history)));
+ out.println("lost_seconds: " + spread(RecoveryTimes.reported(history)));
     out.println("seconds from a crash to a new answer: " + spread(RecoveryTimes.felt(history)));
     out.println("seconds seen recovering: " + spread(RecoveryTimes.watched(history)));
     out.println(
@@ -57,16 +81,7 @@ final class Verdict {
                 .collect(
                     Collectors.toMap(
                         each -> each.allowed() >> 20, each -> each.bytes() >> 20, Math::max)));
-    boolean kept = true;
-    for (Promise promise : Promise.all()) {
-      List<String> breaches = promise.breaches(history).toList();
-      out.println(
-          promise.name()
-              + (breaches.isEmpty() ? ": kept" : ": BROKEN " + breaches.size() + " times"));
-      breaches.stream().limit(BREACHES_SHOWN).forEach(breach -> out.println("    " + breach));
-      kept &= breaches.isEmpty();
-    }
-    return kept;
+    
   }
 
   private static Stream<QueryHistory> complete(History history) {
@@ -83,10 +98,7 @@ final class Verdict {
         .anyMatch(seen -> seen.sent() > first.answered() && !seen.value().state().ended());
   }
 
-  /** A query is named ANALYST-NUMBER-KIND.dl. */
-  private static String kind(QueryHistory query) {
-    return query.name().replaceAll("^\\w+-\\d+-|\\.dl$", "");
-  }
+  
 
   private static double seconds(QueryHistory query) {
     return query.ending().orElseThrow().value().seconds();

@@ -1,17 +1,21 @@
 package org.accrete.verification.faults.clients;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.accrete.client.Client;
 import org.accrete.client.ClusterError;
 import org.accrete.client.api.DatasetInfo;
-import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Event.Dropping;
 import org.accrete.verification.faults.history.Event.Loaded;
 import org.accrete.verification.faults.history.Event.Refused;
+import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
@@ -28,7 +32,9 @@ final class AnalystSession {
   private final RecordingTransport stranger;
   private final RecordingTransport impostor;
   private final List<Client> clients = new ArrayList<>();
-  private int names;
+  private final Map<String, CheckedQuery> slowByKind = new TreeMap<>();
+ private final Set<String> dropped = new HashSet<>();
+ private int names;
 
   AnalystSession(
       String analyst,
@@ -78,7 +84,22 @@ final class AnalystSession {
     return acknowledged;
   }
 
+  /** The query met a fault and took over a minute, so the checkers need a run to compare it with. */
+  void noteSlow(CheckedQuery query) {
+    slowByKind.put(query.kind(), query);
+  }
+
+  /** Asks the last slow query of each kind again, if its data set is still there. */
+  void repeatSlowQueries() {
+    for (CheckedQuery query : List.copyOf(slowByKind.values())) {
+      if (!dropped.contains(query.dataset())) {
+        SubmittedQuery.submit(this, query, null).ifPresent(SubmittedQuery::awaitAndFetch);
+      }
+    }
+  }
+
   void dropDataset(String dataset) {
+    dropped.add(dataset);
     delete(dataset, client -> client.drop(dataset));
   }
 

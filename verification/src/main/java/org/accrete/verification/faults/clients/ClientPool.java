@@ -27,7 +27,8 @@ public final class ClientPool {
   private final Client operator;
   private final AtomicBoolean closing = new AtomicBoolean();
   private final List<Thread> analysts = new ArrayList<>();
-  private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
+  private final List<AnalystSession> sessions = new ArrayList<>();
+ private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
   private final Thread poller;
 
   private interface Job {
@@ -79,11 +80,26 @@ public final class ClientPool {
     recorder.write(new Finished(Recorder.now(), unfinished.stream().sorted().toList()));
     repairs.interrupt();
     analysts.forEach(Thread::interrupt);
+    repeatSlowQueries(grace);
+  }
+
+  /** All analysts at once, so that the cluster is about as busy as it was under the faults. */
+  private void repeatSlowQueries(Duration grace) throws InterruptedException {
+    long deadline = Recorder.now() + grace.toMillis();
+    List<Thread> repeats =
+        sessions.stream()
+            .filter(session -> !unfinished.contains(session.analyst))
+            .map(session -> Thread.ofPlatform().daemon().start(session::repeatSlowQueries))
+            .toList();
+    for (Thread repeat : repeats) {
+      repeat.join(Duration.ofMillis(deadline - Recorder.now()));
+    }
   }
 
   private void startAnalyst(String name, Job job) {
     AnalystSession session = new AnalystSession(name, target, operator, recorder, random.fork());
     unfinished.add(name);
+ sessions.add(session);
     analysts.add(Thread.ofPlatform().daemon().start(() -> work(session, job)));
   }
 

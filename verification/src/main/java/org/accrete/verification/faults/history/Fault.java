@@ -10,12 +10,16 @@ import java.util.Locale;
  */
 public record Fault(long begun, long ended, Kind kind, List<String> nodes, String what) {
 
-  /** What the promises allow a fault to cost. */
+  private static final long NOTICEABLE_MILLIS = 1_000;
+
+/** What the promises allow a fault to cost. */
   public enum Kind {
     /** One machine dies, pauses or loses its disk. That may only cost time, a minute at most. */
     CRASH,
-    /** Delay, lost packets, a slow disk or a wrong clock. That may only cost time. */
+    /** Delay, lost packets or a slow disk. That may only cost the time for which it lasts. */
     NUISANCE,
+    /** A clock is set wrong. It excuses nothing. */
+    CLOCK,
     /** Some nodes cannot reach others. Work may stall or fail. */
     PARTITION,
     /** Several machines are out at once, but no data is lost for good. Work may stall. */
@@ -58,6 +62,11 @@ public record Fault(long begun, long ended, Kind kind, List<String> nodes, Strin
   /** Whether this is an operator's work, and no harm. */
   public boolean isUpkeep() {
     return kind == Kind.ADDITION || kind == Kind.DRAIN;
+  }
+
+  /** Whether it lasted long enough for a node to be evicted or a write to be given up. */
+  public boolean isNoticeable() {
+    return ended - begun >= NOTICEABLE_MILLIS;
   }
 
   public boolean overlaps(long from, long to) {

@@ -74,10 +74,9 @@ public final class History {
         .orElse(Long.MAX_VALUE);
   }
 
-  /** Whether a fault of one of these kinds was in force at some time in the span. */
-  public boolean hadFault(long from, long to, Fault.Kind... kinds) {
-    return faults.stream()
-        .anyMatch(fault -> List.of(kinds).contains(fault.kind()) && fault.overlaps(from, to));
+  /** The faults that were in force at some time in the span. An operator's work is no fault. */
+  public List<Fault> faultsDuring(long from, long to) {
+    return faults.stream().filter(fault -> !fault.isUpkeep() && fault.overlaps(from, to)).toList();
   }
 
   /** The successful replies to requests whose method and target match, as they arrived. */

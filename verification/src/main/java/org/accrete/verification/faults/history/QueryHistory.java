@@ -19,6 +19,19 @@ public record QueryHistory(Asked asked, List<TimedReply<QueryStatus>> statuses, 
     return asked.name();
   }
 
+  /** A query is named ANALYST-NUMBER-KIND.dl. */
+  public String kind() {
+    return name().replaceAll("^\\w+-\\d+-|\\.dl$", "");
+  }
+
+  /** When it was asked for, or last seen waiting for its first turn. */
+  public long started() {
+    return statuses.stream()
+        .takeWhile(seen -> seen.value().state() == QueryState.QUEUED)
+        .mapToLong(TimedReply::sent)
+        .reduce(asked.at(), Math::max);
+  }
+
   /** The first status that showed it ended. */
   public Optional<TimedReply<QueryStatus>> ending() {
     return statuses.stream().filter(seen -> seen.value().state().ended()).findFirst();

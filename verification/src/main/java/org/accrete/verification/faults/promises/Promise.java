@@ -9,6 +9,11 @@ public interface Promise {
   /** One sentence for each time it was broken. */
   Stream<String> breaches(History history);
 
+  /** One sentence for each time it would have been broken, had some fault not explained it. */
+  default Stream<String> excuses(History history) {
+    return Stream.empty();
+  }
+
   default String name() {
     return getClass().getSimpleName();
   }

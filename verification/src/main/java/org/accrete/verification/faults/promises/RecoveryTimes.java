@@ -12,19 +12,27 @@ import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.QueryHistory;
 import org.accrete.verification.faults.history.TimedReply;
 
-/**
- * What faults cost, in seconds: as the cluster reports it, and as its clients felt it. Times that a
- * fault of another kind has a share in are left out, since no bound is promised for those.
- */
+/** What faults cost, measured in four ways. Only {@link #reported} takes the cluster's word. */
 public final class RecoveryTimes {
-  private static final Fault.Kind[] UNBOUNDED = {
-    Fault.Kind.PARTITION, Fault.Kind.OUTAGE, Fault.Kind.FULL_DISK, Fault.Kind.NUISANCE
-  };
-
-  /** A number of seconds, and what they were spent on. */
-  public record Cost(double seconds, String what) {}
+  /**
+   * A delay, and what was delayed.
+   *
+   * @param explainedSeconds how much of it faults other than the first crash can account for
+   */
+  public record Cost(double seconds, double explainedSeconds, String what) {}
 
   private RecoveryTimes() {}
+
+  /** How much longer each query that met a crash took than it does without faults. */
+  public static Stream<Cost> compared(History history) {
+    List<QueryHistory> undisturbed =
+        history.queries().stream()
+            .filter(query -> query.ending().isPresent() && faultsOf(history, query).isEmpty())
+            .toList();
+    return history.queries().stream()
+        .filter(query -> query.ending().isPresent())
+        .flatMap(query -> compared(history, query, undisturbed).stream());
+  }
 
   /** The {@code lost_seconds} of every recovery. */
   public static Stream<Cost> reported(History history) {
@@ -35,12 +43,49 @@ public final class RecoveryTimes {
   public static Stream<Cost> felt(History history) {
     return history.faults().stream()
         .filter(fault -> fault.kind() == Fault.Kind.CRASH)
-        .flatMap(fault -> felt(history, fault).stream());
+        .map(fault -> felt(history, fault));
   }
 
   /** Each time for which a query was seen recovering or stalled, and never anything else. */
   public static Stream<Cost> watched(History history) {
     return history.queries().stream().flatMap(query -> watched(history, query));
+  }
+
+  private static Optional<Cost> compared(History history, QueryHistory query, List<QueryHistory> undisturbed) {
+    List<Fault> faults = faultsOf(history, query);
+    long crashes = faults.stream().filter(fault -> fault.kind() == Fault.Kind.CRASH).count();
+    if (crashes == 0) {
+      return Optional.empty();
+    }
+    long started = query.started();
+    long beforeFaults = faults.stream().mapToLong(Fault::begun).min().orElseThrow() - started;
+    long needed = Math.max(beforeFaults, faultFreeMillis(query, undisturbed));
+    long explained =
+        (crashes - 1) * ExplainedTime.MINUTE + ExplainedTime.byOtherKinds(history, started, ended(query), started);
+    return Optional.of(
+        new Cost(
+            (ended(query) - started - needed) / 1e3,
+            explained / 1e3,
+            "%s, which is known to need %.1f s without faults".formatted(query.name(), needed / 1e3)));
+  }
+
+  /**
+   * The longest undisturbed run of the same query, or else of its kind. If there is none, nothing
+   * shows that the query needs any time at all.
+   */
+  private static long faultFreeMillis(QueryHistory query, List<QueryHistory> undisturbed) {
+    List<QueryHistory> alike = undisturbed.stream().filter(other -> other.kind().equals(query.kind())).toList();
+    List<QueryHistory> same =
+        alike.stream().filter(other -> other.asked().expected().equals(query.asked().expected()) && !other.endedAs(QueryState.CANCELLED)).toList();
+    return (same.isEmpty() ? alike : same).stream().mapToLong(other -> ended(other) - other.started()).max().orElse(0);
+  }
+
+  private static List<Fault> faultsOf(History history, QueryHistory query) {
+    return history.faultsDuring(query.started(), ended(query));
+  }
+
+  private static long ended(QueryHistory query) {
+    return query.ending().orElseThrow().answered();
   }
 
   private static Stream<Cost> watched(History history, QueryHistory query) {
@@ -53,9 +98,8 @@ public final class RecoveryTimes {
         first = first == null ? seen : first;
         last = Math.max(seen.sent(), first.answered());
       } else if (first != null) {
-        if (!history.hadFault(first.sent(), last, UNBOUNDED)) {
-          costs.add(new Cost((last - first.answered()) / 1e3, query.name() + " " + first.where()));
-        }
+        long explained = ExplainedTime.byOtherKinds(history, first.sent(), last, query.started());
+        costs.add(new Cost((last - first.answered()) / 1e3, explained / 1e3, query.name() + " " + first.where()));
         first = null;
       }
     }
@@ -65,20 +109,23 @@ public final class RecoveryTimes {
   private static Stream<Cost> reported(History history, QueryHistory query) {
     return query.ending().stream()
         .flatMap(ending -> ending.value().recoveries().stream())
-        .filter(recovery -> isBounded(history, query, recovery))
-        .map(recovery -> new Cost(recovery.lostSeconds(), query.name() + ": " + recovery.cause()));
+        .map(recovery -> reported(history, query, recovery));
   }
 
-  private static boolean isBounded(
+  private static Cost reported(
       History history, QueryHistory query, QueryStatus.Recovery recovery) {
     // The submission took effect between the asking and the first status.
     long offset = Math.round(recovery.atSeconds() * 1000);
     long from = query.asked().at() + offset;
     long latest = query.statuses().getFirst().answered() + offset;
-    return !history.hadFault(from, latest + Math.round(recovery.lostSeconds() * 1000), UNBOUNDED);
+    long to = latest + Math.round(recovery.lostSeconds() * 1000);
+    return new Cost(
+        recovery.lostSeconds(),
+        ExplainedTime.byOtherKinds(history, from, to, query.started()) / 1e3,
+        query.name() + ": " + recovery.cause());
   }
 
-  private static Optional<Cost> felt(History history, Fault crash) {
+  private static Cost felt(History history, Fault crash) {
     long end = history.all(Exchange.class).mapToLong(Exchange::answered).max().orElse(0);
     long resumed =
         history.queries().stream()
@@ -88,8 +135,7 @@ public final class RecoveryTimes {
             .mapToLong(TimedReply::answered)
             .min()
             .orElse(end);
-    return history.hadFault(crash.begun(), resumed, UNBOUNDED)
-        ? Optional.empty()
-        : Optional.of(new Cost((resumed - crash.begun()) / 1e3, crash.line()));
+    long explained = ExplainedTime.byOtherKinds(history, crash.begun(), resumed, crash.begun());
+    return new Cost((resumed - crash.begun()) / 1e3, explained / 1e3, crash.line());
   }
 }

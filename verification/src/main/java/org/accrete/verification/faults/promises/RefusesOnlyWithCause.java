@@ -21,11 +21,18 @@ final class RefusesOnlyWithCause implements Promise {
         .map(Refused::toString);
   }
 
+  @Override
+  public Stream<String> excuses(History history) {
+    return history.all(Refused.class).filter(refused -> hasCause(history, refused) && isExcused(history, refused)).map(Refused::toString);
+  }
+
+  private static boolean isExcused(History history, Refused refused) {
+    return refused.kind() == Problem.Kind.FAILED
+        && FailsOnlyWithCause.isExcused(history, refused.begun(), refused.ended(), refused.message());
+  }
+
   private static boolean hasCause(History history, Refused refused) {
-    boolean excused =
-        refused.kind() == Problem.Kind.FAILED
-            && FailsOnlyWithCause.isExcused(
-                history, refused.begun(), refused.ended(), refused.message());
+    boolean excused = isExcused(history, refused);
     return switch (refused.action()) {
       case LOAD, SUBMIT -> excused;
       case SNAPSHOT ->

@@ -8,8 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.accrete.client.api.Json;
 import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;
@@ -144,6 +146,82 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
     assertTrue(broken(failed.replace("=disk", "=other"), fault).contains(FailsOnlyWithCause.class));
   }
 
+  @Test
+  void aBriefClockJumpMuchLaterDoesNotExcuseAnHour() throws IOException {
+    String dear = HONEST.replace("lost=2", "lost=3600");
+    for (String kind : List.of("nuisance", "clock", "partition", "full-disk")) {
+      String faults = CRASH + "\n3003 3003.001 " + kind + " c:1 a blip";
+      assertEquals(Set.of(CrashesCostUnderAMinute.class), broken(dear, faults), kind);
+    }
+  }
+
+  @Test
+  void aWrongClockExcusesNothingHoweverLongItLasts() throws IOException {
+    String dear = HONEST.replace("lost=2", "lost=61");
+    assertEquals(Set.of(CrashesCostUnderAMinute.class), broken(dear, CRASH + "\n0 9000 clock c:1 two hours fast"));
+  }
+
+  @Test
+  void aQueryThatRunsOnAfterACrashIsCaughtWhateverItReports() throws IOException {
+    assertEquals(Set.of(CrashesCostUnderAMinute.class), broken(endingAt(36_000), CRASH));
+  }
+
+  @Test
+  void aQueryMayTakeAMinuteLongerThanItsFaultFreeRun() throws IOException {
+    String rerun =
+        """
+        Asked {'at':1000000,'name':'vera-2-q.dl','analyst':'vera','expected':{'outputs':{'r':{'rows':2,'digest':255}}}}
+        1500000 GET queries/3 {status id=3 name=vera-2-q.dl state=complete digest=ff}
+        """;
+    assertEquals(Set.of(), broken(endingAt(560) + rerun, CRASH));
+    assertEquals(Set.of(CrashesCostUnderAMinute.class), broken(endingAt(562) + rerun, CRASH));
+  }
+
+  @Test
+  void aSecondFaultExcusesOnlyWhatItExplainsAndIsCounted() throws IOException {
+    Map<String, Integer> explained =
+        Map.of("20 50 nuisance c:1 delay", 30, "20 50 partition c:1 cut", 90, "20 21 crash c:1 kill", 60);
+    for (Map.Entry<String, Integer> second : explained.entrySet()) {
+      String faults = CRASH + "\n" + second.getKey();
+      History justInTime = history(endingAt(62 + second.getValue()), faults);
+      History late = history(endingAt(64 + second.getValue()), faults);
+      assertEquals(1, slowEnds(new CrashesCostUnderAMinute().excuses(justInTime)), faults);
+      assertEquals(0, slowEnds(new CrashesCostUnderAMinute().breaches(justInTime)), faults);
+      assertEquals(1, slowEnds(new CrashesCostUnderAMinute().breaches(late)), faults);
+    }
+  }
+
+  @Test
+  void anInternalExceptionIsNeverExcused() throws IOException {
+    String failed = HONEST.replace(LAST_STATUS, "state=failed reason=java.lang.ArrayIndexOutOfBoundsException");
+    for (String partition : List.of("2 2.001 partition c:1 cut", "1 9 partition b:1 cut")) {
+      assertTrue(broken(failed, partition).contains(FailsOnlyWithCause.class), partition);
+    }
+    String expected = failed.replace("'digest':255}}}}", "'digest':255}},'failure':'Index'}}");
+    assertTrue(broken(expected, CRASH).contains(FailsOnlyWithCause.class));
+  }
+
+  @Test
+  void onlyANoticeablePartitionExcusesAFailure() throws IOException {
+    String failed = HONEST.replace(LAST_STATUS, "state=failed reason=unreachable");
+    assertTrue(broken(failed, "2 2.001 partition c:1 cut").contains(FailsOnlyWithCause.class));
+    History history = history(failed, "2 4 partition c:1 cut");
+    assertEquals(0, new FailsOnlyWithCause().breaches(history).count());
+    assertEquals(1, new FailsOnlyWithCause().excuses(history).count());
+  }
+
+  /** The honest record, but its first query is complete only this many seconds in. */
+  private static String endingAt(long seconds) {
+    return HONEST
+        .replace("5000 GET", seconds + "000 GET")
+        .replace("5100 GET", seconds + "100 GET")
+        .replace("'begun':5200,'ended':5300", "'begun':%1$d200,'ended':%1$d300".formatted(seconds));
+  }
+
+  private static long slowEnds(Stream<String> findings) {
+    return findings.filter(finding -> finding.contains("without faults")).count();
+  }
+
   private static Forgery added(Class<? extends Promise> breaks, String line) {
     return new Forgery(breaks, END, line + "\n" + END);
   }
@@ -153,10 +231,14 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
         + Json.text(new Exchange(8000, 8010, analyst, "a:1", method, target, "", status, ""));
   }
 
-  private Set<Class<?>> broken(String shorthand, String fault) throws IOException {
+  private History history(String shorthand, String fault) throws IOException {
     Path record = Files.write(folder.resolve("record"), RecordShorthand.expand(shorthand));
     List<Fault> faults = (fault + "\n" + UPKEEP).lines().map(Fault::parse).toList();
-    History history = new History(Recorder.read(record), faults);
+    return new History(Recorder.read(record), faults);
+  }
+
+  private Set<Class<?>> broken(String shorthand, String fault) throws IOException {
+    History history = history(shorthand, fault);
     return Promise.all().stream()
         .filter(promise -> promise.breaches(history).findAny().isPresent())
         .map(Object::getClass)

@@ -1,0 +1,99 @@
+# How each fault of a timetable is injected and undone on Linux. A site's file is read after this
+# one, and may replace any function. The clock and the network need root, date, tc and iptables.
+
+node_pid() { cat "$out/pid"; }
+
+start_node() {
+  run_node >>"$out/node.log" 2>&1 </dev/null 3<&- &
+  echo $! >"$out/pid"
+  disown
+}
+
+stop_node() {
+  kill -KILL "$(node_pid)"
+  while kill -0 "$(node_pid)" 2>/dev/null; do sleep 0.05; done
+}
+
+cluster_says() { timeout 10 "$accrete" cluster status --json 2>/dev/null | jq --exit-status "$1" >/dev/null; }
+
+# A disk is harmed only while the cluster says that it could do without that disk.
+has_every_copy() { cluster_says '.under_replicated == 0 and all(.nodes[]; .state == "up")'; }
+
+# Overwrites 16 bytes in about a third of a folder's files, and keeps their times.
+overwrite_some() {
+  local file size
+  while read -r size file; do
+    ((RANDOM % 3 == 0)) || continue
+    touch --reference="$file" "$out/time" &&
+      dd if=/dev/urandom of="$file" bs=1 count=16 seek=$(((RANDOM << 15 | RANDOM) % (size - 16))) \
+        conv=notrunc,nocreat status=none && touch --no-create --reference="$out/time" "$file"
+  done < <(find "$1" -type f -size +16c -printf '%s %p\n') 2>/dev/null
+  true
+}
+
+inject_kill() { stop_node; }
+undo_kill() { start_node; }
+
+inject_pause() { kill -STOP "$(node_pid)"; }
+undo_pause() { kill -CONT "$(node_pid)"; }
+
+# The folder that is taken away is kept, and is what the next old_disk brings back.
+swap_folder() {
+  stop_node
+  mv "$data_dir" "$data_dir.taken"
+  [[ $1 == old && -d $data_dir.old ]] && mv "$data_dir.old" "$data_dir"
+  rm -rf "$data_dir.old"
+  mv "$data_dir.taken" "$data_dir.old"
+}
+
+allow_empty_disk() { has_every_copy; }
+inject_empty_disk() { swap_folder empty; }
+undo_empty_disk() { start_node; }
+
+allow_old_disk() { [[ -d $data_dir.old ]] && has_every_copy; }
+inject_old_disk() { swap_folder old; }
+undo_old_disk() { start_node; }
+
+allow_corrupt_disk() { has_every_copy; }
+inject_corrupt_disk() { stop_node && overwrite_some "$data_dir"; }
+undo_corrupt_disk() { start_node; }
+
+# Rot that no query has met yet is a lost copy that the cluster knows nothing of. A restart makes
+# the node check its files, so that a later fault does not take the only good copy.
+allow_rot() { has_every_copy; }
+inject_rot() { overwrite_some "$data_dir/store/parts"; }
+undo_rot() { stop_node && start_node; }
+
+inject_full_disk() { fallocate --length "$(df --output=avail -B1 "$data_dir" | tail -1)" "$data_dir.filler"; }
+undo_full_disk() { rm -f "$data_dir.filler"; }
+
+inject_clock_jump() { date --set '+2 hours' >/dev/null; }
+undo_clock_jump() { date --set "@$(now)" >/dev/null; }
+
+inject_bad_link() { tc qdisc add dev "$interface" root netem delay 125ms 25ms loss 10%; }
+undo_bad_link() { tc qdisc del dev "$interface" root; }
+
+# block DIRECTIONS STEP: drops the traffic of every STEP-th other machine. Clients still get through.
+block() {
+  local peers index host
+  IFS=, read -ra peers <<<"$ACCRETE_CLUSTER"
+  iptables -N fault-check && iptables -I INPUT -j fault-check && iptables -I OUTPUT -j fault-check || return
+  for ((index = 0; index < ${#peers[@]}; index += $2)); do
+    host=${peers[index]%:*}
+    [[ $host == "${self%:*}" ]] && continue
+    iptables -A fault-check -s "$host" -j DROP
+    [[ $1 == in ]] || iptables -A fault-check -d "$host" -j DROP
+  done
+}
+unblock() {
+  iptables -D INPUT -j fault-check
+  iptables -D OUTPUT -j fault-check
+  iptables -F fault-check && iptables -X fault-check
+}
+
+inject_partition() { block both 1; }
+undo_partition() { unblock; }
+inject_one_way_partition() { block in 1; }
+undo_one_way_partition() { unblock; }
+inject_partial_partition() { block both 2; }
+undo_partial_partition() { unblock; }
