@@ -43,9 +43,10 @@ public final class Rebalancer {
   /** Members that have not changed for this long are not in the middle of starting. */
   private static final long STEADY_MILLIS = 5_000;
 
-  /** Each handover stalls and rewinds a long stage, so a run of faults must not cause a run of them. */
+  /**
+   * Each handover stalls and rewinds a long stage, so a run of faults must not cause a run of them.
+   */
   private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
-
 
   private final NodeSpeeds speeds = new NodeSpeeds();
   private final LeaderContext context;
@@ -62,7 +63,7 @@ public final class Rebalancer {
   private long sizeCheckedAtMillis;
   private long targetChosenAtMillis;
   private long waitingSinceMillis;
- private long nextHandoverMillis = Long.MIN_VALUE;
+  private long nextHandoverMillis = Long.MIN_VALUE;
   private List<Member> placedFor = List.of();
 
   public Rebalancer(
@@ -193,8 +194,9 @@ public final class Rebalancer {
       awaitsSeal = false;
       workingState.put(state.epoch().nextReportVersion());
     } else {
- addStandInBackups();
- handOverIfDue(); }
+      addStandInBackups();
+      handOverIfDue();
+    }
   }
 
   /**
@@ -346,12 +348,15 @@ public final class Rebalancer {
             fullDisks.eligible().stream()
                 .filter(member -> !member.draining())
                 .map(Member::id)
-                .filter(node -> view.hosts(Stream.concat(now.holders().stream(), Stream.of(node))) > view.hosts(now.holders().stream()))
+                .filter(node ->
+                    view.hosts(Stream.concat(now.holders().stream(), Stream.of(node)))
+                        > view.hosts(now.holders().stream()))
                 .toList();
         if (!others.isEmpty()) {
           List<NodeId> holders = now.holders();
           holders.add(others.get(aim.partition() % others.size()));
-          commitPlacement(List.of(ReplicaSet.of(aim.partition(), holders, now.formerHolders())), false);
+          commitPlacement(
+              List.of(ReplicaSet.of(aim.partition(), holders, now.formerHolders())), false);
         }
       }
     }

@@ -17,7 +17,8 @@ import org.accrete.runtime.state.SequentialPending;
  */
 public record CheckpointMetadata(
     int attempt,
-    int covers, int discardedUpTo,
+    int covers,
+    int discardedUpTo,
     Set<EvaluationError> errors,
     List<List<SequentialPending.Mark>> marks,
     List<Long> merged) {}

@@ -64,7 +64,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private PartitionState state = PartitionState.RESTORING;
   private int attempt;
   private int covers = Rewind.NOTHING;
- private int discardedUpTo = Rewind.NOTHING;
+  private int discardedUpTo = Rewind.NOTHING;
 
   /** An empty partition, with all its input pending. Its backlogs have a memory of their own. */
   public Partition(
@@ -283,7 +283,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
   /** The earliest point, other than the start, that the next rewind may have. */
   public int earliestRewind(List<Rewind> rewinds) {
     int missed = earliestMissedRewind(rewinds);
-    return missed > Rewind.NOTHING && missed < discardedUpTo ? Generation.EVERYTHING : discardedUpTo;
+    return missed > Rewind.NOTHING && missed < discardedUpTo
+        ? Generation.EVERYTHING
+        : discardedUpTo;
   }
 
   /** Undergoes the rewinds that it has missed, and says how many facts that makes pending again. */
@@ -336,7 +338,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public CheckpointMetadata metadata() {
     return new CheckpointMetadata(
         attempt,
-        covers, discardedUpTo, new LinkedHashSet<>(errors),
+        covers,
+        discardedUpTo,
+        new LinkedHashSet<>(errors),
         cursors().stream().map(SequentialPending::marks).toList(),
         backlogs.stream().limit(stores.size()).map(Backlog::savedAndTaken).toList());
   }
@@ -344,7 +348,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public void restore(CheckpointMetadata metadata) {
     attempt = metadata.attempt();
     covers = metadata.covers();
- discardedUpTo = metadata.discardedUpTo();
+    discardedUpTo = metadata.discardedUpTo();
     errors.addAll(metadata.errors());
     List<SequentialPending> cursors = cursors();
     for (int i = 0; i < cursors.size(); i++) {

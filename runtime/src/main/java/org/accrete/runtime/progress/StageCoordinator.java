@@ -14,8 +14,8 @@ import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageOrder;
-import org.accrete.runtime.port.StageProgress.Phase;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageProgress.Phase;
 import org.accrete.runtime.progress.WaveMessage.Gather;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.termination.TerminationDetector;
@@ -59,7 +59,7 @@ final class StageCoordinator {
   private Gather gather = Gather.NOTHING;
   private @Nullable CompletableFuture<StageOutput> gathered;
   private long waves;
- private int checkpointed = Rewind.NOTHING;
+  private int checkpointed = Rewind.NOTHING;
   private long effort = -1;
   private long effortNanos;
   private long usageNanos;
@@ -130,7 +130,8 @@ final class StageCoordinator {
         id,
         phase,
         generations.current(),
-        generations.drained(), checkpointed,
+        generations.drained(),
+        checkpointed,
         window.horizon(),
         snapshot,
         gather,
@@ -184,7 +185,7 @@ final class StageCoordinator {
     }
     generations.observe(report.activity().older(), nowNanos - metrics.startNanos, nowNanos);
     checkpointed = report.workload().checkpointed();
- window.observe(report.workload().frontier(), nowNanos);
+    window.observe(report.workload().frontier(), nowNanos);
     if (window.binds() || termination.awaitsConfirmation() || generations.awaitsConfirmation()) {
       pacer.sendNow(nowNanos);
     }

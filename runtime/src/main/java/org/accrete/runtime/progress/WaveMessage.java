@@ -38,7 +38,9 @@ public sealed interface WaveMessage {
       Id id,
       StageProgress.Phase phase,
       int generation,
-      int drained, int checkpointed, long horizon,
+      int drained,
+      int checkpointed,
+      long horizon,
       long snapshot,
       Gather gather,
       Map<NodeId, WaveReport.NodeUsage> usageForNextLeader)

@@ -13,8 +13,8 @@ import java.util.stream.Stream;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Hub;
 import org.accrete.runtime.output.StageOutput;
-import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.partition.Generation;
+import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.state.FrontierStats;
@@ -48,17 +48,27 @@ public record WaveReport(
   public record PartitionCounts(
       int answered,
       Map<Integer, Integer> covers,
-      Set<Integer> restored, int earliestRewind, int snapshotted,
+      Set<Integer> restored,
+      int earliestRewind,
+      int snapshotted,
       int sealed) {
     public static final PartitionCounts NONE = new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 0);
-    public static final PartitionCounts ANSWERED = new PartitionCounts(1, Map.of(), Set.of(), 0, 0, 0);
+    public static final PartitionCounts ANSWERED =
+        new PartitionCounts(1, Map.of(), Set.of(), 0, 0, 0);
     public static final PartitionCounts SNAPSHOTTED =
         new PartitionCounts(0, Map.of(), Set.of(), 0, 1, 0);
-    public static final PartitionCounts SEALED = new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 1);
+    public static final PartitionCounts SEALED =
+        new PartitionCounts(0, Map.of(), Set.of(), 0, 0, 1);
 
-    public static PartitionCounts covering(int partition, int generation, boolean restored, int earliestRewind) {
+    public static PartitionCounts covering(
+        int partition, int generation, boolean restored, int earliestRewind) {
       return new PartitionCounts(
-          1, Map.of(partition, generation), restored ? Set.of(partition) : Set.of(), earliestRewind, 0, 0);
+          1,
+          Map.of(partition, generation),
+          restored ? Set.of(partition) : Set.of(),
+          earliestRewind,
+          0,
+          0);
     }
 
     PartitionCounts plus(PartitionCounts other) {
@@ -69,7 +79,9 @@ public record WaveReport(
       return new PartitionCounts(
           answered + other.answered,
           bothCovers,
-          bothRestored, Math.max(earliestRewind, other.earliestRewind), snapshotted + other.snapshotted,
+          bothRestored,
+          Math.max(earliestRewind, other.earliestRewind),
+          snapshotted + other.snapshotted,
           sealed + other.sealed);
     }
   }
@@ -84,7 +96,8 @@ public record WaveReport(
    */
   public record Workload(
       long effort,
-      boolean paused, int checkpointed,
+      boolean paused,
+      int checkpointed,
       long redoneEpoch,
       long pending,
       long memoryBytes,
@@ -93,7 +106,8 @@ public record WaveReport(
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
-          paused || other.paused, Math.min(checkpointed, other.checkpointed),
+          paused || other.paused,
+          Math.min(checkpointed, other.checkpointed),
           Math.min(redoneEpoch, other.redoneEpoch),
           pending + other.pending,
           memoryBytes + other.memoryBytes,
@@ -155,7 +169,9 @@ public record WaveReport(
       StageOutput output,
       Optional<StageFailure> failure,
       Optional<String> refusal) {
-    Workload nothing = new Workload(0, false, Generation.EVERYTHING, Long.MAX_VALUE, 0, 0, List.of(), FrontierStats.NONE);
+    Workload nothing =
+        new Workload(
+            0, false, Generation.EVERYTHING, Long.MAX_VALUE, 0, 0, List.of(), FrontierStats.NONE);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 

@@ -54,8 +54,8 @@ public final class CheckpointSender {
   private boolean replacesBackup;
   private boolean skipsFullCheckpoints;
   private int checkpointCovers;
- private int confirmedCovers = Rewind.NOTHING;
- private int checkpointedEverywhere = Rewind.NOTHING;
+  private int confirmedCovers = Rewind.NOTHING;
+  private int checkpointedEverywhere = Rewind.NOTHING;
   private long checkpointStartNanos;
   private long remindNanos;
   private long retryNanos;
@@ -124,7 +124,9 @@ public final class CheckpointSender {
     return confirmedCovers;
   }
 
-  /** No single crash can now rewind past this generation, so a new stream leaves out its history. */
+  /**
+   * No single crash can now rewind past this generation, so a new stream leaves out its history.
+   */
   public void allHaveCheckpointed(int generation) {
     checkpointedEverywhere = Math.max(checkpointedEverywhere, generation);
   }
@@ -207,7 +209,7 @@ public final class CheckpointSender {
       checkpointsCompleted = 0;
       storedByBackup.replaceAll((_, _) -> 0);
       partition.discardFiredRows(checkpointedEverywhere);
- partition.checkpointed().forEach(Checkpointed::markAllDirty);
+      partition.checkpointed().forEach(Checkpointed::markAllDirty);
     }
     replacesBackup &= checkpointsCompleted == 0;
     checkpoint = new IncrementalCheckpoint(partition);

@@ -66,7 +66,9 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
           return batch;
         }
         firstRow += rowsOf(batch);
-        offset += length; } }
+        offset += length;
+      }
+    }
 
     /** Copies rows from one batch into the columns, starting at {@code at}, and says how many. */
     int read(long from, long limit, long[][] columns, int at) {
@@ -133,7 +135,8 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
 
   @Override
   public int read(long from, int limit, long[][] columns) {
-    return reader.read(from, limit, columns, 0); }
+    return reader.read(from, limit, columns, 0);
+  }
 
   /** Hands the oldest waiting batch to its store, and says how many rows that was. */
   public int take(ObjIntConsumer<long[][]> store) {
@@ -212,7 +215,8 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
     saved += rows;
   }
 
-  @Override public void markAllDirty() {
+  @Override
+  public void markAllDirty() {
     saved = taken;
     savedAndTaken = 0;
   }

@@ -90,12 +90,16 @@ public final class SequentialPending implements PendingFacts {
     for (Mark mark : marks) {
       last = mark.generation() <= generation ? mark : last;
     }
-    return last != null && source.discardBefore(last.position()) ? last.generation() : Rewind.NOTHING;
+    return last != null && source.discardBefore(last.position())
+        ? last.generation()
+        : Rewind.NOTHING;
   }
 
   /** For a checkpoint, which holds no discarded rows and so numbers the others from 0. */
   public List<Mark> marks() {
-    return marks.stream().map(mark -> new Mark(mark.generation(), Math.max(0, mark.position() - source.discarded()))).toList();
+    return marks.stream()
+        .map(mark -> new Mark(mark.generation(), Math.max(0, mark.position() - source.discarded())))
+        .toList();
   }
 
   public void restore(List<Mark> saved) {

@@ -28,8 +28,8 @@ import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress.Phase;
 import org.accrete.runtime.progress.WaveMessage.Gather;
 import org.accrete.runtime.progress.WaveMessage.Wave;
-import org.accrete.runtime.progress.WaveReport.PartitionCounts;
 import org.accrete.runtime.progress.WaveReport;
+import org.accrete.runtime.progress.WaveReport.PartitionCounts;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.state.FrontierStats;
 import org.jspecify.annotations.Nullable;
@@ -77,7 +77,10 @@ final class WaveHandler {
         new WaveReport.Workload(
             counters.effort,
             partitions.stream().anyMatch(owned -> owned.checkpointSender.lags(nowNanos)),
- partitions.stream().mapToInt(owned -> owned.checkpointSender.confirmedCovers()).min().orElse(Generation.EVERYTHING),
+            partitions.stream()
+                .mapToInt(owned -> owned.checkpointSender.confirmedCovers())
+                .min()
+                .orElse(Generation.EVERYTHING),
             evaluation == null ? Long.MAX_VALUE : evaluation.redoneEpoch(),
             pending,
             memory.bytes(),
@@ -113,7 +116,11 @@ final class WaveHandler {
     if (wave.phase() == Phase.RECOVERING) {
       int covers = owned.partition.covers(order.rewinds());
       return WaveReport.of(
-          PartitionCounts.covering(owned.partition.number(), covers, owned.takenOver, owned.partition.earliestRewind(order.rewinds())),
+          PartitionCounts.covering(
+              owned.partition.number(),
+              covers,
+              owned.takenOver,
+              owned.partition.earliestRewind(order.rewinds())),
           StageOutput.NONE);
     }
     if (wave.gather() == Gather.ROWS) {
@@ -122,7 +129,7 @@ final class WaveHandler {
       owned.watchInput();
     }
     owned.partition.drained(wave.drained());
- owned.checkpointSender.allHaveCheckpointed(wave.checkpointed());
+    owned.checkpointSender.allHaveCheckpointed(wave.checkpointed());
     StageOutput rows =
         wave.gather() == Gather.ROWS
             ? SmallResultCollector.collectRows(

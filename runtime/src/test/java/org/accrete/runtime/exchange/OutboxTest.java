@@ -16,7 +16,9 @@ import org.junit.jupiter.api.Test;
 /** Which rows a worker may drop because it has sent the same before. */
 class OutboxTest {
   private static final List<Channel> CHANNELS =
-      List.of(new Channel(List.of(Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.SET, 0, false));
+      List.of(
+          new Channel(
+              List.of(Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.SET, 0, false));
 
   private final Inbox inbox = new Inbox(CHANNELS, () -> {});
 
@@ -28,7 +30,9 @@ class OutboxTest {
     }
   }
 
-  /** Otherwise generation 4 could drain, and be covered, while the only copy was still in transit. */
+  /**
+   * Otherwise generation 4 could drain, and be covered, while the only copy was still in transit.
+   */
   @Test
   void anOlderRowIsSentAlthoughItsNewerTwinHasBeen() {
     try (Outbox outbox = inGeneration(5)) {
@@ -52,9 +56,16 @@ class OutboxTest {
   private Outbox inGeneration(int generation) {
     RuntimeLimits limits = RuntimeLimits.standard();
     RoutingTable routes =
-        new RoutingTable(new FrameCodec.Header(1, 1, 0, 0), 1, new int[] {0}, 1, member -> member,
+        new RoutingTable(
+            new FrameCodec.Header(1, 1, 0, 0),
+            1,
+            new int[] {0},
+            1,
+            member -> member,
             (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox));
-    Outbox outbox = new Outbox(CHANNELS, routes, Rewind.start(1), limits, new NativeMemory(), new SymbolDictionary());
+    Outbox outbox =
+        new Outbox(
+            CHANNELS, routes, Rewind.start(1), limits, new NativeMemory(), new SymbolDictionary());
     outbox.enterGeneration(generation);
     for (int row = 0; row <= limits.combineAfterRows(); row++) {
       outbox.send(0, new long[][] {{1}}, 1, generation, 0);

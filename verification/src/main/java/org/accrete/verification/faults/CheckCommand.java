@@ -22,8 +22,8 @@ final class CheckCommand implements Callable<Integer> {
       paramLabel = "FAULTS",
       description = {
         "A line for each: BEGUN ENDED KIND NODES WHAT. Times are Unix seconds by the clients'"
-            + " clock. KIND is crash, nuisance, clock, partition, outage, full-disk, addition or drain."
-            + " NODES is HOST:PORT,... or all."
+            + " clock. KIND is crash, nuisance, clock, partition, outage, full-disk, addition or"
+            + " drain. NODES is HOST:PORT,... or all."
       })
   private Path faults = Path.of("");
 

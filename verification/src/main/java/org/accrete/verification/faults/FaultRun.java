@@ -1,14 +1,19 @@
 package org.accrete.verification.faults;
 
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
-import picocli.CommandLine;
 
 /** The {@code bin/fault-run} command. */
 @Command(
     name = "fault-run",
     description = "Checks Accrete's promises from outside, on real processes under faults.",
-    subcommands = {LocalCommand.class, TimetableCommand.class, RecordCommand.class, CheckCommand.class},
+    subcommands = {
+      LocalCommand.class,
+      TimetableCommand.class,
+      RecordCommand.class,
+      CheckCommand.class
+    },
     footer = {
       "",
       "  bin/fault-run local --record /tmp/run --seed 7 --faults 30",

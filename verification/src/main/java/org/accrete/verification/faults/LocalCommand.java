@@ -37,7 +37,7 @@ final class LocalCommand implements Callable<Integer> {
   @Option(
       names = "--faults",
       description = "How many. Default: ${DEFAULT-VALUE}, one of each kind.")
-  private int faults = 10;
+  private int faults = LocalFaultInjector.kinds();
 
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
   private int nodes = 6;
@@ -82,8 +82,8 @@ final class LocalCommand implements Callable<Integer> {
       }
     }
     int exitCode = CheckCommand.check(options.record, faultList);
- System.out.println("times that a worker ran short of memory: " + count(logs, "take turns"));
- return exitCode;
+    System.out.println("times that a worker ran short of memory: " + count(logs, "take turns"));
+    return exitCode;
   }
 
   private static long count(Path logs, String words) throws IOException {

@@ -14,10 +14,15 @@ final class Timetable {
   /** Stands for whichever node leads when the fault is due. */
   static final String LEADER = "leader";
 
-  private enum Target { ANY, LEADER, ALL }
+  private enum Target {
+    ANY,
+    LEADER,
+    ALL
+  }
 
   /** {@code what} names the pair of shell functions that inject and undo it. */
-  private record Entry(String what, Fault.Kind kind, Target target, int leastSeconds, int mostSeconds) {}
+  private record Entry(
+      String what, Fault.Kind kind, Target target, int leastSeconds, int mostSeconds) {}
 
   private static final List<Entry> ENTRIES =
       List.of(
@@ -31,7 +36,7 @@ final class Timetable {
           new Entry("empty_disk", Fault.Kind.CRASH, Target.ANY, 1, 10),
           new Entry("old_disk", Fault.Kind.CRASH, Target.ANY, 1, 10),
           new Entry("corrupt_disk", Fault.Kind.CRASH, Target.ANY, 1, 10),
-          new Entry("rot", Fault.Kind.CRASH, Target.ANY, 1, 1),
+          new Entry("rot", Fault.Kind.CRASH, Target.ANY, 5, 20),
           new Entry("full_disk", Fault.Kind.FULL_DISK, Target.ANY, 5, 20),
           new Entry("clock_jump", Fault.Kind.CLOCK, Target.ANY, 5, 20),
           new Entry("bad_link", Fault.Kind.NUISANCE, Target.ANY, 5, 20),
@@ -45,12 +50,16 @@ final class Timetable {
    * Every kind of fault comes once before any comes again, and the next may follow at once. Half of
    * the kills are joined by a second, during the recovery. Times are Unix milliseconds.
    */
-  static List<Fault> draw(long seed, List<String> nodes, long start, long end, Set<String> leftOut) {
+  static List<Fault> draw(
+      long seed, List<String> nodes, long start, long end, Set<String> leftOut) {
     SeededRandom random = new SeededRandom(seed);
-    List<Entry> entries = ENTRIES.stream().filter(entry -> !leftOut.contains(entry.what())).toList();
+    List<Entry> entries =
+        ENTRIES.stream().filter(entry -> !leftOut.contains(entry.what())).toList();
     List<Fault> faults = new ArrayList<>();
     List<Entry> due = new ArrayList<>();
-    for (long begun = start; begun < end; begun = faults.getLast().ended() + random.between(500, 12_000)) {
+    for (long begun = start;
+        begun < end;
+        begun = faults.getLast().ended() + random.between(500, 12_000)) {
       if (due.isEmpty()) {
         due.addAll(random.shuffled(entries));
       }
@@ -66,7 +75,8 @@ final class Timetable {
       faults.add(new Fault(begun, ended, entry.kind(), List.of(victim), entry.what()));
       if (entry.what().equals("kill") && entry.target() == Target.ANY && random.chance(0.5)) {
         long second = begun + random.between(20, 900);
-        faults.add(new Fault(second, ended, Fault.Kind.OUTAGE, List.of(shuffled.getLast()), "kill"));
+        faults.add(
+            new Fault(second, ended, Fault.Kind.OUTAGE, List.of(shuffled.getLast()), "kill"));
       }
     }
     return faults;

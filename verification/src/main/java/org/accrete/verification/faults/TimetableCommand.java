@@ -9,7 +9,9 @@ import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
 /** Prints a {@link Timetable}. */
-@Command(name = "timetable", description = "Plan the faults for real machines. See deploy/fault-check.")
+@Command(
+    name = "timetable",
+    description = "Plan the faults for real machines. See deploy/fault-check.")
 final class TimetableCommand implements Callable<Integer> {
   @Option(names = "--cluster", required = true, split = ",", description = "Every HOST:PORT.")
   private List<String> addresses = List.of();

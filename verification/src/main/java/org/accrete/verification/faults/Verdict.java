@@ -27,7 +27,8 @@ final class Verdict {
 
   private record Judgement(String promise, List<String> breaches, List<String> excuses) {
     void print(PrintStream out) {
-      out.println(promise + (breaches.isEmpty() ? ": kept" : ": BROKEN " + breaches.size() + " times"));
+      out.println(
+          promise + (breaches.isEmpty() ? ": kept" : ": BROKEN " + breaches.size() + " times"));
       breaches.stream().limit(BREACHES_SHOWN).forEach(breach -> out.println("    " + breach));
       excuses.forEach(excuse -> out.println("    excused: " + excuse));
     }
@@ -39,12 +40,18 @@ final class Verdict {
   static boolean print(History history, PrintStream out) {
     List<Judgement> judgements =
         Promise.all().stream()
-            .map(promise -> new Judgement(promise.name(), promise.breaches(history).toList(), promise.excuses(history).toList()))
+            .map(promise ->
+                new Judgement(
+                    promise.name(),
+                    promise.breaches(history).toList(),
+                    promise.excuses(history).toList()))
             .toList();
     long broken = judgements.stream().filter(each -> !each.breaches().isEmpty()).count();
     out.printf(
         "%s, with %d excuses%n",
-        broken == 0 ? "all %d promises KEPT".formatted(judgements.size()) : "%d of %d promises BROKEN".formatted(broken, judgements.size()),
+        broken == 0
+            ? "all %d promises KEPT".formatted(judgements.size())
+            : "%d of %d promises BROKEN".formatted(broken, judgements.size()),
         judgements.stream().mapToInt(each -> each.excuses().size()).sum());
     printStatistics(history, out);
     judgements.forEach(judgement -> judgement.print(out));
@@ -70,8 +77,9 @@ final class Verdict {
         "complete queries that ran beside another: "
             + complete(history).filter(query -> hadCompany(query, history)).count());
     out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
-    out.println("seconds that a crash added to a query: " + spread(RecoveryTimes.compared(history)));
- out.println("lost_seconds: " + spread(RecoveryTimes.reported(history)));
+    out.println(
+        "seconds that a crash added to a query: " + spread(RecoveryTimes.compared(history)));
+    out.println("lost_seconds: " + spread(RecoveryTimes.reported(history)));
     out.println("seconds from a crash to a new answer: " + spread(RecoveryTimes.felt(history)));
     out.println("seconds seen recovering: " + spread(RecoveryTimes.watched(history)));
     out.println(
@@ -81,7 +89,6 @@ final class Verdict {
                 .collect(
                     Collectors.toMap(
                         each -> each.allowed() >> 20, each -> each.bytes() >> 20, Math::max)));
-    
   }
 
   private static Stream<QueryHistory> complete(History history) {
@@ -97,8 +104,6 @@ final class Verdict {
         .flatMap(other -> other.statuses().stream())
         .anyMatch(seen -> seen.sent() > first.answered() && !seen.value().state().ended());
   }
-
-  
 
   private static double seconds(QueryHistory query) {
     return query.ending().orElseThrow().value().seconds();

@@ -12,10 +12,10 @@ import java.util.function.Function;
 import org.accrete.client.Client;
 import org.accrete.client.ClusterError;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Event.Dropping;
 import org.accrete.verification.faults.history.Event.Loaded;
 import org.accrete.verification.faults.history.Event.Refused;
-import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
@@ -33,8 +33,8 @@ final class AnalystSession {
   private final RecordingTransport impostor;
   private final List<Client> clients = new ArrayList<>();
   private final Map<String, CheckedQuery> slowByKind = new TreeMap<>();
- private final Set<String> dropped = new HashSet<>();
- private int names;
+  private final Set<String> dropped = new HashSet<>();
+  private int names;
 
   AnalystSession(
       String analyst,
@@ -84,7 +84,9 @@ final class AnalystSession {
     return acknowledged;
   }
 
-  /** The query met a fault and took over a minute, so the checkers need a run to compare it with. */
+  /**
+   * The query met a fault and took over a minute, so the checkers need a run to compare it with.
+   */
   void noteSlow(CheckedQuery query) {
     slowByKind.put(query.kind(), query);
   }

@@ -28,7 +28,7 @@ public final class ClientPool {
   private final AtomicBoolean closing = new AtomicBoolean();
   private final List<Thread> analysts = new ArrayList<>();
   private final List<AnalystSession> sessions = new ArrayList<>();
- private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
+  private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
   private final Thread poller;
 
   private interface Job {
@@ -99,7 +99,7 @@ public final class ClientPool {
   private void startAnalyst(String name, Job job) {
     AnalystSession session = new AnalystSession(name, target, operator, recorder, random.fork());
     unfinished.add(name);
- sessions.add(session);
+    sessions.add(session);
     analysts.add(Thread.ofPlatform().daemon().start(() -> work(session, job)));
   }
 

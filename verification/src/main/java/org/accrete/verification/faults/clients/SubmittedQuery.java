@@ -16,9 +16,9 @@ import org.accrete.client.api.SnapshotInfo;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.query.QueryState;
+import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Event.Asked;
 import org.accrete.verification.faults.history.Event.Read;
-import org.accrete.verification.faults.history.Event;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.faults.history.RowSample;
 import org.accrete.workloads.direct.OutputDigest;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
 /** One submitted query, and all that its analyst may do with it. */
 record SubmittedQuery(AnalystSession session, CheckedQuery checked, String name, String id) {
   private static final int MOST_SNAPSHOTS = 6;
- private static final int SLOW_SECONDS = 50;
+  private static final int SLOW_SECONDS = 50;
 
   /** Empty if the query was refused. */
   static Optional<SubmittedQuery> submit(
@@ -75,8 +75,10 @@ record SubmittedQuery(AnalystSession session, CheckedQuery checked, String name,
         session
             .attempt(Event.Action.FOLLOW, name, client -> client.await(id, _ -> {}))
             .filter(status -> status.state() == QueryState.COMPLETE);
-    complete.filter(status -> status.seconds() > SLOW_SECONDS && !status.recoveries().isEmpty()).ifPresent(_ -> session.noteSlow(checked));
- complete.ifPresent(
+    complete
+        .filter(status -> status.seconds() > SLOW_SECONDS && !status.recoveries().isEmpty())
+        .ifPresent(_ -> session.noteSlow(checked));
+    complete.ifPresent(
         status -> session.attempt(Event.Action.FETCH, name, client -> fetch(client, status)));
     return complete;
   }

@@ -12,7 +12,7 @@ public record Fault(long begun, long ended, Kind kind, List<String> nodes, Strin
 
   private static final long NOTICEABLE_MILLIS = 1_000;
 
-/** What the promises allow a fault to cost. */
+  /** What the promises allow a fault to cost. */
   public enum Kind {
     /** One machine dies, pauses or loses its disk. That may only cost time, a minute at most. */
     CRASH,

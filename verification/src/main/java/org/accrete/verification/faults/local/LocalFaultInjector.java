@@ -38,6 +38,8 @@ public final class LocalFaultInjector {
     EMPTY_DISK,
     OLD_DISK,
     CORRUPT_DISK,
+    /** The files of a running node change, and keep their sizes and times. */
+    ROT,
     KILL_DURING_RECOVERY,
     KILL_ALL
   }
@@ -57,6 +59,10 @@ public final class LocalFaultInjector {
     this.backup = scratch.resolve("backup");
     this.random = random;
     this.terminal = terminal;
+  }
+
+  public static int kinds() {
+    return LocalFault.values().length;
   }
 
   /** Every kind of fault comes once before any comes again. */
@@ -103,7 +109,7 @@ public final class LocalFaultInjector {
     shuffled.sort(Comparator.comparing(node -> node.partitions() == 0));
     ClusterStatus.Member any = shuffled.getFirst();
     return switch (localFault) {
-      case KILL, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK -> List.of(any);
+      case KILL, PAUSE, EMPTY_DISK, OLD_DISK, CORRUPT_DISK, ROT -> List.of(any);
       case KILL_LEADER, PAUSE_LEADER ->
           List.of(nodes.stream().filter(ClusterStatus.Member::leader).findFirst().orElse(any));
       case KILL_HOST -> nodes.stream().filter(node -> node.host().equals(any.host())).toList();
@@ -118,7 +124,9 @@ public final class LocalFaultInjector {
       pause(victims, random.between(2_000, 12_000));
       return;
     }
-    if (localFault == LocalFault.KILL_DURING_RECOVERY) {
+    if (localFault == LocalFault.ROT) {
+      rot(victims.getFirst());
+    } else if (localFault == LocalFault.KILL_DURING_RECOVERY) {
       ProcessSignals.kill(victims.subList(0, 1));
       Thread.sleep(random.logUniform(20, 1500));
     }
@@ -132,6 +140,19 @@ public final class LocalFaultInjector {
       DiskFaults.corrupt(disk, random.fork());
     }
     Thread.sleep(random.logUniform(100, 6000));
+  }
+
+  /**
+   * The node must live through it. It is restarted afterwards, which makes it check the files that
+   * no query read: the cluster cannot know of that rot, and the next fault might take the other
+   * copy.
+   */
+  private void rot(ClusterStatus.Member victim) throws IOException, InterruptedException {
+    DiskFaults.rot(Path.of(victim.dataDir(), "store", "parts"), random.fork());
+    Thread.sleep(random.between(4_000, 8_000));
+    if (ProcessHandle.of(victim.pid()).filter(ProcessHandle::isAlive).isEmpty()) {
+      throw new IllegalStateException(victim.id() + " died when its files rotted");
+    }
   }
 
   private static void pause(List<ClusterStatus.Member> victims, long millis)

@@ -33,6 +33,7 @@ final class CrashesCostUnderAMinute implements Promise {
   }
 
   private String describe(Cost cost) {
-    return "%.1f seconds lost, of which other faults explain %.1f: %s".formatted(cost.seconds(), cost.explainedSeconds(), cost.what());
+    return "%.1f seconds lost, of which other faults explain %.1f: %s"
+        .formatted(cost.seconds(), cost.explainedSeconds(), cost.what());
   }
 }

@@ -19,7 +19,7 @@ import org.accrete.verification.faults.history.TimedReply;
 final class FailsOnlyWithCause implements Promise {
   private static final Pattern INTERNAL = Pattern.compile("internal error|\\w(Exception|Error)\\b");
 
- @Override
+  @Override
   public Stream<String> breaches(History history) {
     List<Exchange> cancels =
         history.all(Exchange.class).filter(each -> each.target().endsWith("/cancel")).toList();
@@ -52,8 +52,10 @@ final class FailsOnlyWithCause implements Promise {
     return !INTERNAL.matcher(message).find()
         && history.faultsDuring(Math.max(begun, failed - ExplainedTime.MINUTE), failed).stream()
             .filter(Fault::isNoticeable)
-            .anyMatch(fault -> fault.kind() == Fault.Kind.PARTITION
-                || (fault.kind() == Fault.Kind.FULL_DISK && message.matches("(?is).*(disk|space).*")));
+            .anyMatch(fault ->
+                fault.kind() == Fault.Kind.PARTITION
+                    || (fault.kind() == Fault.Kind.FULL_DISK
+                        && message.matches("(?is).*(disk|space).*")));
   }
 
   private static boolean isExcused(History history, QueryHistory query, String reason) {
@@ -62,7 +64,9 @@ final class FailsOnlyWithCause implements Promise {
 
   private static boolean isExpected(QueryHistory query, String reason) {
     String expected = query.asked().expected().failure();
-    return expected != null && Pattern.compile(expected).matcher(reason).find() && !INTERNAL.matcher(reason).find();
+    return expected != null
+        && Pattern.compile(expected).matcher(reason).find()
+        && !INTERNAL.matcher(reason).find();
   }
 
   private static String reasonOf(QueryStatus status) {
@@ -79,7 +83,8 @@ final class FailsOnlyWithCause implements Promise {
           cancels.stream()
               .filter(cancel -> cancel.analyst().equals(query.asked().analyst()))
               .anyMatch(cancel -> query.isTargetOf(cancel, "/cancel"));
-      case FAILED -> !reason.isBlank() && (isExpected(query, reason) || isExcused(history, query, reason));
+      case FAILED ->
+          !reason.isBlank() && (isExpected(query, reason) || isExcused(history, query, reason));
     };
   }
 }

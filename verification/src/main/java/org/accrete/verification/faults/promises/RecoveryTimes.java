@@ -51,7 +51,8 @@ public final class RecoveryTimes {
     return history.queries().stream().flatMap(query -> watched(history, query));
   }
 
-  private static Optional<Cost> compared(History history, QueryHistory query, List<QueryHistory> undisturbed) {
+  private static Optional<Cost> compared(
+      History history, QueryHistory query, List<QueryHistory> undisturbed) {
     List<Fault> faults = faultsOf(history, query);
     long crashes = faults.stream().filter(fault -> fault.kind() == Fault.Kind.CRASH).count();
     if (crashes == 0) {
@@ -61,12 +62,14 @@ public final class RecoveryTimes {
     long beforeFaults = faults.stream().mapToLong(Fault::begun).min().orElseThrow() - started;
     long needed = Math.max(beforeFaults, faultFreeMillis(query, undisturbed));
     long explained =
-        (crashes - 1) * ExplainedTime.MINUTE + ExplainedTime.byOtherKinds(history, started, ended(query), started);
+        (crashes - 1) * ExplainedTime.MINUTE
+            + ExplainedTime.byOtherKinds(history, started, ended(query), started);
     return Optional.of(
         new Cost(
             (ended(query) - started - needed) / 1e3,
             explained / 1e3,
-            "%s, which is known to need %.1f s without faults".formatted(query.name(), needed / 1e3)));
+            "%s, which is known to need %.1f s without faults"
+                .formatted(query.name(), needed / 1e3)));
   }
 
   /**
@@ -74,10 +77,16 @@ public final class RecoveryTimes {
    * shows that the query needs any time at all.
    */
   private static long faultFreeMillis(QueryHistory query, List<QueryHistory> undisturbed) {
-    List<QueryHistory> alike = undisturbed.stream().filter(other -> other.kind().equals(query.kind())).toList();
+    List<QueryHistory> alike =
+        undisturbed.stream().filter(other -> other.kind().equals(query.kind())).toList();
     List<QueryHistory> same =
-        alike.stream().filter(other -> other.asked().expected().equals(query.asked().expected()) && !other.endedAs(QueryState.CANCELLED)).toList();
-    return (same.isEmpty() ? alike : same).stream().mapToLong(other -> ended(other) - other.started()).max().orElse(0);
+        alike.stream()
+            .filter(other ->
+                other.asked().expected().equals(query.asked().expected())
+                    && !other.endedAs(QueryState.CANCELLED))
+            .toList();
+    return (same.isEmpty() ? alike : same)
+        .stream().mapToLong(other -> ended(other) - other.started()).max().orElse(0);
   }
 
   private static List<Fault> faultsOf(History history, QueryHistory query) {
@@ -99,7 +108,11 @@ public final class RecoveryTimes {
         last = Math.max(seen.sent(), first.answered());
       } else if (first != null) {
         long explained = ExplainedTime.byOtherKinds(history, first.sent(), last, query.started());
-        costs.add(new Cost((last - first.answered()) / 1e3, explained / 1e3, query.name() + " " + first.where()));
+        costs.add(
+            new Cost(
+                (last - first.answered()) / 1e3,
+                explained / 1e3,
+                query.name() + " " + first.where()));
         first = null;
       }
     }
@@ -112,8 +125,7 @@ public final class RecoveryTimes {
         .map(recovery -> reported(history, query, recovery));
   }
 
-  private static Cost reported(
-      History history, QueryHistory query, QueryStatus.Recovery recovery) {
+  private static Cost reported(History history, QueryHistory query, QueryStatus.Recovery recovery) {
     // The submission took effect between the asking and the first status.
     long offset = Math.round(recovery.atSeconds() * 1000);
     long from = query.asked().at() + offset;

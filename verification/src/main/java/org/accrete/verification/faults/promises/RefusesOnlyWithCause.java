@@ -23,12 +23,16 @@ final class RefusesOnlyWithCause implements Promise {
 
   @Override
   public Stream<String> excuses(History history) {
-    return history.all(Refused.class).filter(refused -> hasCause(history, refused) && isExcused(history, refused)).map(Refused::toString);
+    return history
+        .all(Refused.class)
+        .filter(refused -> hasCause(history, refused) && isExcused(history, refused))
+        .map(Refused::toString);
   }
 
   private static boolean isExcused(History history, Refused refused) {
     return refused.kind() == Problem.Kind.FAILED
-        && FailsOnlyWithCause.isExcused(history, refused.begun(), refused.ended(), refused.message());
+        && FailsOnlyWithCause.isExcused(
+            history, refused.begun(), refused.ended(), refused.message());
   }
 
   private static boolean hasCause(History history, Refused refused) {

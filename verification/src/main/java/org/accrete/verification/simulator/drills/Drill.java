@@ -54,7 +54,7 @@ public enum Drill {
   SECOND_CRASH(DrillSettings.slow(6), RewindDrills::interruptedByASecondCrash),
   EPOCH_WHILE_REDOING(DrillSettings.slow(5), RewindDrills::interruptedByAnElection),
   DISCARDED_ROWS(DrillSettings.slow(6).shortOfMemory(), RewindDrills::pastDiscardedRows),
- NARROWED_JOIN(DrillSettings.slow(5), RewindDrills::pastFactsThatHaveYetToFire),
+  NARROWED_JOIN(DrillSettings.slow(5), RewindDrills::pastFactsThatHaveYetToFire),
 
   ROUNDS_WITH_A_HUB(RecordedFailures.SLOW_WORKERS, RecordedFailures::roundsWithAHub),
   AGGREGATES_IN_ROUNDS(RecordedFailures.SLOW_STAGES, RecordedFailures::aggregatesInRounds),

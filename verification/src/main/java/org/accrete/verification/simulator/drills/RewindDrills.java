@@ -69,7 +69,8 @@ final class RewindDrills {
    * checkpoint from before them.
    */
   static void pastDiscardedRows(DrillCluster cluster) {
-    long query = cluster.submit(DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 2_000, 1_000), 10));
+    long query =
+        cluster.submit(DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 2_000, 1_000), 10));
     List<NodeId> victims = cluster.random().shuffled(cluster.workers());
     cluster.advance(20 * SECOND);
     cluster.inject(FaultType.KILL, victims.get(0), 60 * SECOND);

@@ -158,7 +158,9 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
   @Test
   void aWrongClockExcusesNothingHoweverLongItLasts() throws IOException {
     String dear = HONEST.replace("lost=2", "lost=61");
-    assertEquals(Set.of(CrashesCostUnderAMinute.class), broken(dear, CRASH + "\n0 9000 clock c:1 two hours fast"));
+    assertEquals(
+        Set.of(CrashesCostUnderAMinute.class),
+        broken(dear, CRASH + "\n0 9000 clock c:1 two hours fast"));
   }
 
   @Test
@@ -180,7 +182,13 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
   @Test
   void aSecondFaultExcusesOnlyWhatItExplainsAndIsCounted() throws IOException {
     Map<String, Integer> explained =
-        Map.of("20 50 nuisance c:1 delay", 30, "20 50 partition c:1 cut", 90, "20 21 crash c:1 kill", 60);
+        Map.of(
+            "20 50 nuisance c:1 delay",
+            30,
+            "20 50 partition c:1 cut",
+            90,
+            "20 21 crash c:1 kill",
+            60);
     for (Map.Entry<String, Integer> second : explained.entrySet()) {
       String faults = CRASH + "\n" + second.getKey();
       History justInTime = history(endingAt(62 + second.getValue()), faults);
@@ -193,7 +201,8 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
 
   @Test
   void anInternalExceptionIsNeverExcused() throws IOException {
-    String failed = HONEST.replace(LAST_STATUS, "state=failed reason=java.lang.ArrayIndexOutOfBoundsException");
+    String failed =
+        HONEST.replace(LAST_STATUS, "state=failed reason=java.lang.ArrayIndexOutOfBoundsException");
     for (String partition : List.of("2 2.001 partition c:1 cut", "1 9 partition b:1 cut")) {
       assertTrue(broken(failed, partition).contains(FailsOnlyWithCause.class), partition);
     }

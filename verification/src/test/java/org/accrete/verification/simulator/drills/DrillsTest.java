@@ -19,12 +19,7 @@ final class DrillsTest {
   // These reproduce open defects, and leave this list as they are mended.
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {
-        
-        "ROUNDS_WITH_A_HUB",
-        "AGGREGATES_IN_ROUNDS",
-        "EMPTY_RANGE_BESIDE_A_JOIN"
-      })
+      names = {"ROUNDS_WITH_A_HUB", "AGGREGATES_IN_ROUNDS", "EMPTY_RANGE_BESIDE_A_JOIN"})
   @Execution(ExecutionMode.CONCURRENT)
   void passes(Drill drill) {
     ScenarioBatch.silenceNodes();

@@ -8,20 +8,23 @@ import org.accrete.verification.simulator.drills.Drill;
 
 /** Mistakes that are easy to make, as edits to the production sources, and what catches each. */
 enum Flaw {
-  IDLE_CHECK_WITHOUT_COUNTS(seeds(RandomScenario::withFaults), 
+  IDLE_CHECK_WITHOUT_COUNTS(
+      seeds(RandomScenario::withFaults),
       edit(
           "StageCoordinator",
           "termination.observe(report.activity().idle(), report.activity().all())",
           "termination.observe(report.activity().idle(),"
               + " org.accrete.runtime.progress.termination.BatchCounts.ZERO)")),
 
-  ONE_WAVE_TO_TERMINATE(drill(Drill.RACING_WAVES), 
+  ONE_WAVE_TO_TERMINATE(
+      drill(Drill.RACING_WAVES),
       edit(
           "StageCoordinator",
           "termination.observe(report.activity().idle(), report.activity().all())",
           "report.activity().idle() && report.activity().all().balanced()")),
 
-  SURVIVORS_DO_NOT_FIRE_AGAIN(seeds(RandomScenario::withFaults), 
+  SURVIVORS_DO_NOT_FIRE_AGAIN(
+      seeds(RandomScenario::withFaults),
       edit(
           "Partition",
           "earliestMissedRewind(rewinds); int earlier",
@@ -32,7 +35,8 @@ enum Flaw {
           "public void restore(CheckpointMetadata metadata) {",
           "boolean restored; public void restore(CheckpointMetadata metadata) { restored = true;")),
 
-  COMBINER_OUTLIVES_ITS_EPOCH(seeds(RandomScenario::withFaults), 
+  COMBINER_OUTLIVES_ITS_EPOCH(
+      seeds(RandomScenario::withFaults),
       edit(
           "ChannelSender",
           "private int generation;",
@@ -47,13 +51,15 @@ enum Flaw {
               + " org.accrete.core.memory.NativeMemory()))"),
       edit("ChannelSender", "combiner.close();", "")),
 
-  COVERS_BEFORE_DRAINING(seeds(RandomScenario::withFaults), 
+  COVERS_BEFORE_DRAINING(
+      seeds(RandomScenario::withFaults),
       edit(
           "WaveHandler",
           "partition.drained(wave.drained())",
           "partition.drained(wave.generation() - 1)")),
 
-  DRAINS_WHILE_A_SENDER_BUFFERS(seeds(n -> RandomScenario.withFaults(4 * n)), 
+  DRAINS_WHILE_A_SENDER_BUFFERS(
+      seeds(n -> RandomScenario.withFaults(4 * n)),
       edit("Outbox", "flush(); return batchCounter;", "return batchCounter;"),
       edit(
           "EpochEvaluation",
@@ -61,7 +67,8 @@ enum Flaw {
           "new WorkerActivity(pending() == 0 && budgetSinceFlush == 0,")),
 
   /** Harmless alone, since the engine drains one generation at a time; so that goes too. */
-  EARLIER_GENERATIONS_NOT_COUNTED(seeds(RandomScenario::withFaults), 
+  EARLIER_GENERATIONS_NOT_COUNTED(
+      seeds(RandomScenario::withFaults),
       edit("GenerationClock", "!draining && nowNanos", "nowNanos"),
       edit(
           "BatchCounter",
@@ -73,121 +80,164 @@ enum Flaw {
           "newest >= generation ? total - ofNewest : total",
           "each.getOrDefault(generation - 1, 0L)")),
 
-  ONE_WAVE_TO_DRAIN(drill(Drill.RACING_WAVES), edit("GenerationClock", "older.observe(true, counts)", "counts.balanced()")),
+  ONE_WAVE_TO_DRAIN(
+      drill(Drill.RACING_WAVES),
+      edit("GenerationClock", "older.observe(true, counts)", "counts.balanced()")),
 
-  OLD_EPOCHS_MESSAGES_COUNTED(seeds(RandomScenario::withFaults), 
+  OLD_EPOCHS_MESSAGES_COUNTED(
+      seeds(RandomScenario::withFaults),
       edit(
           "Engine",
           "deliver(header.stage(), header.epoch(),",
           "deliver(header.stage(), Math.max(epoch, header.epoch()),")),
 
-  PENDING_AGAIN_NOT_CHECKPOINTED(drill(Drill.SECOND_CRASH), edit("FiringQueue", "dirty.mark(fact);", "")),
+  PENDING_AGAIN_NOT_CHECKPOINTED(
+      drill(Drill.SECOND_CRASH), edit("FiringQueue", "dirty.mark(fact);", "")),
 
-  MISSED_REWINDS_FORGOTTEN(drill(Drill.SECOND_CRASH), 
+  MISSED_REWINDS_FORGOTTEN(
+      drill(Drill.SECOND_CRASH),
       edit("Partition", "Math.min(covers, earliestMissedRewind(rewinds))", "covers"),
       edit(
           "Partition",
           "earliestMissedRewind(rewinds); int earlier",
           "rewinds.getLast().point(); covers = Math.min(covers, point); int earlier")),
 
-  NARROWED_ROWS_REMEMBERED_AS_SENT(drill(Drill.NARROWED_JOIN), 
+  NARROWED_ROWS_REMEMBERED_AS_SENT(
+      drill(Drill.NARROWED_JOIN),
       edit("Outbox", "cause >= generation && !restricted", "cause >= generation")),
 
   /** After a rewind all cover the same, although some have yet to be sent what they lost. */
-  BEHIND_ONLY_WHILE_COVERING_LESS(seeds(RandomScenario::withFaults), 
+  BEHIND_ONLY_WHILE_COVERING_LESS(
+      seeds(RandomScenario::withFaults),
       edit(
           "Rewind",
           "List.copyOf(everRestored)",
           "everRestored.stream().filter(each -> covers.get(each) < leastOfOthers).toList()")),
-  MATERIALIZED_ROWS_ARE_DROPPED(drill(Drill.LONG_FIRING), 
+  MATERIALIZED_ROWS_ARE_DROPPED(
+      drill(Drill.LONG_FIRING),
       edit(
           "OperatorChain",
           "depth = materializeBefore - 1; materialize();",
           "depth = materializeBefore - 1;")),
 
-  REWIND_NEEDS_DISCARDED_ROWS(drill(Drill.DISCARDED_ROWS), 
+  REWIND_NEEDS_DISCARDED_ROWS(
+      drill(Drill.DISCARDED_ROWS),
       edit("StageCoordinator", "next.point() < counts.earliestRewind()", "false")),
 
-  OWNER_AND_BACKUP_NEVER_SWAP(drill(Drill.INSTANT_RESTART), edit("Rebalancer", "addStandInBackups(); handOverIfDue();", "handOverIfDue();")),
+  OWNER_AND_BACKUP_NEVER_SWAP(
+      drill(Drill.INSTANT_RESTART),
+      edit("Rebalancer", "addStandInBackups(); handOverIfDue();", "handOverIfDue();")),
 
-  OLDER_ROWS_ARE_COMBINED(test("OutboxTest", "anOlderRowIsSentAlthoughItsNewerTwinHasBeen"), edit("Outbox", "cause >= generation && !restricted", "!restricted")),
+  OLDER_ROWS_ARE_COMBINED(
+      test("OutboxTest", "anOlderRowIsSentAlthoughItsNewerTwinHasBeen"),
+      edit("Outbox", "cause >= generation && !restricted", "!restricted")),
 
-  BACKLOGS_ARE_NOT_CHECKPOINTED(seeds(n -> RandomScenario.withFaults(28 * n + 24)), edit("Backlog", "cutEnd = size;", "")),
+  BACKLOGS_ARE_NOT_CHECKPOINTED(
+      seeds(n -> RandomScenario.withFaults(28 * n + 24)), edit("Backlog", "cutEnd = size;", "")),
 
-  A_WORKER_WITH_A_BACKLOG_IS_IDLE(seeds(n -> RandomScenario.withFaults(28 * n + 24)), 
+  A_WORKER_WITH_A_BACKLOG_IS_IDLE(
+      seeds(n -> RandomScenario.withFaults(28 * n + 24)),
       edit(
           "EpochEvaluation",
           "new WorkerActivity(pending() == 0,",
           "new WorkerActivity(deltaScheduler.pending() == 0,")),
 
   /** This one was made: it takes the fixpoint that links have reached to be the only one. */
-  LINKS_STOP_AT_THE_SEAL(drill(Drill.LINKS_SEAL), edit("Partition", "AT_FIXPOINT && uniqueFixpoint", "AT_FIXPOINT")),
+  LINKS_STOP_AT_THE_SEAL(
+      drill(Drill.LINKS_SEAL), edit("Partition", "AT_FIXPOINT && uniqueFixpoint", "AT_FIXPOINT")),
 
-  PARTS_ARE_NOT_SYNCED(seeds(RandomScenario::withFaults), edit("PartFiles", "disk.sync(name(part));", "")),
+  PARTS_ARE_NOT_SYNCED(
+      seeds(RandomScenario::withFaults), edit("PartFiles", "disk.sync(name(part));", "")),
 
-  SNAPSHOT_IGNORES_ITS_PREDECESSOR(seeds(RandomScenario::withFaults), 
+  SNAPSHOT_IGNORES_ITS_PREDECESSOR(
+      seeds(RandomScenario::withFaults),
       edit(
           "PartBuilder",
           "for (TableFile file : previous)",
           "for (TableFile file : List.<TableFile>of())")),
 
-  COUNTED_RELATION_LISTED_AS_AN_OUTPUT(seeds(RandomScenario::withFaults), 
+  COUNTED_RELATION_LISTED_AS_AN_OUTPUT(
+      seeds(RandomScenario::withFaults),
       edit("StatusReporter", "detailed || isOutput(submission, output.relation())", "true")),
 
-  SNAPSHOT_GOES_WITH_ITS_HOLDERS(drill(Drill.SNAPSHOT_WITHOUT_HOLDERS), 
+  SNAPSHOT_GOES_WITH_ITS_HOLDERS(
+      drill(Drill.SNAPSHOT_WITHOUT_HOLDERS),
       edit(
           "LostTableHandler",
           "state.all(PublishedSnapshot.class).forEach(published ->"
               + " published.tables().values().forEach(lost::remove));",
           "")),
 
-  MOVED_ROWS_ARE_NOT_CHECKPOINTED(drill(Drill.RUNS_MERGE), edit("DirtySuffix", "start = Math.min(start, from);", "")),
+  MOVED_ROWS_ARE_NOT_CHECKPOINTED(
+      drill(Drill.RUNS_MERGE), edit("DirtySuffix", "start = Math.min(start, from);", "")),
 
-  CHECKPOINT_ENDS_AMONG_MOVED_ROWS(drill(Drill.RUNS_MERGE), edit("DirtySuffix", "cutEnd = to;", "")),
+  CHECKPOINT_ENDS_AMONG_MOVED_ROWS(
+      drill(Drill.RUNS_MERGE), edit("DirtySuffix", "cutEnd = to;", "")),
 
-  NOTHING_IS_CHECKPOINTED(drill(Drill.ONE_CRASH), 
+  NOTHING_IS_CHECKPOINTED(
+      drill(Drill.ONE_CRASH),
       edit("CheckpointSender", "return partition.covers() > saved &&", "return false &&")),
 
-  NOTHING_IS_WRITTEN_BACK(drill(Drill.BLACKOUT), edit("StorageAgent", "backgroundSync.advance();", "")),
+  NOTHING_IS_WRITTEN_BACK(
+      drill(Drill.BLACKOUT), edit("StorageAgent", "backgroundSync.advance();", "")),
 
-  LONG_FIRINGS_ARE_NOT_MATERIALIZED(drill(Drill.LONG_FIRING), edit("DeltaScheduler", "isOverdue(current)", "false")),
+  LONG_FIRINGS_ARE_NOT_MATERIALIZED(
+      drill(Drill.LONG_FIRING), edit("DeltaScheduler", "isOverdue(current)", "false")),
 
-  TESTED_COUNT_JOINS_AT_EVERY_RISE(drill(Drill.RISING_COUNT), 
+  TESTED_COUNT_JOINS_AT_EVERY_RISE(
+      drill(Drill.RISING_COUNT),
       edit("BinaryJoinSplitter", "split(testOnce(clause))", "split(clause)")),
 
-  STAGE_GIVEN_UP_IS_NOT_REPORTED(drill(Drill.STAGE_GIVEN_UP), 
+  STAGE_GIVEN_UP_IS_NOT_REPORTED(
+      drill(Drill.STAGE_GIVEN_UP),
       edit(
           "LostTableHandler",
           "run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandoned));",
           "")),
 
-  A_NEW_EPOCH_FORGETS_THE_REPLAY(drill(Drill.EPOCH_WHILE_REDOING), 
+  A_NEW_EPOCH_FORGETS_THE_REPLAY(
+      drill(Drill.EPOCH_WHILE_REDOING),
       edit("ReplayProgress", "if (facts > 0) {", "finish(); if (facts > 0) {")),
 
-  A_WORKER_OVERLOOKS_AN_EVICTION(drill(Drill.BRIEF_EVICTION), edit("StageAssignment", "&& next.symbols == symbols", "")),
+  A_WORKER_OVERLOOKS_AN_EVICTION(
+      drill(Drill.BRIEF_EVICTION), edit("StageAssignment", "&& next.symbols == symbols", "")),
 
-  NOBODY_HANGS_UP(drill(Drill.POWER_RETURNS), edit("StateDispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
+  NOBODY_HANGS_UP(
+      drill(Drill.POWER_RETURNS),
+      edit("StateDispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
 
-  CHUNKS_ARE_REPEATED_BLINDLY(drill(Drill.SLOW_BACKUP), 
+  CHUNKS_ARE_REPEATED_BLINDLY(
+      drill(Drill.SLOW_BACKUP),
       edit(
           "CheckpointSender",
           "requestStatus(unconfirmed.getLast().stream(), nowNanos);",
           "storedByBackup.keySet().forEach(to -> unconfirmed.forEach(each -> send(to, each)));")),
 
-  EACH_REPEAT_TAKES_A_SNAPSHOT(drill(Drill.SNAPSHOT_ASKED_AT_ONCE), edit("SnapshotManager", "published.sequence() > served", "false")),
+  EACH_REPEAT_TAKES_A_SNAPSHOT(
+      drill(Drill.SNAPSHOT_ASKED_AT_ONCE),
+      edit("SnapshotManager", "published.sequence() > served", "false")),
 
-  OLD_OWNER_IS_BACKUP_AT_ONCE(drill(Drill.CRASH_AFTER_HANDOVER), edit("Rebalancer", "towards(aim, now.get(aim.partition()))", "aim")),
+  OLD_OWNER_IS_BACKUP_AT_ONCE(
+      drill(Drill.CRASH_AFTER_HANDOVER),
+      edit("Rebalancer", "towards(aim, now.get(aim.partition()))", "aim")),
 
-  HANDOVERS_WAIT_FOR_EACH_OTHER(drill(Drill.PARTITIONS_RETURN), edit("Rebalancer", "handOver(ready);", "")),
+  HANDOVERS_WAIT_FOR_EACH_OTHER(
+      drill(Drill.PARTITIONS_RETURN), edit("Rebalancer", "handOver(ready);", "")),
 
-  WALL_CLOCK_EXPIRES_SNAPSHOTS(drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS), edit("SnapshotManager", "workingState.guessedMillis()", "0")),
+  WALL_CLOCK_EXPIRES_SNAPSHOTS(
+      drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS),
+      edit("SnapshotManager", "workingState.guessedMillis()", "0")),
 
-  NOTHING_NEW_PUSHES_SNAPSHOTS_OUT(drill(Drill.SNAPSHOT_OF_NOTHING_NEW), 
+  NOTHING_NEW_PUSHES_SNAPSHOTS_OUT(
+      drill(Drill.SNAPSHOT_OF_NOTHING_NEW),
       edit("SnapshotManager", "different.size() > MOST_SHOWN", "newer >= MOST_SHOWN")),
 
-  UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN(drill(Drill.SNAPSHOT_AT_A_DEAF_NODE), edit("PendingRequests", "snapshots.putLast(key, reply);", "")),
+  UNHEARD_SNAPSHOTS_ARE_TAKEN_AGAIN(
+      drill(Drill.SNAPSHOT_AT_A_DEAF_NODE),
+      edit("PendingRequests", "snapshots.putLast(key, reply);", "")),
 
-  FLUSHES_AS_IF_NODES_WERE_FEW(drill(Drill.MANY_LINKS), edit("EpochEvaluation", "manyLinks ? members / 2 : 1", "1"));
+  FLUSHES_AS_IF_NODES_WERE_FEW(
+      drill(Drill.MANY_LINKS), edit("EpochEvaluation", "manyLinks ? members / 2 : 1", "1"));
 
   // Both are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
@@ -197,7 +247,7 @@ enum Flaw {
   private final List<SourceEdit> edits;
 
   Flaw(Catcher catcher, SourceEdit... edits) {
- this.catcher = catcher;
+    this.catcher = catcher;
     this.edits = List.of(edits);
   }
 

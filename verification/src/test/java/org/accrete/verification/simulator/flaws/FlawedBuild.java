@@ -49,9 +49,9 @@ final class FlawedBuild implements AutoCloseable {
       path.add(Path.of(entry).toUri().toURL());
     }
     for (Path tests : SourceFiles.testClasses()) {
- path.add(tests.toUri().toURL());
- }
- loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
+      path.add(tests.toUri().toURL());
+    }
+    loader = new URLClassLoader(path.toArray(URL[]::new), ClassLoader.getPlatformClassLoader());
   }
 
   /**
@@ -70,8 +70,10 @@ final class FlawedBuild implements AutoCloseable {
   }
 
   /** What the test throws when it runs against the flawed copy, if anything. */
-  Optional<Throwable> failure(Catcher.UnitTest test) throws IOException, ReflectiveOperationException {
-    Class<?> type = loader.loadClass(SourceFiles.qualifiedName(SourceFiles.find("test", test.type())));
+  Optional<Throwable> failure(Catcher.UnitTest test)
+      throws IOException, ReflectiveOperationException {
+    Class<?> type =
+        loader.loadClass(SourceFiles.qualifiedName(SourceFiles.find("test", test.type())));
     Constructor<?> constructor = type.getDeclaredConstructor();
     Method method = type.getDeclaredMethod(test.method());
     constructor.setAccessible(true);
@@ -85,7 +87,8 @@ final class FlawedBuild implements AutoCloseable {
     }
   }
 
-  @Override public void close() throws IOException {
+  @Override
+  public void close() throws IOException {
     loader.close();
   }
 }

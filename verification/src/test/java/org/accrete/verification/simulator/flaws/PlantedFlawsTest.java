@@ -31,7 +31,11 @@ final class PlantedFlawsTest {
       Optional<String> caught =
           switch (flaw.catcher()) {
             case Catcher.Simulated(LongFunction<Scenario> nth) -> search(build, nth);
-            case Catcher.UnitTest test -> build.failure(test).filter(AssertionError.class::isInstance).map(Throwable::toString);
+            case Catcher.UnitTest test ->
+                build
+                    .failure(test)
+                    .filter(AssertionError.class::isInstance)
+                    .map(Throwable::toString);
           };
       assertTrue(caught.isPresent(), flaw + " was not caught");
       System.out.println(flaw + ": " + caught.get());
@@ -44,7 +48,10 @@ final class PlantedFlawsTest {
       Scenario scenario = nth.apply(seed);
       String verdict = build.verdict(scenario);
       if (!verdict.contains("# passed")) {
-        assertEquals(Optional.empty(), scenario.run().failure(), scenario.replayCommand() + " fails without the flaw too");
+        assertEquals(
+            Optional.empty(),
+            scenario.run().failure(),
+            scenario.replayCommand() + " fails without the flaw too");
         return Optional.of(verdict);
       }
     }

@@ -14,7 +14,7 @@ import java.util.regex.Pattern;
  * @param type the simple name of a class of the product, wherever it lives
  */
 record SourceEdit(String type, String sound, String flawed) {
-  
+
   private static final Pattern TOKEN = Pattern.compile("\\w+|\\S");
 
   /** The class's source file. */

@@ -11,7 +11,8 @@ import java.util.stream.Stream;
 
 /** Finds classes of the simulated modules by their simple names, wherever they live. */
 final class SourceFiles {
-  private static final List<String> MODULES = List.of("core", "compiler", "runtime", "storage", "control");
+  private static final List<String> MODULES =
+      List.of("core", "compiler", "runtime", "storage", "control");
 
   private SourceFiles() {}
 
