@@ -23,6 +23,7 @@ started from. They are not in this repository, and figures from them are marked 
 | the language | |
 | --- | --- |
 | [front end](front-end.md) | A hand-written parser, and where we depart from Soufflé |
+| [composition](composition.md) | Includes, parameters and stored relations are linked into one text; assumptions are relations |
 | [planner](planner.md) | One stage at a time, join orders, and which indexes to keep |
 | [components](components.md) | Uniting links where they lie, in place of propagating labels |
 | [lineage](lineage.md) | A particle's rows together, counts kept whole, and what a hop costs |

@@ -20,6 +20,7 @@ from .errors import (
     Unavailable,
 )
 from .plotting import plot_tree
+from .programs import ProgramWarning
 from .query import Query
 from .results import Answer, Snapshot
 
@@ -31,6 +32,7 @@ __all__ = [
     "InputError",
     "NotFound",
     "ProgramError",
+    "ProgramWarning",
     "Query",
     "QueryCancelled",
     "QueryFailed",

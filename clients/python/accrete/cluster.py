@@ -7,9 +7,10 @@ import os
 import re
 import tempfile
 import uuid
+import warnings
 from pathlib import Path
 
-from . import command, whereabouts
+from . import blocks, command, programs, whereabouts
 from .connection import Connection, path
 from .errors import Forbidden, InputError
 from .loading import Loader
@@ -76,15 +77,31 @@ class Cluster:
         """A program's text."""
         return self._program(program)["text"]
 
-    def check(self, program):
-        """Returns a program's inputs and outputs, or raises `ProgramError`."""
-        return self._connection.json("POST", "check", self._program(program))
+    def check(self, program, dataset=None, **options):
+        """Returns a program's inputs, outputs, parameters and warnings, or raises `ProgramError`.
+
+        `dataset`, `params` and `use` are as for `submit`.
+        """
+        request = {**self._program(program), **programs.context(dataset, **options)}
+        return self._connection.json("POST", "check", request)
 
     def datasets(self):
         return self._connection.json("GET", "datasets")["datasets"]
 
-    def drop(self, dataset):
-        self._connection.call("DELETE", path("datasets", dataset, request_id=uuid.uuid4()))
+    def drop(self, dataset, relation=None):
+        """Deletes a data set, or one of its relations. Queries that are reading it go on."""
+        steps = ["datasets", dataset] + (["relations", relation] if relation else [])
+        self._connection.call("DELETE", path(*steps, request_id=uuid.uuid4()))
+
+    def preview(self, dataset, relation, rows=20):
+        """A frame with some rows of a stored relation. No query is run."""
+        import pandas
+
+        target = path("datasets", dataset, "relations", relation, limit=rows, format="block")
+        _, values = blocks.decode(self._connection.call("GET", target, costly=True))
+        stored = self._connection.json("GET", path("datasets", dataset))["relations"]
+        columns = next(each["columns"] for each in stored if each["name"] == relation)
+        return pandas.DataFrame({each["name"]: column for each, column in zip(columns, values)})
 
     def load(self, dataset, relations, *, schema=None, append=False, progress=None):
         """Loads frames, arrays or lists, by relation, all or nothing. Returns the data set.
@@ -106,6 +123,8 @@ class Cluster:
         read = [f"{key}={_parameter(value)}" for key, value in reading.items()]
         append = append and self._find(dataset) is not None
         options = command.options(fact_dir=folder, append=append, read=read, **{"from": sources})
+        if _is_file(schema):
+            return self._command("load", dataset, "--schema", os.fspath(schema), *options)
         with tempfile.NamedTemporaryFile("w", suffix=".dl", encoding="utf-8") as file:
             print(self.source(schema), file=file, flush=True)
             return self._command("load", dataset, "--schema", file.name, *options)
@@ -158,25 +177,41 @@ class Cluster:
         return self.submit(program, dataset, facts, **options).wait(progress=progress)
 
     def submit(
-        self, program, dataset=None, facts=None, *, save_as=None, time_limit=None, quota=None
+        self,
+        program,
+        dataset=None,
+        facts=None,
+        *,
+        save_as=None,
+        replace=False,
+        time_limit=None,
+        quota=None,
+        **options,
     ):
-        """Returns a `Query` at once.
+        """Returns a `Query` at once. Probable mistakes are issued as a `ProgramWarning` each.
 
-        `facts` maps small inputs to their rows, as in {"galaxy": [42, 43]}. `save_as` keeps the
-        outputs as a data set. The query fails beyond `time_limit` seconds or `quota` bytes.
+        `dataset` is a name or a list of them. If several have one relation, `use` chooses, as in
+        {"halo": "sky"}. `facts` maps small inputs to their rows, as in {"galaxy": [42, 43]}, and
+        `params` maps parameters to values. `only` lists the relations to return in place of the
+        outputs. `save_as` keeps the outputs as a data set, where with `replace` they take the place
+        of relations of the same names. The query fails beyond `time_limit` seconds or `quota` bytes.
         """
         submission = {
-            **self._submission(program, dataset, facts),
+            **self._submission(program, dataset, facts, **options),
             "request_id": str(uuid.uuid4()),
             "save_as": save_as,
+            "replace": replace,
             "time_limit_seconds": time_limit,
             "memory_limit_bytes": quota,
         }
-        return Query(self._connection, self._connection.json("POST", "queries", submission)["id"])
+        status = self._connection.json("POST", "queries", submission)
+        for warning in status["warnings"]:
+            warnings.warn(warning["text"], programs.ProgramWarning, stacklevel=2)
+        return Query(self._connection, status["id"])
 
-    def explain(self, program, dataset=None, facts=None):
+    def explain(self, program, dataset=None, facts=None, **options):
         """The plan that this query would get now."""
-        submission = self._submission(program, dataset, facts)
+        submission = self._submission(program, dataset, facts, **options)
         return self._connection.json("POST", "explain", submission)["plan"]
 
     def attach(self, id):
@@ -209,29 +244,36 @@ class Cluster:
         return command.run(*arguments, environment=environment)
 
     def _program(self, program):
-        if isinstance(program, os.PathLike) or re.fullmatch(r"[^\n()]+\.dl", program):
-            return {"name": str(program), "text": Path(program).read_text(encoding="utf-8")}
+        if _is_file(program):
+            return programs.with_includes(str(program), Path(program).read_text(encoding="utf-8"))
         if re.fullmatch(r"[\w-]+", program):
             return self._connection.json("GET", path("rules", program))
-        return {"name": "program", "text": program}
+        return programs.with_includes("program", program)
 
-    def _submission(self, program, dataset, facts):
+    def _submission(self, program, dataset, facts, only=None, **options):
         source = self._program(program)
-        blocks = [
+        context = programs.context(dataset, **options)
+        encoded = [
             {"relation": table.name, "rows": base64.b64encode(table.block(rows)).decode()}
-            for table in (self._tables(facts, source) if facts else [])
+            for table in (self._tables(facts, {**source, **context}) if facts else [])
             for rows in table.slices()
         ]
-        return {"program": source, "dataset": dataset, "blocks": blocks}
+        only = [only] if isinstance(only, str) else only
+        return {"program": source, "blocks": encoded, "only": only, **context}
 
     def _tables(self, relations, source):
         if not source:
             return [Table(name, data) for name, data in relations.items()]
-        inputs = self._connection.json("POST", "check", source)["inputs"]
+        request = {**source, "supplied": list(relations)}
+        inputs = self._connection.json("POST", "check", request)["inputs"]
         declared = {schema["name"]: schema["columns"] for schema in inputs}
         for name in relations.keys() - declared.keys():
             raise InputError(f"{name} is not among the program's inputs: {', '.join(declared)}")
         return [Table(name, data, declared[name]) for name, data in relations.items()]
+
+
+def _is_file(program):
+    return isinstance(program, os.PathLike) or re.fullmatch(r"[^\n()]+\.dl", program)
 
 
 def _ends(snapshots):

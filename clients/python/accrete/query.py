@@ -3,9 +3,11 @@
 import math
 import sys
 import time
+import warnings
 
 from .connection import path
 from .errors import QueryCancelled, QueryFailed
+from .programs import ProgramWarning
 from .progress import Bar
 from .results import Answer, Snapshot
 
@@ -38,6 +40,8 @@ class Query:
             print(f"Query {self.id} goes on: see cluster.attach({self.id}).", file=sys.stderr)
             raise
         if status["state"] == "complete":
+            for note in status["notes"]:
+                warnings.warn(note, ProgramWarning, stacklevel=2)
             return Answer(self._connection, status)
         error = QueryCancelled if status["state"] == "cancelled" else QueryFailed
         raise error(f"query {self.id} {status['state']}: {status['reason']}")

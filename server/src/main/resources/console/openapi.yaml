@@ -94,6 +94,22 @@ paths:
         "200": {description: Done}
         default: *problem
 
+  /api/v1/datasets/{dataset}/relations/{relation}:
+    parameters: [{name: dataset, in: path, required: true, schema: *string}, {name: relation, in: path, required: true, schema: *string}]
+    get:
+      summary: A page of a stored relation, read where it lies. Rows that were loaded twice may show twice
+      parameters:
+        - {name: from, in: query, schema: {type: integer, default: 0}}
+        - {name: limit, in: query, schema: {type: integer, default: 65536, maximum: 65536}}
+        - {name: format, in: query, schema: {enum: [json, text, block], default: json}}
+      responses:
+        "200": {description: "The rows, as for a query's output", content: {application/json: {}, text/tab-separated-values: {}, application/octet-stream: {}}}
+        default: *problem
+    delete:
+      summary: Drop one relation (the data set's owner or the operator). A data set goes with its last one
+      parameters: [{name: request_id, in: query, schema: *string}]
+      responses: *done
+
   /api/v1/loads:
     post:
       summary: Begin a load, of which nothing shows until it is committed
@@ -187,11 +203,30 @@ paths:
   /api/v1/check:
     post:
       summary: Check a program
-      requestBody: {content: {application/json: {schema: *program}}}
+      requestBody:
+        content:
+          application/json:
+            schema:
+              allOf:
+                - *program
+                - type: object
+                  properties:
+                    datasets: &names {type: array, items: *string}
+                    use: &byName {type: object, additionalProperties: *string}
+                    parameters: *byName
+                    supplied: {type: array, items: *string, description: The relations whose rows would come with the query}
       responses:
         "200":
           description: What it takes and gives
-          content: {application/json: {schema: {type: object, properties: {inputs: *schemas, outputs: *schemas}}}}
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  inputs: *schemas
+                  outputs: *schemas
+                  parameters: {type: array, items: {type: object, properties: {name: *string, type: *string, value: *string}}}
+                  warnings: &diagnostics {type: array, items: {$ref: "#/components/schemas/Diagnostic"}}
         default: *problem
   /api/v1/rules:
     get:
@@ -351,11 +386,18 @@ components:
             properties:
               kind: {enum: [invalid, unauthenticated, forbidden, not_found, conflict, failed, unavailable, stalled]}
               message: *string
-              diagnostics:
-                type: array
-                items: {type: object, properties: {line: *integer, column: *integer, length: *integer, message: *string, remedy: *string}}
+              diagnostics: *diagnostics
   schemas:
-    Program: {type: object, required: [name, text], properties: {name: *string, text: *string}}
+    Diagnostic:
+      type: object
+      properties: {file: *string, line: *integer, column: *integer, length: *integer, message: *string, remedy: *string, text: *string}
+    Program:
+      type: object
+      required: [name, text]
+      properties:
+        name: *string
+        text: *string
+        includes: {type: object, additionalProperties: *string, description: "The texts of included files, by path from the same folder as the name. Others come from the library"}
     Schema:
       type: object
       required: [name, columns]
@@ -411,7 +453,12 @@ components:
         dataset: *string
         facts: {type: array, items: {type: string, examples: [galaxy(42)]}}
         blocks: {type: array, items: {type: object, properties: {relation: *string, rows: {type: string, contentEncoding: base64}}}}
+        datasets: *names
+        use: {type: object, additionalProperties: *string, description: "By relation, the data set to take it from if several have it"}
+        parameters: *byName
+        only: {type: array, items: *string, description: The relations to write in place of the program's outputs}
         save_as: *string
+        replace: {type: boolean, description: Saved outputs take the place of relations of the same names}
         time_limit_seconds: *number
         memory_limit_bytes: *integer
     Output:
@@ -435,6 +482,8 @@ components:
         recoveries: {type: array, items: {type: object, properties: {cause: *string, lost_seconds: *number, at_seconds: *number}}}
         outputs: *outputs
         sizes: {type: object, additionalProperties: *integer}
+        warnings: *diagnostics
+        notes: {type: array, items: *string, description: Why outputs are empty}
         owner: *string
         program: *string
         dataset: {type: [string, "null"]}

@@ -7,6 +7,7 @@ import java.io.FileOutputStream;
 import java.io.PrintStream;
 import java.io.PrintWriter;
 import org.accrete.cli.command.RootCommand;
+import org.accrete.cli.terminal.ErrorReporter;
 import picocli.CommandLine;
 
 /** The entry point of {@code bin/accrete}. */

@@ -20,6 +20,7 @@ import org.accrete.cli.command.query.CheckCommand;
 import org.accrete.cli.command.query.DemoCommand;
 import org.accrete.cli.command.query.ExplainCommand;
 import org.accrete.cli.command.query.FetchCommand;
+import org.accrete.cli.command.query.PreviewCommand;
 import org.accrete.cli.command.query.ProfileCommand;
 import org.accrete.cli.command.query.QueriesCommand;
 import org.accrete.cli.command.query.QueryCommand;
@@ -28,6 +29,7 @@ import org.accrete.cli.command.query.RunCommand;
 import org.accrete.cli.command.query.SnapshotCommand;
 import org.accrete.cli.command.query.StatusCommand;
 import org.accrete.cli.command.query.WaitCommand;
+import org.accrete.cli.command.shell.ShellCommand;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 
@@ -47,6 +49,8 @@ final class Commands {
           DatasetsCommand.class,
           DropCommand.class,
           QueryCommand.class,
+          ShellCommand.class,
+          PreviewCommand.class,
           QueriesCommand.class,
           StatusCommand.class,
           ProfileCommand.class,

@@ -1,5 +1,4 @@
 /**
- * The {@code accrete} command: its entry point, and how failures become exit codes. Start at {@link
- * Accrete}.
+ * The {@code accrete} command: its entry point and its list of commands. Start at {@link Accrete}.
  */
 package org.accrete.cli;

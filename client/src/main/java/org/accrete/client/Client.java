@@ -91,9 +91,27 @@ public final class Client {
     return connection.call(ApiRequest.get("datasets"), DatasetInfo.Listing.class).datasets();
   }
 
+  public DatasetInfo dataset(String name) {
+    return connection.call(ApiRequest.get("datasets/" + escape(name)), DatasetInfo.class);
+  }
+
   public void drop(String dataset) {
-    String path = "datasets/" + escape(dataset) + "?request_id=" + UUID.randomUUID();
-    connection.call(ApiRequest.delete(path), 0);
+    deleteOnce("datasets/" + escape(dataset));
+  }
+
+  /** Queries that are already reading the relation go on. */
+  public void drop(String dataset, String relation) {
+    deleteOnce(path(dataset, relation));
+  }
+
+  /** Some rows of a stored relation, as text. No query is run. */
+  public List<List<String>> firstRows(String dataset, String relation, int limit) {
+    return page(path(dataset, relation), limit);
+  }
+
+  /** Some rows of a complete query's output, as text. */
+  public List<List<String>> firstRows(QueryStatus complete, String relation, int limit) {
+    return page(path(complete.id()) + "/outputs/" + escape(relation), limit);
   }
 
   /** The submission needs a request id of its own, or a repeated request would run it twice. */
@@ -188,5 +206,19 @@ public final class Client {
 
   private static String path(String query) {
     return "queries/" + escape(query);
+  }
+
+  private static String path(String dataset, String relation) {
+    return "datasets/" + escape(dataset) + "/relations/" + escape(relation);
+  }
+
+  private List<List<String>> page(String path, int limit) {
+    return connection
+        .call(ApiRequest.get(path + "?limit=" + limit).asCostly(), OutputInfo.Page.class)
+        .rows();
+  }
+
+  private void deleteOnce(String path) {
+    connection.call(ApiRequest.delete(path + "?request_id=" + UUID.randomUUID()), 0);
   }
 }

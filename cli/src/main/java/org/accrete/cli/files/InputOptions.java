@@ -84,7 +84,11 @@ public final class InputOptions {
             Inputs.open(Path.of(""), heading, options)
                 .orElseThrow(() -> CommandFailure.badInput(pattern + ": no file has this name.")));
       } else if (folder != null) {
-        for (IoDirective directive : relation.inputs()) {
+        // Naming a data set does not keep a file from taking the place of its relation.
+        List<IoDirective> ofFiles =
+            relation.inputs().stream().filter(each -> !each.namesDataset()).toList();
+        for (IoDirective directive :
+            ofFiles.isEmpty() ? relation.inputs().subList(0, 1) : ofFiles) {
           Inputs.open(folder, heading, options(relation, directive)).ifPresent(sources::add);
         }
       }
@@ -106,6 +110,9 @@ public final class InputOptions {
 
   private Map<String, String> options(Relation relation, IoDirective directive) {
     Map<String, String> options = new LinkedHashMap<>(directive.parameters());
+    if (directive.namesDataset()) {
+      options.keySet().removeAll(List.of("dataset", "relation"));
+    }
     String prefix = relation.name() + ".";
     parameters.forEach((key, value) -> {
       if (key.startsWith(prefix)) {

@@ -34,6 +34,9 @@ public final class OutputOptions {
 
   private enum Format {
     TEXT,
+    /** Another name for {@link #TEXT}. */
+    TSV,
+    CSV,
     PARQUET
   }
 
@@ -53,8 +56,15 @@ public final class OutputOptions {
       description = "The folder for the results, or - to print them.")
   private @Nullable Path folder;
 
-  @Option(names = "--format", paramLabel = "text|parquet", description = "Text unless you say so.")
+  @Option(
+      names = "--format",
+      paramLabel = "text|csv|parquet",
+      description =
+          "Default: text, with tabs between values. csv has commas, and quotes where needed.")
   private Format format = Format.TEXT;
+
+  @Option(names = "--headers", description = "Start text and csv with the columns' names.")
+  private boolean headers;
 
   public boolean wanted() {
     return folder != null;
@@ -66,9 +76,9 @@ public final class OutputOptions {
 
   /** Makes the folder now, so that a bad one is found out before the work and not after it. */
   public void prepare(Terminal terminal) throws IOException {
-    if (printed() && (terminal.json() || format != Format.TEXT)) {
+    if (printed() && (terminal.json() || format == Format.PARQUET)) {
       throw CommandFailure.badInput(
-          "-D - prints rows as text, so it cannot go with --json or --format.");
+          "-D - prints rows as text, so it cannot go with --json or Parquet.");
     }
     if (folder != null && !printed()) {
       Files.createDirectories(folder);
@@ -160,7 +170,7 @@ public final class OutputOptions {
   }
 
   /** The frame is Soufflé's. A lone relation goes without it, so that it can be piped. */
-  private static void print(
+  private void print(
       Heading heading,
       IoDirective directive,
       ResultReader reader,
@@ -173,7 +183,7 @@ public final class OutputOptions {
       String columns = String.join("\t", heading.columns());
       terminal.print(String.join("\n", "---------------", heading.relation(), columns, rule));
     }
-    RowEncoder text = Outputs.text(terminal.out(), heading, directive.parameters());
+    RowEncoder text = Outputs.text(terminal.out(), heading, options(directive));
     reader.read(block -> write(text::write, block), ProgressListener.NONE);
     text.finish();
     terminal.print(framed ? rule : "");
@@ -183,6 +193,14 @@ public final class OutputOptions {
     Map<String, String> options = new LinkedHashMap<>(directive.parameters());
     if (format == Format.PARQUET) {
       options.put("format", "parquet");
+    } else {
+      if (format == Format.CSV) {
+        options.remove("format");
+        options.putAll(Map.of("delimiter", ",", "rfc4180", "true"));
+      }
+      if (headers) {
+        options.put("headers", "true");
+      }
     }
     return options;
   }

@@ -3,49 +3,124 @@ package org.accrete.cli.files;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Function;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.api.ProgramText;
 import org.accrete.compiler.Compiler;
+import org.accrete.compiler.link.IncludedFiles;
+import org.accrete.compiler.link.LinkOptions;
+import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.program.Program;
+import org.accrete.core.rows.Heading;
 import org.accrete.server.library.RuleLibrary;
 import org.jspecify.annotations.Nullable;
 
-/** A program's text. It is compiled only if need be, since a cluster checks it anyway. */
+/**
+ * A program's text, with its included files in place, and what the command line says about it. It
+ * is compiled only if need be, since a cluster checks it anyway.
+ */
 public final class ProgramFile {
   /** What help says about an argument that {@link #read} takes. */
   public static final String HELP =
       "A file of rules, or the name of one that `accrete rules` lists.";
 
+  /** What help says about the option that stands in for such an argument. */
+  public static final String TEXT_HELP =
+      "The program itself, in place of PROGRAM. May be repeated, a line each.";
+
   private final ProgramText source;
+  private final LinkOptions options;
+  private final Function<String, List<Heading>> catalogue;
   private @Nullable Program program;
 
   public ProgramFile(ProgramText source) {
+    this(
+        new ProgramText(
+            source.name(), Linker.include(source.name(), source.text(), ProgramFile::contents)),
+        LinkOptions.NONE,
+        _ -> List.of());
+  }
+
+  private ProgramFile(
+      ProgramText source, LinkOptions options, Function<String, List<Heading>> catalogue) {
     this.source = source;
+    this.options = options;
+    this.catalogue = catalogue;
+  }
+
+  /** The program that was named, or else the lines that were given with {@code -e}. */
+  public static ProgramFile read(@Nullable String name, List<String> lines) {
+    if ((name == null) == lines.isEmpty()) {
+      throw CommandFailure.badInput(
+          "give one PROGRAM: a file, a name that `accrete rules` lists, or -e TEXT.");
+    }
+    return name == null
+        ? new ProgramFile(new ProgramText("-e", String.join("\n", lines)))
+        : read(name);
   }
 
   /** A file of that name comes before the library's program. */
-  public static ProgramFile read(String name) throws IOException {
-    Path file = Path.of(name);
-    if (Files.exists(file) && !Files.isDirectory(file)) {
-      return new ProgramFile(new ProgramText(name, new String(Files.readAllBytes(file), UTF_8)));
-    }
+  public static ProgramFile read(String name) {
     String problem = ": there is no such file, and no such program in the library.";
     String remedy = "\n  Check the path, or see `accrete rules`.";
     return new ProgramFile(
-        RuleLibrary.find(name).orElseThrow(() -> CommandFailure.badInput(name + problem + remedy)));
+        contents(name)
+            .map(text -> new ProgramText(name, text))
+            .or(() -> RuleLibrary.find(name))
+            .orElseThrow(() -> CommandFailure.badInput(name + problem + remedy)));
+  }
+
+  /**
+   * The same text with these options.
+   *
+   * @param catalogue gives a data set's relations, should the program be compiled here
+   */
+  public ProgramFile with(LinkOptions options, Function<String, List<Heading>> catalogue) {
+    return new ProgramFile(source, options, catalogue);
+  }
+
+  /** The same, for submitting to a cluster in which this data set has the inputs. */
+  public ProgramFile over(String dataset) {
+    return with(
+        new LinkOptions(
+            options.parameters(), options.only(), options.supplied(), List.of(dataset), Map.of()),
+        catalogue);
   }
 
   public ProgramText source() {
     return source;
   }
 
+  public LinkOptions options() {
+    return options;
+  }
+
   /** Throws {@code ProgramError} if the text has errors. */
   public Program program() {
     if (program == null) {
-      program = Compiler.compile(source.name(), source.text());
+      program =
+          Compiler.compile(
+              source.name(),
+              Linker.link(source.name(), source.text(), IncludedFiles.NONE, options, catalogue));
     }
     return program;
+  }
+
+  /** A file's text, if there is such a file. */
+  public static Optional<String> contents(String path) {
+    Path file = Path.of(path);
+    try {
+      return Files.exists(file) && !Files.isDirectory(file)
+          ? Optional.of(new String(Files.readAllBytes(file), UTF_8))
+          : Optional.empty();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }

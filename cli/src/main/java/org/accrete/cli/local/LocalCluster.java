@@ -54,7 +54,23 @@ public final class LocalCluster {
 
   /** Starts the nodes that are not running, and returns when they are up. */
   public ClusterStatus start(Terminal terminal) throws IOException {
+    return start(terminal, new ArrayList<>());
+  }
+
+  /** As {@link #start}, but a failure leaves none of the processes that this call launched. */
+  public ClusterStatus startAllOrNone(Terminal terminal) throws IOException {
     List<StartupWaiter.Launched> launched = new ArrayList<>();
+    try {
+      return start(terminal, launched);
+    } catch (IOException | RuntimeException failure) {
+      launched.forEach(node -> node.process().destroyForcibly());
+      eventually(() -> launched.stream().noneMatch(node -> node.process().isAlive()));
+      throw failure;
+    }
+  }
+
+  private ClusterStatus start(Terminal terminal, List<StartupWaiter.Launched> launched)
+      throws IOException {
     try (FileChannel _ = folder.lock()) {
       LocalClusterConfig config = folder.config();
       List<NodeLauncher> down = launchers().stream().filter(each -> each.find().isEmpty()).toList();

@@ -60,7 +60,7 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
     }
     throw new CommandFailure(
         CommandFailure.UNAVAILABLE,
-        "the cluster is not ready: %s\nIts nodes are still running. See the logs in %s."
+        "the cluster is not ready: %s\nSee the logs in %s."
             .formatted(notReadyBecause, folder.path().resolve("logs")));
   }
 
@@ -85,7 +85,10 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
                 ? CommandFailure.BAD_INPUT
                 : CommandFailure.FAILED,
             "%s stopped while starting. %s ends:\n  %s"
-                .formatted(each.node().name(), folder.log(each.node()), String.join("\n  ", end)));
+                .formatted(
+                    each.node().name(),
+                    folder.log(each.node()),
+                    String.join("\n  ", end).replace("error: ", "")));
       }
     }
   }

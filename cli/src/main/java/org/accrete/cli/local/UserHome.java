@@ -20,6 +20,10 @@ public final class UserHome {
     return Path.of(home, ".accrete");
   }
 
+  public static Path shellHistory() {
+    return folder().resolve("history");
+  }
+
   public static boolean isLoopback(String address) {
     return LOOPBACK.matcher(address).matches();
   }

@@ -37,6 +37,11 @@ public record Problem(Kind kind, String message, List<Diagnostic> diagnostics) {
     }
   }
 
-  /** One error in a program. Lines and columns count from 1. */
-  public record Diagnostic(int line, int column, int length, String message, String remedy) {}
+  /**
+   * One error or warning in a program. Lines and columns count from 1.
+   *
+   * @param text all of it, with the line of the program, ready to show
+   */
+  public record Diagnostic(
+      String file, int line, int column, int length, String message, String remedy, String text) {}
 }

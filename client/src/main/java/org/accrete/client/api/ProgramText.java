@@ -1,4 +1,20 @@
 package org.accrete.client.api;
 
-/** A program's source, and the file name that errors should cite. */
-public record ProgramText(String name, String text) {}
+import com.fasterxml.jackson.annotation.JsonInclude;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A program's source, and the file name that errors should cite.
+ *
+ * @param includes the texts of the user's files that it includes, each under its path from the same
+ *     folder that {@code name} is from
+ */
+public record ProgramText(
+    String name,
+    String text,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @Nullable Map<String, String> includes) {
+  public ProgramText(String name, String text) {
+    this(name, text, null);
+  }
+}

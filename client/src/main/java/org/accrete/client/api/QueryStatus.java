@@ -13,6 +13,8 @@ import org.jspecify.annotations.Nullable;
  * @param sizes the rows of each {@code .printsize} relation, once complete
  * @param progress absent unless a stage is running
  * @param stages left out of listings
+ * @param warnings the program's probable mistakes; only in the answer to its submission
+ * @param notes for each empty output of a complete query, the first rule or input that had no rows
  */
 public record QueryStatus(
     String id,
@@ -29,7 +31,9 @@ public record QueryStatus(
     @Nullable String dataset,
     long submittedMillis,
     @Nullable Running progress,
-    List<Stage> stages) {
+    List<Stage> stages,
+    List<Problem.Diagnostic> warnings,
+    List<String> notes) {
 
   /** One fault that the query lived through, {@code atSeconds} after it was submitted. */
   public record Recovery(String cause, double lostSeconds, double atSeconds) {}

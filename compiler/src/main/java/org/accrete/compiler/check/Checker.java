@@ -14,6 +14,7 @@ import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.Formula;
 import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.Statement;
+import org.accrete.compiler.syntax.Token;
 import org.accrete.core.columns.Type;
 
 /** Runs the checks in order. A phase reports an error for each statement at fault, then stops. */
@@ -74,6 +75,12 @@ public final class Checker {
           default -> {}
         }
       });
+    }
+    // Only now are the queries' answers declared.
+    for (Statement statement : statements) {
+      if (statement instanceof Statement.Only(Token name)) {
+        errors.collect(() -> declarations.declaration(name));
+      }
     }
     errors.stopIfAny();
 

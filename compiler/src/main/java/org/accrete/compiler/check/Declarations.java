@@ -40,7 +40,7 @@ final class Declarations {
       if (statement instanceof Statement.IoStatement io) {
         errors.collect(() -> ioStatementsOf(declaration(io.relation()).name()).add(io));
       } else if (statement instanceof Statement.Only(Token name)) {
-        errors.collect(() -> only.add(declaration(name).name().text()));
+        only.add(name.text());
       }
     }
     written.forEach(
@@ -99,7 +99,7 @@ final class Declarations {
     }
   }
 
-  private Statement.Declaration declaration(Token name) {
+  Statement.Declaration declaration(Token name) {
     Statement.Declaration declaration = written.get(name.text());
     if (declaration == null) {
       throw NameSuggestions.unknown("relation", name, written.keySet(), ".decl");

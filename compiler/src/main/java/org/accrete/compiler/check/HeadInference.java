@@ -37,7 +37,7 @@ final class HeadInference {
     Map<String, Argument.Variable> shown = variables(alternatives.getFirst());
     alternatives.forEach(each -> shown.keySet().retainAll(variables(each).keySet()));
     shown.keySet().removeIf(name -> name.startsWith("_"));
-    String name = ++queries == 1 ? "answer" : "answer" + queries;
+    String name = Statement.Query.relation(++queries);
     return withHead(query.clause(), name, List.copyOf(shown.values()), Optional.empty());
   }
 

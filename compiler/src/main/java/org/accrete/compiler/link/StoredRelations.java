@@ -11,6 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.accrete.compiler.syntax.ClauseRewriter;
 import org.accrete.compiler.syntax.Formula;
 import org.accrete.compiler.syntax.SourceSpan;
@@ -63,6 +64,10 @@ final class StoredRelations {
         default -> atoms.rewrite(statement);
       }
     }
+    long queries = program.stream().filter(Statement.Query.class::isInstance).count();
+    IntStream.rangeClosed(1, (int) queries)
+        .mapToObj(Statement.Query::relation)
+        .forEach(derived::add);
     options.only().forEach(name -> mentioned.putIfAbsent(name, Linker.option("outputs", name)));
   }
 

@@ -46,4 +46,26 @@ public record Program(
   public Program withWarnings(List<Diagnostic> found) {
     return new Program(relations, rules, facts, strata, parameters, found);
   }
+
+  /**
+   * Whether the rule is recursive and can derive a value that none of its atoms holds. A recursion
+   * without such a rule only rearranges finitely many values, so it ends.
+   */
+  public boolean computesInRecursion(Rule rule) {
+    List<Literal.Atom> atoms =
+        rule.body().stream()
+            .filter(Literal.Atom.class::isInstance)
+            .map(Literal.Atom.class::cast)
+            .toList();
+    boolean recursive =
+        strata.stream()
+            .filter(stratum -> stratum.relations().contains(rule.head().relation()))
+            .anyMatch(stratum ->
+                atoms.stream().anyMatch(atom -> stratum.relations().contains(atom.relation())));
+    return recursive
+        && rule.head().arguments().stream()
+            .anyMatch(argument ->
+                !(argument instanceof Term.Value)
+                    && atoms.stream().noneMatch(atom -> atom.arguments().contains(argument)));
+  }
 }

@@ -47,6 +47,11 @@ public final class Parser {
     return atom;
   }
 
+  /** The names of the built-in functions. */
+  public static List<String> functions() {
+    return List.copyOf(OperatorSyntax.CALLS.keySet());
+  }
+
   private void statement() {
     if (tokens.at("?") && tokens.peek(1).is("-")) {
       int mark = tokens.mark();

@@ -38,7 +38,12 @@ public sealed interface Statement {
       implements Statement {}
 
   /** {@code ?- body.} The clause has no head: the answer has a column for each variable. */
-  record Query(Clause clause) implements Statement {}
+  record Query(Clause clause) implements Statement {
+    /** The name of the output of a program's first query, or its second, and so on. */
+    public static String relation(int ordinal) {
+      return ordinal == 1 ? "answer" : "answer" + ordinal;
+    }
+  }
 
   /** {@code .error "message" :- body.} The clause has no head. */
   record Assertion(Token message, Clause clause) implements Statement {

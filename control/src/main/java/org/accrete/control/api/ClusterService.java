@@ -58,6 +58,15 @@ public interface ClusterService {
   /** Queries that already use the data set go on. */
   CompletableFuture<Void> drop(Caller caller, String requestId, String dataset);
 
+  /** As {@link #drop}, for one relation. A data set goes with its last one. */
+  CompletableFuture<Void> dropRelation(
+      Caller caller, String requestId, String dataset, String relation);
+
+  /**
+   * A stored relation's parts as they are now. They can be read until it is dropped or replaced.
+   */
+  CompletableFuture<QueryResult.Relation> storedRelation(String dataset, String relation);
+
   CompletableFuture<QueryReport> submit(Caller caller, QueryRequest request);
 
   /** The plan as text, given the data set's statistics and the indexes kept so far. */

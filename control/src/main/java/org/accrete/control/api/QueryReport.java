@@ -17,6 +17,7 @@ import org.accrete.runtime.port.StageProgress;
  * @param outputs empty unless it is complete
  * @param stages those that have sealed, then the one that is running
  * @param stageSecondsLeft until the running stage has read its input, where that can be estimated
+ * @param notes why outputs are empty
  */
 public record QueryReport(
     long id,
@@ -32,7 +33,8 @@ public record QueryReport(
     List<Recovery> recoveries,
     List<Output> outputs,
     List<Stage> stages,
-    Optional<Double> stageSecondsLeft) {
+    Optional<Double> stageSecondsLeft,
+    List<String> notes) {
 
   /**
    * One fault that the query met.

@@ -17,6 +17,7 @@ import org.accrete.core.wire.Tag;
  * @param saveAs the data set that the outputs become
  * @param timeLimitMillis from submission; 0 for the cluster's ceiling
  * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the usual limit
+ * @param replace whether the outputs take the place of saved relations of the same names
  */
 public record QueryRequest(
     @Tag(1) String requestId,
@@ -26,13 +27,36 @@ public record QueryRequest(
     @Tag(5) Map<String, List<byte[]>> facts,
     @Tag(6) Optional<String> saveAs,
     @Tag(7) long timeLimitMillis,
-    @Tag(8) long quotaBytes) {
+    @Tag(8) long quotaBytes,
+    @Tag(9) boolean replace) {
 
   /** The most that the program and its facts may take together. */
   public static final int MAX_BYTES = 8 << 20;
 
   /** The most that the program may take. Its text is kept for as long as its answer. */
   public static final int MAX_PROGRAM_BYTES = 1 << 20;
+
+  /** A query that replaces nothing. */
+  public QueryRequest(
+      String requestId,
+      String programName,
+      String program,
+      Optional<String> dataset,
+      Map<String, List<byte[]>> facts,
+      Optional<String> saveAs,
+      long timeLimitMillis,
+      long quotaBytes) {
+    this(
+        requestId,
+        programName,
+        program,
+        dataset,
+        facts,
+        saveAs,
+        timeLimitMillis,
+        quotaBytes,
+        false);
+  }
 
   /** Refuses a program that is too long, before any time is spent on it. */
   public static void checkProgram(String name, String text) {
@@ -58,6 +82,14 @@ public record QueryRequest(
 
   public QueryRequest withoutFacts() {
     return new QueryRequest(
-        requestId, programName, program, dataset, Map.of(), saveAs, timeLimitMillis, quotaBytes);
+        requestId,
+        programName,
+        program,
+        dataset,
+        Map.of(),
+        saveAs,
+        timeLimitMillis,
+        quotaBytes,
+        replace);
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -14,6 +15,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
@@ -26,7 +28,10 @@ import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.Heading;
 import org.accrete.core.table.Part;
 
-/** Data sets. One changes only by gaining whole tables, in one commit, or by being dropped. */
+/**
+ * Data sets. One changes only by gaining or losing whole tables, in one commit. A table that it has
+ * lost lives on for as long as a running query uses it.
+ */
 public final class DatasetManager {
   /** In all data sets together, a relation counting once more for every 16 columns. */
   private static final int MOST_RELATIONS = 15_000;
@@ -64,11 +69,40 @@ public final class DatasetManager {
       Optional<DatasetEntry.StoredRelation> stored = dataset.find(heading.relation());
       if (stored.isPresent() && !append) {
         throw Refusal.badRequest(
-            "data set %s already has %s; choose another name, drop it first, or load with --append"
+            "data set %s already has %s; append to it (--append), or drop it first (accrete drop %1$s --relation %2$s)"
                 .formatted(name, heading.relation()));
       }
       stored.ifPresent(relation -> checkSchema(name, relation.heading(), heading));
     }
+  }
+
+  /** Refuses unless the caller could save a query's outputs in this data set. */
+  public void checkSave(Caller caller, String name, List<Heading> outputs, boolean replace) {
+    checkAddition(caller, name, List.of(), false);
+    checkRoom(caller, name, outputs);
+    if (outputs.isEmpty()) {
+      throw Refusal.badRequest("the program has no .output, so there is nothing to save");
+    }
+    for (Heading output : outputs) {
+      if (!replace
+          && state
+              .find(DatasetEntry.class, name)
+              .flatMap(found -> found.find(output.relation()))
+              .isPresent()) {
+        throw Refusal.badRequest(
+            "data set %s already has %s; replace it (--replace), or save under another name"
+                .formatted(name, output.relation()));
+      }
+    }
+  }
+
+  /** Makes each table all of its relation, whatever that was. It has passed {@link #checkSave}. */
+  public void save(Caller caller, String name, List<Heading> outputs, List<Long> tables) {
+    List<String> replaced = outputs.stream().map(Heading::relation).toList();
+    state
+        .find(DatasetEntry.class, name)
+        .ifPresent(dataset -> workingState.put(without(dataset, replaced)));
+    add(caller, name, outputs, tables);
   }
 
   /** Refuses unless a relation that is declared this way can be read from the stored one. */
@@ -132,16 +166,35 @@ public final class DatasetManager {
     workingState.put(new DatasetEntry(name, dataset.owner(), List.copyOf(byName.values())));
   }
 
-  /** Its tables live on for as long as a running query uses them. */
-  public void drop(Caller caller, String requestId, String name) {
+  /** Drops one relation, or else all. A data set goes with its last one. */
+  public void drop(Caller caller, String requestId, String name, Optional<String> relation) {
     String request = RequestReceipt.name("drop", caller, requestId);
     if (state.find(RequestReceipt.class, request).isEmpty()) {
       DatasetEntry dataset = named(name);
       caller.mustOwn(dataset.owner(), "data set " + name);
-      workingState.logAfterCommit(caller.analyst() + " dropped data set " + name);
-      workingState.remove(dataset);
+      relation.ifPresent(wanted -> stored(dataset, wanted));
+      workingState.logAfterCommit(
+          caller.analyst()
+              + " dropped "
+              + relation.map(each -> each + " from ").orElse("")
+              + "data set "
+              + name);
+      if (relation.isPresent() && dataset.relations().size() > 1) {
+        workingState.put(without(dataset, List.of(relation.get())));
+      } else {
+        workingState.remove(dataset);
+      }
       workingState.put(new RequestReceipt(request, 0, workingState.millis()));
     }
+  }
+
+  /** Where a relation's rows are. It has no digest, since loaded rows may repeat. */
+  public QueryResult.Relation locate(String name, String relation) {
+    DatasetEntry.StoredRelation stored = stored(named(name), relation);
+    List<Part> parts =
+        stored.tables().stream().flatMap(table -> state.parts(table).stream()).toList();
+    return new QueryResult.Relation(
+        stored.heading(), parts.stream().mapToLong(Part::rows).sum(), 0, parts);
   }
 
   public List<DatasetStatus> statuses() {
@@ -209,6 +262,30 @@ public final class DatasetManager {
       throw Refusal.failed(
           "data sets hold %d relations, %d of them yours; drop some".formatted(total, own));
     }
+  }
+
+  /** The data set without these relations, whose cached indexes are dropped here. */
+  private DatasetEntry without(DatasetEntry dataset, List<String> relations) {
+    List<DatasetEntry.StoredRelation> rest = new ArrayList<>();
+    for (DatasetEntry.StoredRelation stored : dataset.relations()) {
+      if (relations.contains(stored.heading().relation())) {
+        keptFrom(stored.tables()).forEach(workingState::remove);
+      } else {
+        rest.add(stored);
+      }
+    }
+    return new DatasetEntry(dataset.name(), dataset.owner(), List.copyOf(rest));
+  }
+
+  private static DatasetEntry.StoredRelation stored(DatasetEntry dataset, String relation) {
+    List<String> known =
+        dataset.relations().stream().map(stored -> stored.heading().relation()).toList();
+    return dataset
+        .find(relation)
+        .orElseThrow(() ->
+            Refusal.notFound(
+                "data set %s has no relation '%s', only %s"
+                    .formatted(dataset.name(), relation, String.join(", ", known))));
   }
 
   private Refusal unknown(String name) {

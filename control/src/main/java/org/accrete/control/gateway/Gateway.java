@@ -137,7 +137,21 @@ public final class Gateway implements ClusterService {
 
   @Override
   public CompletableFuture<Void> drop(Caller caller, String requestId, String dataset) {
-    return order(new LeaderRequest.Drop(caller, requestId, dataset));
+    return order(new LeaderRequest.Drop(caller, requestId, dataset, Optional.empty()));
+  }
+
+  @Override
+  public CompletableFuture<Void> dropRelation(
+      Caller caller, String requestId, String dataset, String relation) {
+    return order(new LeaderRequest.Drop(caller, requestId, dataset, Optional.of(relation)));
+  }
+
+  @Override
+  public CompletableFuture<QueryResult.Relation> storedRelation(String dataset, String relation) {
+    return ask(
+        new LeaderRequest.LocateRelation(dataset, relation),
+        LeaderReply.StoredRelation.class,
+        LeaderReply.StoredRelation::relation);
   }
 
   @Override

@@ -152,7 +152,10 @@ public final class Leader {
       case LeaderRequest.ListDatasets _ ->
           DeferredReply.of(new LeaderReply.Datasets(datasets.statuses()));
       case LeaderRequest.Drop r ->
-          done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset()));
+          done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset(), r.relation()));
+      case LeaderRequest.LocateRelation r ->
+          DeferredReply.of(
+              new LeaderReply.StoredRelation(datasets.locate(r.dataset(), r.relation())));
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query());
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
       case LeaderRequest.Await r -> queries.await(r.query(), r.patienceNanos());

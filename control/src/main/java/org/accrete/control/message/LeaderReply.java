@@ -40,6 +40,8 @@ public sealed interface LeaderReply {
 
   record Outputs(QueryResult result) implements LeaderReply {}
 
+  record StoredRelation(QueryResult.Relation relation) implements LeaderReply {}
+
   record RuleCosts(Profile profile) implements LeaderReply {}
 
   record Samples(Timeline timeline) implements LeaderReply {}

@@ -1,6 +1,7 @@
 package org.accrete.control.message;
 
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
@@ -42,7 +43,11 @@ public sealed interface LeaderRequest {
 
   record ListDatasets() implements LeaderRequest {}
 
-  record Drop(Caller caller, String requestId, String dataset) implements LeaderRequest {}
+  record LocateRelation(String dataset, String relation) implements LeaderRequest {}
+
+  /** Drops one relation, or else the whole data set. */
+  record Drop(Caller caller, String requestId, String dataset, Optional<String> relation)
+      implements LeaderRequest {}
 
   record Submit(Caller caller, QueryRequest query) implements LeaderRequest {}
 

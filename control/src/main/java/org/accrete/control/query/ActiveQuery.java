@@ -86,6 +86,20 @@ final class ActiveQuery {
     };
   }
 
+  /** Where the query was when its time ran out, and whether more time could help. */
+  String adviceOnTimeLimit(Optional<StagePlan> stage) {
+    String where = stage.map(plan -> " in " + plan.title()).orElse("");
+    return stage.stream()
+        .flatMap(plan -> plan.pipelines().stream())
+        .flatMap(pipeline -> rule(pipeline.rule()).stream())
+        .filter(rule -> compiled.resultNow().program().computesInRecursion(rule))
+        .findFirst()
+        .map(rule ->
+            "%s, a recursion that may never end. The rule at %s feeds it values that it computes: %s Bound them with a test, or look for a cycle that improves them for ever."
+                .formatted(where, rule.position(), rule.text()))
+        .orElse(where + "; raise it, or narrow the query");
+  }
+
   /** A rule, by the number that a pipeline gives. */
   Optional<Rule> rule(int number) {
     return number >= 0 && compiled.isDone() && !compiled.isCompletedExceptionally()

@@ -1,9 +1,12 @@
 package org.accrete.control.query;
 
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
@@ -16,6 +19,7 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.IoDirective;
 
 /** A request's program and facts, checked. Making one can take a while. */
 record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
@@ -71,30 +75,57 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
     return program.outputs().stream().map(output -> heading(output, output.readTypes())).toList();
   }
 
-  /** The data set's tables for each input not supplied. Refuses one that comes from nowhere. */
-  Map<String, List<Long>> bind(Optional<DatasetEntry> dataset) {
+  /**
+   * The stored tables of each input that is not supplied. Refuses one that comes from nowhere.
+   *
+   * @param usual where to look unless an {@code .input} names a data set
+   */
+  Map<String, List<Long>> bind(
+      Optional<DatasetEntry> usual, Function<String, DatasetEntry> datasets) {
     Map<String, List<Long>> tables = new TreeMap<>();
     for (Relation input : program.inputs()) {
       String name = input.name();
       if (supplied.containsKey(name)) {
         continue;
       }
-      Optional<DatasetEntry.StoredRelation> stored = dataset.flatMap(found -> found.find(name));
-      if (stored.isPresent()) {
-        DatasetManager.checkSchema(
-            dataset.orElseThrow().name(), stored.get().heading(), heading(input, input.types()));
-        tables.put(name, stored.get().tables());
-      } else if (program.factsOf(name).isEmpty()) {
-        throw Refusal.badRequest(
-            "the program reads %s, but %s; load it, or give its rows with -F or --fact"
-                .formatted(
-                    name,
-                    dataset
-                        .map(found -> "data set " + found.name() + " has no such relation")
-                        .orElse("no data set was named")));
+      Set<Long> found = new LinkedHashSet<>();
+      for (IoDirective directive : input.inputs()) {
+        if (directive.namesDataset()) {
+          DatasetEntry dataset = datasets.apply(directive.parameters().getOrDefault("dataset", ""));
+          found.addAll(
+              tablesOf(
+                  input,
+                  Optional.of(dataset),
+                  directive.parameters().getOrDefault("relation", name)));
+        }
+      }
+      boolean factsWillDo =
+          usual.flatMap(dataset -> dataset.find(name)).isEmpty()
+              && !program.factsOf(name).isEmpty();
+      if (input.inputs().stream().anyMatch(IoDirective::namesDataset)) {
+        tables.put(name, List.copyOf(found));
+      } else if (!factsWillDo) {
+        tables.put(name, tablesOf(input, usual, name));
       }
     }
     return tables;
+  }
+
+  private static List<Long> tablesOf(Relation input, Optional<DatasetEntry> dataset, String name) {
+    DatasetEntry.StoredRelation stored =
+        dataset
+            .flatMap(found -> found.find(name))
+            .orElseThrow(() ->
+                Refusal.badRequest(
+                    "the program reads %s, but %s; load it, or give its rows with -F or --fact"
+                        .formatted(
+                            name,
+                            dataset
+                                .map(found -> "data set " + found.name() + " has no such relation")
+                                .orElse("no data set was named"))));
+    DatasetManager.checkSchema(
+        dataset.orElseThrow().name(), stored.heading(), heading(input, input.types()));
+    return stored.tables();
   }
 
   private static RowBlock decode(Relation relation, byte[] bytes, SymbolDictionary symbols) {

@@ -1,14 +1,20 @@
 package org.accrete.control.query;
 
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import org.accrete.compiler.program.EmptyOutputs;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.PublishedSnapshot;
+import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
@@ -43,7 +49,7 @@ final class QueryFinisher {
   void stop(ActiveQuery run, QueryState ending, String reason) {
     state.find(RunningStage.class, run.id()).ifPresent(stage -> stages.end(run, stage, false));
     state.all(PublishedSnapshot.class, run.id()).forEach(workingState::remove);
-    end(run, ending, reason, Map.of());
+    end(run, ending, reason, Map.of(), List.of());
   }
 
   void complete(ActiveQuery run, Map<String, Table> answers) {
@@ -53,24 +59,55 @@ final class QueryFinisher {
     Optional<String> saveAs = submission.request().saveAs();
     if (saveAs.isPresent()) {
       try {
-        datasets.checkAddition(submission.caller(), saveAs.get(), submission.outputs(), false);
+        datasets.checkSave(
+            submission.caller(),
+            saveAs.get(),
+            submission.outputs(),
+            submission.request().replace());
       } catch (Refusal taken) {
         stop(run, QueryState.FAILED, taken.getMessage());
         return;
       }
       List<Long> saved =
           submission.outputs().stream().map(Heading::relation).map(tables::get).toList();
-      datasets.add(submission.caller(), saveAs.get(), submission.outputs(), saved);
+      datasets.save(submission.caller(), saveAs.get(), submission.outputs(), saved);
     } else {
       answers
           .values()
           .forEach(
               table -> workingState.put(new TableDescription(StageLifecycle.withoutSample(table))));
     }
-    end(run, QueryState.COMPLETE, "", tables);
+    end(run, QueryState.COMPLETE, "", tables, explainEmptyOutputs(run, answers));
   }
 
-  private void end(ActiveQuery run, QueryState ending, String reason, Map<String, Long> answers) {
+  private List<String> explainEmptyOutputs(ActiveQuery run, Map<String, Table> answers) {
+    CompiledQuery compiled = run.compiled.resultNow();
+    Set<String> given = new HashSet<>();
+    compiled
+        .supplied()
+        .forEach((relation, blocks) ->
+            blocks.stream().filter(block -> block.rows() > 0).forEach(_ -> given.add(relation)));
+    run.submission
+        .stored()
+        .forEach((relation, tables) ->
+            tables.stream()
+                .filter(table -> state.table(table).statistics().rows() > 0)
+                .forEach(_ -> given.add(relation)));
+    Map<String, Long> counted = new HashMap<>();
+    state.get(QueryHistoryEntry.class, run.id()).stages().stream()
+        .filter(QueryReport.Stage::sealed)
+        .flatMap(stage -> stage.rowsByRelation().stream())
+        .forEach(rows -> counted.merge(rows.name(), rows.count(), Math::max));
+    answers.forEach((relation, table) -> counted.put(relation, table.statistics().rows()));
+    return EmptyOutputs.explain(compiled.program(), given, counted);
+  }
+
+  private void end(
+      ActiveQuery run,
+      QueryState ending,
+      String reason,
+      Map<String, Long> answers,
+      List<String> notes) {
     historyRecorder.recovered(run);
     historyRecorder.saveTimeline(run);
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, run.id());
@@ -86,6 +123,12 @@ final class QueryFinisher {
     workingState.put(run.submission.ended());
     workingState.put(
         new QueryOutcome(
-            run.id(), ending, reason, workingState.millis(), answers, watermark.sequence() + 1));
+            run.id(),
+            ending,
+            reason,
+            workingState.millis(),
+            answers,
+            watermark.sequence() + 1,
+            notes));
   }
 }

@@ -26,6 +26,7 @@ import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.query.QueryState;
+import org.accrete.core.rows.IoDirective;
 import org.accrete.runtime.port.StageDecisions;
 
 /** What clients and the engine may ask of the leader about queries. */
@@ -203,10 +204,11 @@ public final class QueryManager {
 
   private long accept(Caller caller, QueryRequest request, CompiledQuery compiled, long atMillis) {
 
-    Map<String, List<Long>> stored = compiled.bind(request.dataset().map(datasets::named));
+    Map<String, List<Long>> stored =
+        compiled.bind(request.dataset().map(datasets::named), datasets::named);
     request
         .saveAs()
-        .ifPresent(name -> datasets.checkAddition(caller, name, compiled.outputs(), false));
+        .ifPresent(name -> datasets.checkSave(caller, name, compiled.outputs(), request.replace()));
     Ceilings.check(caller, request, stored, state);
     long query = workingState.issueQuery();
     queryScheduler.add(
@@ -227,9 +229,10 @@ public final class QueryManager {
     var dataset = request.dataset().map(datasets::named);
     Map<String, List<RowBlock>> given = new TreeMap<>(compiled.supplied());
     compiled.program().inputs().stream()
+        .filter(input -> input.inputs().stream().noneMatch(IoDirective::namesDataset))
         .filter(input -> dataset.flatMap(found -> found.find(input.name())).isEmpty())
         .forEach(input -> given.putIfAbsent(input.name(), List.of()));
-    return new CompiledQuery(compiled.program(), given).bind(dataset);
+    return new CompiledQuery(compiled.program(), given).bind(dataset, datasets::named);
   }
 
   private LeaderReply status(long query) {

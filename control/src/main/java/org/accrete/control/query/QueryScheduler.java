@@ -139,15 +139,13 @@ final class QueryScheduler {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
       long limitMillis = Ceilings.timeLimitMillis(run.submission, state.policy());
       if (workingState.millis() - run.submission.atMillis() > limitMillis) {
-        String where = stage.map(running -> " in " + running.plan().title()).orElse("");
         stop(
             run,
             QueryState.FAILED,
             "the time limit of "
                 + limitMillis / 1e3
                 + " s passed"
-                + where
-                + "; raise it, or narrow the query");
+                + run.adviceOnTimeLimit(stage.map(RunningStage::plan)));
       } else if (stage.isPresent()) {
         historyRecorder.observe(run, stage.get());
         if (!requeueIfHeavy(run, stage.get())) {

@@ -69,7 +69,8 @@ final class StatusReporter {
         detailed ? history.stages() : List.of(),
         state
             .find(RunningStage.class, query)
-            .flatMap(stage -> queryScheduler.find(query).orElseThrow().timeLeft.secondsOf(stage)));
+            .flatMap(stage -> queryScheduler.find(query).orElseThrow().timeLeft.secondsOf(stage)),
+        outcome.filter(_ -> detailed).map(QueryOutcome::notes).orElse(List.of()));
   }
 
   /** With the running stage as far as it has got. */

@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import java.util.List;
 import java.util.Map;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.wire.Tag;
@@ -9,6 +10,7 @@ import org.accrete.core.wire.Tag;
  *
  * @param answers by output or counted relation, its table; none unless the query is complete
  * @param sequence higher than that of any snapshot taken while it ran
+ * @param notes why outputs are empty
  */
 @Tag(15)
 public record QueryOutcome(
@@ -17,7 +19,8 @@ public record QueryOutcome(
     @Tag(3) String reason,
     @Tag(4) long atMillis,
     @Tag(5) Map<String, Long> answers,
-    @Tag(6) long sequence)
+    @Tag(6) long sequence,
+    @Tag(7) List<String> notes)
     implements CatalogueEntry {
 
   @Override

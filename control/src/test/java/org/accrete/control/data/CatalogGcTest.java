@@ -89,7 +89,8 @@ class CatalogGcTest {
       workingState.put(QueryHistoryEntry.empty(query));
       workingState.put(new TableParts(query, List.of()));
       workingState.put(
-          new QueryOutcome(query, QueryState.COMPLETE, "", workingState.millis(), answers, 1));
+          new QueryOutcome(
+              query, QueryState.COMPLETE, "", workingState.millis(), answers, 1, List.of()));
     }
     return queries;
   }

@@ -183,10 +183,11 @@ class LoadingTest {
   void aRepeatedDropSparesTheNextDataSetOfThatName() {
     long table = cluster.load("sky", 100);
     assertEquals(
-        Refusal.Kind.FORBIDDEN, cluster.refusal(new LeaderRequest.Drop(BOB, "d", "sky")).kind());
-    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky"), LeaderReply.Done.class);
+        Refusal.Kind.FORBIDDEN,
+        cluster.refusal(new LeaderRequest.Drop(BOB, "d", "sky", Optional.empty())).kind());
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky", Optional.empty()), LeaderReply.Done.class);
     cluster.load("sky", 5);
-    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky"), LeaderReply.Done.class);
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky", Optional.empty()), LeaderReply.Done.class);
     cluster.pass(1_000);
     assertEquals(1, datasets().size());
     assertFalse(cluster.state().hasTable(table));

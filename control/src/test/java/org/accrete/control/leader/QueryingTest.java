@@ -3,6 +3,7 @@ package org.accrete.control.leader;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -13,6 +14,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryRequest;
@@ -166,7 +168,7 @@ class QueryingTest extends QueryScenario {
   @Test
   void aDroppedDataSetOutlivesTheQueryThatUsesItAndNoMore() {
     long query = submit(ADA, request(REACH));
-    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky"), LeaderReply.Done.class);
+    cluster.ask(new LeaderRequest.Drop(ADA, "d", "sky", Optional.empty()), LeaderReply.Done.class);
     cluster.pass(1_000);
     assertEquals(QueryState.COMPLETE, finish(query).state());
     cluster.pass(1_000);
@@ -193,6 +195,45 @@ class QueryingTest extends QueryScenario {
             .getLast();
     assertEquals(Heading.ofNumbers("reach", "x"), saved.relations().getFirst().heading());
     assertEquals(10_000_000, saved.relations().getFirst().rows());
+  }
+
+  @Test
+  void aReplacedRelationOutlivesTheQueryThatBeganWithItAndNoMore() {
+    long old = storedEdges();
+    long reader = submit(ADA, request(REACH));
+    String smaller = ".decl edge(only: symbol) .output edge edge(\"a\").";
+    Function<Boolean, QueryRequest> save =
+        replace ->
+            new QueryRequest(
+                "s" + replace,
+                "p.dl",
+                smaller,
+                Optional.empty(),
+                Map.of(),
+                Optional.of("sky"),
+                0,
+                0,
+                replace);
+    assertTrue(refusal(save.apply(false)).contains("--replace"));
+    assertEquals(
+        Refusal.Kind.FORBIDDEN,
+        cluster
+            .ask(new LeaderRequest.Submit(BOB, save.apply(true)), LeaderReply.Refused.class)
+            .kind());
+    long writer = submit(ADA, save.apply(true));
+    assertEquals(old, storedEdges());
+    assertEquals(QueryState.COMPLETE, finish(writer).state());
+    assertNotEquals(old, storedEdges());
+    cluster.replaceLeader();
+    cluster.pass(1_000);
+    assertTrue(cluster.state().hasTable(old));
+    assertEquals(QueryState.COMPLETE, finish(reader).state());
+    cluster.pass(1_000);
+    assertFalse(cluster.state().hasTable(old));
+  }
+
+  private long storedEdges() {
+    return cluster.state().find(DatasetEntry.class, "sky").orElseThrow().tables().getFirst();
   }
 
   @Test

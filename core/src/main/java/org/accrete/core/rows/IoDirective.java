@@ -8,4 +8,9 @@ import java.util.Map;
  * @param filename as given, or else {@code NAME.facts} or {@code NAME.csv}
  * @param parameters every parameter as written, in order, such as {@code IO} and {@code rfc4180}
  */
-public record IoDirective(String filename, Map<String, String> parameters) {}
+public record IoDirective(String filename, Map<String, String> parameters) {
+  /** Whether the rows come from a stored relation, and never from a file. */
+  public boolean namesDataset() {
+    return parameters.containsKey("dataset");
+  }
+}

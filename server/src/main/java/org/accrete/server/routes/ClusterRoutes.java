@@ -32,6 +32,7 @@ final class ClusterRoutes {
     routeTable.add("GET", "/api/v1/datasets", _ -> new DatasetInfo.Listing(datasets()));
     routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
+    routeTable.add("DELETE", "/api/v1/datasets/{dataset}/relations/{relation}", this::dropRelation);
   }
 
   /** The first table waits for the expected nodes, or its files would all have to move. */
@@ -65,9 +66,22 @@ final class ClusterRoutes {
         .orElseThrow(() -> Refusal.notFound("there is no data set " + name));
   }
 
+  private Object dropRelation(RouteRequest request) {
+    await(
+        service.dropRelation(
+            request.caller(),
+            requestId(request),
+            request.text("dataset"),
+            request.text("relation")));
+    return RouteTable.DONE;
+  }
+
+  private static String requestId(RouteRequest request) {
+    return request.optional("request_id").orElseGet(() -> UUID.randomUUID().toString());
+  }
+
   private Object drop(RouteRequest request) {
-    String requestId = request.optional("request_id").orElseGet(() -> UUID.randomUUID().toString());
-    await(service.drop(request.caller(), requestId, request.text("dataset")));
+    await(service.drop(request.caller(), requestId(request), request.text("dataset")));
     return RouteTable.DONE;
   }
 }

@@ -45,15 +45,23 @@ final class ClusterViews {
 
   static Problem problem(ProgramError error) {
     return new Problem(
-        Problem.Kind.INVALID,
-        String.valueOf(error.getMessage()),
-        error.diagnostics().stream().map(ClusterViews::diagnostic).toList());
+        Problem.Kind.INVALID, String.valueOf(error.getMessage()), diagnostics(error.diagnostics()));
+  }
+
+  static List<Problem.Diagnostic> diagnostics(List<Diagnostic> found) {
+    return found.stream().map(ClusterViews::diagnostic).toList();
   }
 
   private static Problem.Diagnostic diagnostic(Diagnostic found) {
     SourcePosition at = found.position();
     return new Problem.Diagnostic(
-        at.line(), at.column(), found.length(), found.message(), found.remedy());
+        at.file(),
+        at.line(),
+        at.column(),
+        found.length(),
+        found.message(),
+        found.remedy(),
+        found.render());
   }
 
   private static DatasetInfo.Stored stored(DatasetStatus.Relation relation) {

@@ -35,10 +35,10 @@ public final class HttpApi implements RequestHandler {
     cluster.addTo(routeTable);
     new PolicyRoutes(service, tokens).addTo(routeTable);
     new ProfileRoutes(service).addTo(routeTable);
-    ProgramRoutes.addTo(routeTable, compiler);
+    ProgramRoutes.addTo(routeTable, compiler, new ProgramLinker(service));
     new LoadRoutes(service, cluster, localNode).addTo(routeTable);
     new QueryRoutes(service, cluster, compiler, results).addTo(routeTable);
-    new ResultPageRoutes(results, reader, localNode).addTo(routeTable);
+    new ResultPageRoutes(service, results, reader, localNode).addTo(routeTable);
     new MetricsRoute(service, localNode).addTo(routeTable);
   }
 

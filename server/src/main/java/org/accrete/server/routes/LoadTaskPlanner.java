@@ -12,7 +12,6 @@ import java.util.UUID;
 import java.util.function.Consumer;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
-import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.QueryRequest;
@@ -145,7 +144,7 @@ final class LoadTaskPlanner {
     QueryRequest.checkProgram(files.schema().name(), files.schema().text());
     String opening = UUID.randomUUID().toString();
     List<Origin> origins = new ArrayList<>();
-    for (Relation input : Compiler.compile(files.schema().name(), files.schema().text()).inputs()) {
+    for (Relation input : ProgramLinker.compile(files.schema()).inputs()) {
       List<String> columns = input.columns().stream().map(Relation.Column::name).toList();
       Heading heading = new Heading(input.name(), columns, input.types());
       for (IoDirective directive : input.inputs()) {

@@ -4,29 +4,34 @@ import java.util.List;
 import org.accrete.client.api.ProgramSignature;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.Schema;
-import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
-import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.server.library.RuleLibrary;
 
-/** What can be said of programs without asking the leader: their errors, and the library. */
+/** What can be said of programs without running them: their errors, and the library. */
 final class ProgramRoutes {
   private ProgramRoutes() {}
 
-  static void addTo(RouteTable routeTable, ProgramCompiler compiler) {
+  static void addTo(RouteTable routeTable, ProgramCompiler compiler, ProgramLinker linker) {
     routeTable.add(
-        "POST", "/api/v1/check", request -> compiler.run(request.caller(), () -> check(request)));
+        "POST",
+        "/api/v1/check",
+        request -> compiler.run(request.caller(), () -> check(request, linker)));
     routeTable.add("GET", "/api/v1/rules", _ -> RuleLibrary.listing());
     routeTable.add("GET", "/api/v1/rules/{name}", request -> find(request.text("name")));
   }
 
-  private static ProgramSignature check(RouteRequest request) {
-    ProgramText given = request.json(ProgramText.class);
-    QueryRequest.checkProgram(given.name(), given.text());
-    Program program = Compiler.compile(given.name(), given.text());
-    return new ProgramSignature(schemas(program.inputs()), schemas(program.outputs()));
+  private static ProgramSignature check(RouteRequest request, ProgramLinker linker) {
+    ProgramLinker.Linked linked =
+        linker.link(request.json(ProgramText.class), request.json(ProgramSignature.Context.class));
+    Program program = linked.program();
+    List<ProgramSignature.Parameter> parameters =
+        program.parameters().stream()
+            .map(each -> new ProgramSignature.Parameter(each.name(), each.type(), each.value()))
+            .toList();
+    return new ProgramSignature(
+        schemas(program.inputs()), schemas(program.outputs()), parameters, linked.warnings());
   }
 
   private static ProgramText find(String name) {

@@ -13,6 +13,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.accrete.client.api.Problem;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
@@ -21,7 +22,9 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Program;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.QueryReport;
 import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.query.QueryState;
 
@@ -29,10 +32,13 @@ import org.accrete.core.query.QueryState;
 final class QueryRoutes {
   private static final double MAX_WAIT_SECONDS = 60;
 
+  private record Compiled(QueryRequest query, List<Problem.Diagnostic> warnings) {}
+
   private final ClusterService service;
   private final ClusterRoutes cluster;
   private final ProgramCompiler compiler;
   private final ResultCache results;
+  private final ProgramLinker linker;
 
   QueryRoutes(
       ClusterService service,
@@ -43,6 +49,7 @@ final class QueryRoutes {
     this.cluster = cluster;
     this.compiler = compiler;
     this.results = results;
+    linker = new ProgramLinker(service);
   }
 
   void addTo(RouteTable routeTable) {
@@ -58,19 +65,19 @@ final class QueryRoutes {
 
   private QuerySubmission.Explanation explain(RouteRequest request) {
     return new QuerySubmission.Explanation(
-        await(service.explain(request.caller(), compiled(request))));
+        await(service.explain(request.caller(), compiled(request).query())));
   }
 
   private QueryStatus submit(RouteRequest request) {
-    QueryRequest query = compiled(request);
+    Compiled compiled = compiled(request);
     cluster.mustHaveFormed();
-    return view(await(service.submit(request.caller(), query)));
+    return view(await(service.submit(request.caller(), compiled.query())), compiled.warnings());
   }
 
   private QueryStatus.Listing list() {
     return new QueryStatus.Listing(
         await(service.queries()).reversed().stream()
-            .map(status -> QueryViews.status(status, Optional.empty()))
+            .map(status -> QueryViews.status(status, Optional.empty(), List.of()))
             .toList());
   }
 
@@ -102,30 +109,42 @@ final class QueryRoutes {
     return new SnapshotInfo(taken.answer().complete(), taken.answer().sequence(), taken.outputs());
   }
 
-  private QueryStatus view(org.accrete.control.api.QueryReport status) {
-    boolean complete = status.state() == QueryState.COMPLETE;
-    return QueryViews.status(
-        status, complete ? Optional.of(results.result(status.id())) : Optional.empty());
+  private QueryStatus view(QueryReport status) {
+    return view(status, List.of());
   }
 
-  private QueryRequest compiled(RouteRequest request) {
-    return compiler.run(request.caller(), () -> query(request));
+  private QueryStatus view(QueryReport status, List<Problem.Diagnostic> warnings) {
+    boolean complete = status.state() == QueryState.COMPLETE;
+    return QueryViews.status(
+        status, complete ? Optional.of(results.result(status.id())) : Optional.empty(), warnings);
   }
 
   /** Compiles here, so that a bad program is refused with its places and troubles no leader. */
-  private static QueryRequest query(RouteRequest request) {
-    QuerySubmission given = request.json(QuerySubmission.class);
-    QueryRequest.checkProgram(given.program().name(), given.program().text());
-    Program program = Compiler.compile(given.program().name(), given.program().text());
+  private Compiled compiled(RouteRequest request) {
+    return compiler.run(
+        request.caller(),
+        () -> {
+          QuerySubmission given = request.json(QuerySubmission.class);
+          ProgramLinker.Linked linked = linker.link(given);
+          return new Compiled(query(given, linked), linked.warnings());
+        });
+  }
+
+  private static QueryRequest query(QuerySubmission given, ProgramLinker.Linked linked) {
+    if (given.replace() && given.saveAs() == null) {
+      throw Refusal.badRequest(
+          "there is nothing to replace unless the outputs are saved (--save-as)");
+    }
     return new QueryRequest(
         Objects.requireNonNullElseGet(given.requestId(), () -> UUID.randomUUID().toString()),
         given.program().name(),
-        given.program().text(),
-        Optional.ofNullable(given.dataset()),
-        facts(given, program),
+        linked.text(),
+        ProgramLinker.datasets(given).stream().findFirst(),
+        facts(given, linked.program()),
         Optional.ofNullable(given.saveAs()),
         (long) Math.ceil(1000 * Objects.requireNonNullElse(given.timeLimitSeconds(), 0.0)),
-        Objects.requireNonNullElse(given.memoryLimitBytes(), 0L));
+        Objects.requireNonNullElse(given.memoryLimitBytes(), 0L),
+        given.replace());
   }
 
   private static Map<String, List<byte[]>> facts(QuerySubmission given, Program program) {

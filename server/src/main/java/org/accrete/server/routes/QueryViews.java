@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.Problem;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.control.api.QueryReport.Count;
 import org.accrete.control.api.QueryReport.Stage;
@@ -17,7 +18,9 @@ final class QueryViews {
   private QueryViews() {}
 
   static QueryStatus status(
-      org.accrete.control.api.QueryReport status, Optional<ResultCache.CachedResult> result) {
+      org.accrete.control.api.QueryReport status,
+      Optional<ResultCache.CachedResult> result,
+      List<Problem.Diagnostic> warnings) {
     Map<String, OutputInfo> brief = new LinkedHashMap<>();
     for (var output : status.outputs()) {
       String digest = Digest.format(output.digest());
@@ -41,7 +44,9 @@ final class QueryViews {
         status.dataset().orElse(null),
         status.submittedAtMillis(),
         running(status.stages(), status.stageSecondsLeft()),
-        status.stages().stream().map(QueryViews::stage).toList());
+        status.stages().stream().map(QueryViews::stage).toList(),
+        warnings,
+        status.notes());
   }
 
   private static QueryStatus.Stage stage(Stage stage) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.OutputInfo;
+import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
@@ -14,7 +15,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.core.table.Part;
 
-/** Pages of an output relation, whose rows are numbered through its parts in order. */
+/** Pages of an output or a stored relation, whose rows are numbered through its parts in order. */
 final class ResultPageRoutes {
   /** With the next two, these bound a page's memory whatever its rows are like. */
   private static final int MOST_TEXT_BYTES = 4 << 20;
@@ -22,11 +23,14 @@ final class ResultPageRoutes {
   private static final int MOST_BINARY_VALUES = 1 << 20;
   private static final int MOST_PRINTED_VALUES = 1 << 18;
 
+  private final ClusterService service;
   private final ResultCache results;
   private final PartRowReader reader;
   private final ConcurrencyLimit slots;
 
-  ResultPageRoutes(ResultCache results, PartRowReader reader, LocalNode localNode) {
+  ResultPageRoutes(
+      ClusterService service, ResultCache results, PartRowReader reader, LocalNode localNode) {
+    this.service = service;
     this.results = results;
     this.reader = reader;
     slots = new ConcurrencyLimit(2 * localNode.blocksAtOnce());
@@ -36,10 +40,21 @@ final class ResultPageRoutes {
     routeTable.add(
         "GET",
         "/api/v1/queries/{query}/outputs/{relation}",
-        request -> slots.runInBackground(request.caller(), () -> page(request)));
+        request -> slots.runInBackground(request.caller(), () -> outputPage(request)));
+    routeTable.add(
+        "GET",
+        "/api/v1/datasets/{dataset}/relations/{relation}",
+        request -> slots.runInBackground(request.caller(), () -> storedPage(request)));
   }
 
-  private HttpReply page(RouteRequest request) {
+  private HttpReply storedPage(RouteRequest request) {
+    return page(
+        request,
+        Futures.await(service.storedRelation(request.text("dataset"), request.text("relation"))),
+        true);
+  }
+
+  private HttpReply outputPage(RouteRequest request) {
     long query = request.id("query");
     ResultCache.CachedResult found =
         request.optional("snapshot").isPresent()

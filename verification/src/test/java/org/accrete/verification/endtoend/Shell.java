@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 
 /** Runs {@code bin/accrete} as a user would, in a folder that is also that user's home. */
 final class Shell {
@@ -61,12 +62,22 @@ final class Shell {
     return new Shell(folder, more);
   }
 
-  /** Runs a command, whose words are separated by single spaces. */
+  /** Runs a command, whose words are separated by spaces unless they are in double quotes. */
   Result run(String command) throws IOException, InterruptedException {
+    return run(command, "");
+  }
+
+  /** As {@link #run(String)}, with this as its standard input. */
+  Result run(String command, String input) throws IOException, InterruptedException {
+    Path in = Files.writeString(Files.createTempFile(folder, "in", null), input);
     Path out = Files.createTempFile(folder, "out", null);
     Path err = Files.createTempFile(folder, "err", null);
     Process process =
-        builder(command).redirectOutput(out.toFile()).redirectError(err.toFile()).start();
+        builder(command)
+            .redirectInput(in.toFile())
+            .redirectOutput(out.toFile())
+            .redirectError(err.toFile())
+            .start();
     try {
       assertTrue(process.waitFor(MINUTES_UNTIL_HUNG, TimeUnit.MINUTES), command + " hangs");
       return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
@@ -114,7 +125,10 @@ final class Shell {
 
   private ProcessBuilder builder(String command) {
     List<String> words = new ArrayList<>(List.of(LAUNCHER.toString()));
-    words.addAll(List.of(command.split(" ")));
+    Pattern.compile("\"([^\"]*)\"|[^ ]+")
+        .matcher(command)
+        .results()
+        .forEach(word -> words.add(word.group(word.group(1) == null ? 0 : 1)));
     ProcessBuilder builder = new ProcessBuilder(words).directory(folder.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("ACCRETE_"));
     builder.environment().putAll(environment);

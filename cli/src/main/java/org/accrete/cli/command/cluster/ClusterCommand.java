@@ -89,7 +89,7 @@ public final class ClusterCommand {
       LocalCluster cluster =
           local("Start `accrete node` on the new machine, and it joins by itself.");
       cluster.reconfigure(cluster.folder().config().settings(), nodes);
-      ClusterStatus status = cluster.start(terminal());
+      ClusterStatus status = cluster.startAllOrNone(terminal());
       return done(status, TextReports.cluster(status));
     }
   }

@@ -69,7 +69,7 @@ final class ClusterStartCommand extends Subcommand {
     }
     ClusterFolder folder = new ClusterFolder(Path.of(named));
     LocalCluster cluster = folder.exists() ? reopen(folder) : create(folder);
-    ClusterStatus status = cluster.start(terminal());
+    ClusterStatus status = cluster.startAllOrNone(terminal());
     if (terminal().json()) {
       TextReports.redundancyWarning(status).ifPresent(terminal()::warn);
     }

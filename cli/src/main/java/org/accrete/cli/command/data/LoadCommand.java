@@ -2,6 +2,7 @@ package org.accrete.cli.command.data;
 
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
@@ -52,6 +53,12 @@ public final class LoadCommand extends Subcommand {
   private @Nullable String schema;
 
   @Option(
+      names = "-e",
+      paramLabel = "TEXT",
+      description = "The schema itself, in place of --schema.")
+  private List<String> lines = new ArrayList<>();
+
+  @Option(
       names = "--append",
       description =
           "Add rows to relations that the data set already has. Of a simulation, add the snapshots"
@@ -68,14 +75,15 @@ public final class LoadCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    if (simulation.given() ? schema != null || input.given() : schema == null) {
+    boolean hasSchema = schema != null || !lines.isEmpty();
+    if (simulation.given() ? hasSchema || input.given() : !hasSchema) {
       throw CommandFailure.badInput(
           "say what to load: either --simulation FOLDER, or --schema PROGRAM with its files.");
     }
-    if (schema == null) {
+    if (!hasSchema) {
       return loadSimulation(connect());
     }
-    ProgramFile file = ProgramFile.read(schema);
+    ProgramFile file = ProgramFile.read(schema, lines);
     Function<Loader, DatasetInfo> load = onNodes ? onNodes(file) : fromHere(file);
     return report(dataset, append, load, connect(), terminal());
   }
@@ -139,7 +147,8 @@ public final class LoadCommand extends Subcommand {
   private Function<Loader, DatasetInfo> fromHere(ProgramFile file) {
     Program program = file.program();
     if (program.inputs().isEmpty()) {
-      throw CommandFailure.badInput(schema + " has no .input, so there is nothing to load.");
+      throw CommandFailure.badInput(
+          file.source().name() + " has no .input, so there is nothing to load.");
     }
     List<RowSource> sources = input.open(file);
     List<Relation> missing = InputOptions.missing(program, sources);

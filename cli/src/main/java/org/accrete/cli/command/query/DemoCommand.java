@@ -83,7 +83,10 @@ public final class DemoCommand extends Subcommand {
       say("\n3. Which particles ended up in which galaxy? (`accrete rules lineage` shows how.)");
       ProgramFile lineage = new ProgramFile(RuleLibrary.find("lineage").orElseThrow());
       String query =
-          client.submit(new QueryOptions().submission(lineage, List.of(), DATASET, null)).id();
+          client
+              .submit(
+                  new QueryOptions().submission(lineage.over(DATASET), List.of(), List.of(), null))
+              .id();
       String killed = killWorkerDuring(client, query, spec.rows() / 10);
       FinishedQuery finished = FinishedQuery.await(client, terminal(), query);
       if (!finished.complete()) {

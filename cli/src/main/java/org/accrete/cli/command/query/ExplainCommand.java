@@ -10,7 +10,6 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
-import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -29,23 +28,23 @@ public final class ExplainCommand extends Subcommand {
   private static final int IMAGINED_NODES = 4;
   private static final int IMAGINED_PARTITIONS = 48;
 
-  @Parameters(paramLabel = "PROGRAM", description = ProgramFile.HELP)
-  private String name;
+  @Parameters(paramLabel = "PROGRAM", arity = "0..1", description = ProgramFile.HELP)
+  private @Nullable String name;
 
-  @Option(names = "--dataset", paramLabel = "DATASET", description = "Plan for this data set.")
-  private @Nullable String dataset;
+  @Mixin private ProgramOptions program;
+  @Mixin private DatasetOptions datasets;
 
   @Mixin private InputOptions input;
   @Mixin private QueryOptions options;
 
   @Override
   public Integer call() throws IOException {
-    ProgramFile file = ProgramFile.read(name);
+    ProgramFile file = program.read(name, datasets, this::connect);
     String plan =
-        dataset == null
+        datasets.names().isEmpty()
             ? Planner.explain(
                 file.program(), PlanningContext.withoutData(IMAGINED_PARTITIONS, IMAGINED_NODES))
-            : connect().explain(options.submission(file, input.open(file), dataset, null));
+            : connect().explain(options.submission(file, program.facts(), input.open(file), null));
     return done(new QuerySubmission.Explanation(plan), plan);
   }
 }

@@ -1,31 +1,48 @@
 package org.accrete.cli.command.query;
 
 import java.io.IOException;
-import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.OutputOptions;
-import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.QueryProgressPrinter;
 import org.accrete.cli.terminal.Terminal;
 import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
-import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.QueryStatus;
-import org.accrete.client.api.QuerySubmission;
-import org.accrete.compiler.program.Program;
-import org.accrete.compiler.program.Relation;
 import org.accrete.core.query.QueryState;
 
 /** A query that has ended, and the ways in which commands hand its answer over. */
-record FinishedQuery(Client client, Terminal terminal, QueryStatus status) {
+public record FinishedQuery(Client client, Terminal terminal, QueryStatus status) {
   /** Waits for the query, showing its progress. */
-  static FinishedQuery await(Client client, Terminal terminal, String query) {
+  public static FinishedQuery await(Client client, Terminal terminal, String query) {
     return new FinishedQuery(
         client, terminal, client.await(query, new QueryProgressPrinter(terminal)));
   }
 
-  boolean complete() {
+  /**
+   * As {@link #await}, for a query that outlives this command. If that is interrupted, it says so.
+   */
+  static FinishedQuery follow(Client client, Terminal terminal, String query) {
+    String advice =
+        "\nQuery %1$s goes on. Follow it with `accrete wait %1$s`, or stop it with `accrete cancel %1$s`."
+            .formatted(query);
+    AtomicBoolean waiting = new AtomicBoolean(true);
+    Runtime.getRuntime()
+        .addShutdownHook(
+            new Thread(() -> {
+              if (waiting.get()) {
+                terminal.warn(advice);
+              }
+            }));
+    try {
+      return await(client, terminal, query);
+    } finally {
+      waiting.set(false);
+    }
+  }
+
+  public boolean complete() {
     return status.state() == QueryState.COMPLETE;
   }
 
@@ -44,6 +61,7 @@ record FinishedQuery(Client client, Terminal terminal, QueryStatus status) {
       terminal.result(status, "");
       return CommandFailure.FAILED;
     }
+    status.notes().forEach(note -> terminal.note("note: " + note));
     StringBuilder sizes = new StringBuilder();
     status.sizes().forEach((relation, rows) -> sizes.append(relation + "\t" + rows + "\n"));
     if (aside) {
@@ -53,27 +71,11 @@ record FinishedQuery(Client client, Terminal terminal, QueryStatus status) {
     return Subcommand.DONE;
   }
 
-  /** An empty answer is most often due to an empty input, which is easy to overlook. */
-  void explainEmptiness(ProgramFile file, QuerySubmission submission) {
-    String dataset = status.dataset();
-    if (dataset == null
-        || status.outputs().values().stream().allMatch(output -> output.rows() > 0)) {
-      return;
-    }
-    Program program = file.program();
-    Set<String> supplied = QueryOptions.supplied(program, submission);
-    for (DatasetInfo.Stored stored :
-        client.datasets().stream()
-            .filter(each -> each.name().equals(dataset))
-            .flatMap(each -> each.relations().stream())
-            .toList()) {
-      boolean read = program.find(stored.name()).filter(Relation::isInput).isPresent();
-      if (read && stored.rows() == 0 && !supplied.contains(stored.name())) {
-        terminal.note(
-            "Note: the input "
-                + stored.name()
-                + " has no rows, which may be why an output is empty.");
-      }
-    }
+  /** Prints the first rows of each output. */
+  public void preview(int rows) {
+    status
+        .outputs()
+        .keySet()
+        .forEach(relation -> terminal.print(RowPreview.of(client, status, relation, rows).text()));
   }
 }

@@ -5,8 +5,10 @@ import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.InputOptions;
 import org.accrete.cli.files.OutputOptions;
 import org.accrete.cli.files.ProgramFile;
+import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
+import org.accrete.client.api.Problem;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.jspecify.annotations.Nullable;
@@ -25,18 +27,25 @@ import picocli.CommandLine.Parameters;
 
         Examples:
           accrete query lineage --dataset sky --fact 'galaxy(42)' -D results
-          accrete query trees.dl --dataset sky --save-as trees --detach
+          accrete query trees.dl --dataset sky --save-as trees --replace --detach
+          accrete query -e '?- halo(id: h, mass: m), m > 1e12.' --dataset sky --dataset trees
           accrete query paths.dl --dataset roads -F seeds --time-limit 10m -D results\
         """)
 public final class QueryCommand extends Subcommand {
-  @Parameters(paramLabel = "PROGRAM", description = ProgramFile.HELP)
-  private String name;
+  @Parameters(paramLabel = "PROGRAM", arity = "0..1", description = ProgramFile.HELP)
+  private @Nullable String name;
 
-  @Option(names = "--dataset", paramLabel = "DATASET", description = "Where the inputs are loaded.")
-  private @Nullable String dataset;
+  @Mixin private ProgramOptions program;
+  @Mixin private DatasetOptions datasets;
 
   @Option(names = "--save-as", paramLabel = "NAME", description = "Keep the outputs as a data set.")
   private @Nullable String saveAs;
+
+  @Option(
+      names = "--replace",
+      description =
+          "With --save-as: take the place of its relations of the same names, all at once.")
+  private boolean replace;
 
   @Option(names = "--detach", description = "Print the status and return at once.")
   private boolean detach;
@@ -47,12 +56,20 @@ public final class QueryCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    ProgramFile file = ProgramFile.read(name);
-
-    QuerySubmission submission = options.submission(file, input.open(file), dataset, saveAs);
+    if (replace && saveAs == null) {
+      throw CommandFailure.badInput("--replace goes with --save-as NAME.");
+    }
+    ProgramFile file = program.read(name, datasets, this::connect);
+    QuerySubmission submission =
+        options.submission(
+            file,
+            program.facts(),
+            input.open(file),
+            saveAs == null ? null : new QueryOptions.Save(saveAs, replace));
     output.prepare(terminal());
     Client client = connect();
     QueryStatus submitted = client.submit(submission);
+    program.warn(terminal(), submitted.warnings().stream().map(Problem.Diagnostic::text));
     String fetch = "accrete fetch " + submitted.id() + " -D OUT";
     if (detach) {
       terminal()
@@ -60,14 +77,16 @@ public final class QueryCommand extends Subcommand {
       return done(submitted, TextReports.query(submitted));
     }
     terminal().note("Submitted query " + submitted.id() + ".");
-    FinishedQuery finished = FinishedQuery.await(client, terminal(), submitted.id());
+    FinishedQuery finished = FinishedQuery.follow(client, terminal(), submitted.id());
     if (finished.complete()) {
       if (output.wanted()) {
         finished.write(output, OutputOptions.Content.OWN_ANSWER);
       } else if (saveAs == null && !finished.status().outputs().isEmpty()) {
+        if (program.hasText() && !terminal().json()) {
+          finished.preview(RowPreview.USUAL_ROWS);
+        }
         terminal().note("For the rows: " + fetch);
       }
-      finished.explainEmptiness(file, submission);
     }
     return finished.report(output.printed());
   }

@@ -1,12 +1,8 @@
 package org.accrete.cli.command.query;
 
-import static java.util.Objects.requireNonNull;
-
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.cli.command.OptionConverters;
@@ -14,8 +10,6 @@ import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.Units;
 import org.accrete.client.api.QuerySubmission;
-import org.accrete.compiler.Compiler;
-import org.accrete.compiler.program.Program;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -24,15 +18,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
 /** The options that go into a {@link QuerySubmission}, wherever it runs. */
-final class QueryOptions {
-  @Option(
-      names = "--fact",
-      paramLabel = "FACT",
-      description =
-          "A row for this query alone, such as 'galaxy(42)'. Such rows take the place of the loaded"
-              + " ones.")
-  private List<String> facts = new ArrayList<>();
-
+public final class QueryOptions {
   @Option(
       names = "--time-limit",
       paramLabel = "TIME",
@@ -48,21 +34,12 @@ final class QueryOptions {
               + " memory, and 4 times the input.")
   private @Nullable Long quotaBytes;
 
-  /** The relations that a submission brings itself. Throws if a fact does not fit the program. */
-  static Set<String> supplied(Program program, QuerySubmission submission) {
-    Set<String> relations = new LinkedHashSet<>();
-    requireNonNull(submission.facts())
-        .forEach(fact -> relations.add(Compiler.fact(program, fact).relation()));
-    requireNonNull(submission.blocks()).forEach(block -> relations.add(block.relation()));
-    return relations;
-  }
+  /** Where to keep a query's outputs, and whether they replace relations of the same names. */
+  public record Save(String dataset, boolean replace) {}
 
   /** Reads the sources, which must be small, into the submission. */
-  QuerySubmission submission(
-      ProgramFile program,
-      List<RowSource> sources,
-      @Nullable String dataset,
-      @Nullable String saveAs) {
+  public QuerySubmission submission(
+      ProgramFile program, List<String> facts, List<RowSource> sources, @Nullable Save save) {
     List<QuerySubmission.Block> blocks = new ArrayList<>();
     AtomicLong bytes = new AtomicLong();
     for (RowSource source : sources) {
@@ -86,11 +63,16 @@ final class QueryOptions {
     return new QuerySubmission(
         UUID.randomUUID().toString(),
         program.source(),
-        dataset,
+        null,
         facts,
         blocks,
-        saveAs,
+        save == null ? null : save.dataset(),
         timeLimit == null ? null : timeLimit.toMillis() / 1000.0,
-        quotaBytes);
+        quotaBytes,
+        save != null && save.replace(),
+        program.options().datasets(),
+        program.options().use(),
+        program.options().parameters(),
+        program.options().only());
   }
 }

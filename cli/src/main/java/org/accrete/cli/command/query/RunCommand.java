@@ -2,7 +2,6 @@ package org.accrete.cli.command.query;
 
 import java.io.IOException;
 import java.util.List;
-import java.util.Set;
 import org.accrete.cli.command.NodeSizeOptions;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
@@ -14,6 +13,8 @@ import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.Client;
 import org.accrete.client.api.QuerySubmission;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.program.Diagnostic;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.rows.RowSource;
@@ -38,8 +39,10 @@ import picocli.CommandLine.Parameters;
 public final class RunCommand extends Subcommand {
   private static final String DATASET = "input";
 
-  @Parameters(paramLabel = "PROGRAM", description = ProgramFile.HELP)
-  private String name;
+  @Parameters(paramLabel = "PROGRAM", arity = "0..1", description = ProgramFile.HELP)
+  private @Nullable String name;
+
+  @Mixin private ProgramOptions program;
 
   @Option(
       names = "--nodes",
@@ -55,12 +58,6 @@ public final class RunCommand extends Subcommand {
   @SuppressWarnings("UnusedVariable")
   private boolean compile;
 
-  @Option(
-      names = {"-w", "--no-warn"},
-      hidden = true)
-  @SuppressWarnings("UnusedVariable")
-  private boolean noWarnings;
-
   @Mixin private InputOptions input;
   @Mixin private OutputOptions output;
   @Mixin private QueryOptions options;
@@ -68,21 +65,23 @@ public final class RunCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException, StartFailure {
-    ProgramFile file = ProgramFile.read(name);
-    Program program = file.program();
+    ProgramFile file = program.read(name, new DatasetOptions(), this::connect);
+    Program checked = file.program();
+    program.facts().forEach(fact -> Compiler.fact(checked, fact));
+    program.warn(terminal(), checked.warnings().stream().map(Diagnostic::render));
     input.defaultToWorkingFolder();
     output.defaultToWorkingFolder();
     List<RowSource> sources = input.open(file);
-    QuerySubmission submission =
-        options.submission(file, List.of(), sources.isEmpty() ? null : DATASET, null);
-    Set<String> supplied = QueryOptions.supplied(program, submission);
-    for (Relation missing : InputOptions.missing(program, sources)) {
-      if (!supplied.contains(missing.name())) {
+    for (Relation missing : InputOptions.missing(checked, sources)) {
+      if (!file.options().supplied().contains(missing.name())) {
         throw CommandFailure.badInput(
             "%s: there is no such file, and the program reads %s from it.\n  Give its folder with -F, or its rows with --fact."
                 .formatted(input.expected(missing), missing.name()));
       }
     }
+    QuerySubmission submission =
+        options.submission(
+            sources.isEmpty() ? file : file.over(DATASET), program.facts(), List.of(), null);
     output.prepare(terminal());
     LocalClusterConfig.Settings settings =
         size.applyTo(LocalClusterConfig.Settings.defaultsFor(nodes == null ? 1 : nodes));
@@ -98,7 +97,6 @@ public final class RunCommand extends Subcommand {
           FinishedQuery.await(client, terminal(), client.submit(submission).id());
       if (finished.complete()) {
         finished.write(output, OutputOptions.Content.OWN_ANSWER);
-        finished.explainEmptiness(file, submission);
       }
       return finished.report(true);
     }

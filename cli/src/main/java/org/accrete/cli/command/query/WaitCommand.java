@@ -15,6 +15,6 @@ public final class WaitCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    return FinishedQuery.await(connect(), terminal(), query).report(false);
+    return FinishedQuery.follow(connect(), terminal(), query).report(false);
   }
 }

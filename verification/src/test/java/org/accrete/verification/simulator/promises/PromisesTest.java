@@ -182,6 +182,7 @@ final class PromisesTest {
             List.of(recoveries),
             List.of(),
             List.of(),
-            Optional.empty()));
+            Optional.empty(),
+            List.of()));
   }
 }

@@ -1,4 +1,4 @@
-package org.accrete.cli;
+package org.accrete.cli.terminal;
 
 import static org.accrete.cli.terminal.CommandFailure.BAD_INPUT;
 import static org.accrete.cli.terminal.CommandFailure.FAILED;
@@ -14,8 +14,7 @@ import java.nio.file.FileSystemException;
 import java.nio.file.InvalidPathException;
 import java.nio.file.NoSuchFileException;
 import java.util.Objects;
-import org.accrete.cli.terminal.CommandFailure;
-import org.accrete.cli.terminal.Terminal;
+import java.util.regex.Pattern;
 import org.accrete.client.ClusterError;
 import org.accrete.client.api.Problem;
 import org.accrete.compiler.program.ProgramError;
@@ -32,13 +31,19 @@ public final class ErrorReporter {
   /** The same, for a query that cannot go on because the coordinators have no quorum. */
   record Stall(String state, String reason, String error, int exitCode) {}
 
+  private static final Pattern LABELLED = Pattern.compile("(?:.*: )?error: ");
+
   private ErrorReporter() {}
 
   /** Tells the user, and returns the exit code. */
   public static int report(Throwable failure, Terminal terminal) {
     Report report = describe(failure);
-    boolean beginsWithPlace = failure instanceof ProgramError || failure instanceof InputError;
-    terminal.warn((beginsWithPlace ? "" : "error: ") + report.error());
+    // A cluster passes errors in programs and files on as text.
+    boolean labelled =
+        failure instanceof ProgramError
+            || failure instanceof InputError
+            || LABELLED.matcher(report.error()).lookingAt();
+    terminal.warn((labelled ? "" : "error: ") + report.error());
     boolean stalled = failure instanceof ClusterError error && error.kind() == Problem.Kind.STALLED;
     terminal.result(
         stalled ? new Stall("stalled", report.error(), report.error(), report.exitCode()) : report,
@@ -57,7 +62,8 @@ public final class ErrorReporter {
       case CommandFailure known -> new Report(message, known.exitCode());
       case ProgramError _, InputError _, StartFailure _, InvalidPathException _ ->
           new Report(message, BAD_INPUT);
-      case ParameterException mistake -> new Report(message + usageHint(mistake), BAD_INPUT);
+      case ParameterException mistake ->
+          new Report(message.replaceFirst("^Error: ", "") + usageHint(mistake), BAD_INPUT);
       case ClusterError refusal -> new Report(message, exitCode(refusal));
       case UncheckedIOException wrapped -> describe(Objects.requireNonNull(wrapped.getCause()));
       case NoSuchFileException _ -> new Report(message + ": no such file or folder", BAD_INPUT);

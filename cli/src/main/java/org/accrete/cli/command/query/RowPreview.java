@@ -1,0 +1,61 @@
+package org.accrete.cli.command.query;
+
+import java.util.List;
+import java.util.Optional;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.TextTable;
+import org.accrete.cli.terminal.Units;
+import org.accrete.client.Client;
+import org.accrete.client.api.OutputInfo;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.client.api.Schema;
+
+/**
+ * Some of a relation's rows, in no particular order.
+ *
+ * @param totalRows how many the relation has
+ */
+public record RowPreview(
+    String relation, List<Schema.Column> columns, long totalRows, List<List<String>> rows) {
+  public static final int USUAL_ROWS = 20;
+
+  public static RowPreview of(Client client, QueryStatus complete, String relation, int limit) {
+    OutputInfo output = complete.outputs().get(relation);
+    if (output == null) {
+      throw CommandFailure.badInput(
+          "query %s has no output %s, only: %s"
+              .formatted(complete.id(), relation, String.join(", ", complete.outputs().keySet())));
+    }
+    return new RowPreview(
+        relation, output.columns(), output.rows(), client.firstRows(complete, relation, limit));
+  }
+
+  /** Reads the rows where they are stored, so it is as quick for a billion as for ten. */
+  public static Optional<RowPreview> ofStored(
+      Client client, String dataset, String relation, int limit) {
+    return client.dataset(dataset).relations().stream()
+        .filter(stored -> stored.name().equals(relation))
+        .findFirst()
+        .map(stored ->
+            new RowPreview(
+                relation,
+                stored.columns(),
+                stored.rows(),
+                client.firstRows(dataset, relation, limit)));
+  }
+
+  public String text() {
+    if (columns.isEmpty()) {
+      return relation + ": " + (totalRows > 0) + "\n";
+    }
+    TextTable table = new TextTable().row(columns.stream().map(Schema.Column::name).toArray());
+    rows.forEach(
+        row -> table.row(row.stream().map(value -> value.replaceAll("\\p{Cc}", "?")).toArray()));
+    return table
+        + "(%s: %s%s)\n"
+            .formatted(
+                relation,
+                rows.size() < totalRows ? rows.size() + " of " : "",
+                Units.plural(totalRows, "row"));
+  }
+}

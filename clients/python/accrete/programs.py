@@ -1,0 +1,35 @@
+"""Programs as the cluster takes them: a text, with the user's files that it includes."""
+
+import posixpath
+import re
+from pathlib import Path
+
+#: Comments and strings come first, so that an `.include` inside one is passed over.
+_INCLUDE = re.compile(r'//[^\n]*|/\*.*?\*/|"(?:\\.|[^"\\\n])*"|\.include\s*"([^"\n]*)"', re.DOTALL)
+
+
+class ProgramWarning(UserWarning):
+    """A program runs, but probably not as it was meant to; or one of its outputs is empty."""
+
+
+def with_includes(name, text):
+    """The cluster looks in its library for whatever is not a file here."""
+    includes = {}
+    unread = [(name, text)]
+    while unread:
+        includer, source = unread.pop()
+        for written in filter(None, _INCLUDE.findall(source)):
+            file = posixpath.normpath(posixpath.join(posixpath.dirname(includer), written))
+            if file not in includes and Path(file).is_file():
+                includes[file] = Path(file).read_text(encoding="utf-8")
+                unread.append((file, includes[file]))
+    return {"name": name, "text": text, "includes": includes}
+
+
+def context(dataset=None, params=None, use=None):
+    """The fields that say which data sets a program reads, and what its parameters are."""
+    return {
+        "datasets": [dataset] if isinstance(dataset, str) else list(dataset or []),
+        "parameters": {name: str(value) for name, value in (params or {}).items()},
+        "use": use,
+    }

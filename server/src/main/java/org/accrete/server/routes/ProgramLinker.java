@@ -1,0 +1,117 @@
+package org.accrete.server.routes;
+
+import static java.util.Objects.requireNonNullElse;
+import static org.accrete.server.routes.Futures.await;
+
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.accrete.client.api.Problem;
+import org.accrete.client.api.ProgramSignature;
+import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.link.IncludedFiles;
+import org.accrete.compiler.link.LinkOptions;
+import org.accrete.compiler.link.Linker;
+import org.accrete.compiler.program.Program;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.DatasetStatus;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.rows.Heading;
+
+/** Links the programs that requests bring, against the data sets as they are now. */
+final class ProgramLinker {
+  /** A program's linked text, and what it compiles to. */
+  record Linked(String text, Program program) {
+    List<Problem.Diagnostic> warnings() {
+      return ClusterViews.diagnostics(program.warnings());
+    }
+  }
+
+  private final ClusterService service;
+
+  ProgramLinker(ClusterService service) {
+    this.service = service;
+  }
+
+  /** Compiles a program that needs nothing but its own files, as the schema of a load does. */
+  static Program compile(ProgramText source) {
+    return link(source, LinkOptions.NONE, _ -> List.of()).program();
+  }
+
+  static List<String> datasets(QuerySubmission given) {
+    return Stream.concat(
+            Stream.ofNullable(given.dataset()),
+            Stream.ofNullable(given.datasets()).flatMap(List::stream))
+        .distinct()
+        .toList();
+  }
+
+  Linked link(QuerySubmission given) {
+    Set<String> supplied = new HashSet<>();
+    Stream.ofNullable(given.facts())
+        .flatMap(List::stream)
+        .map(Compiler::relationOf)
+        .forEach(supplied::add);
+    Stream.ofNullable(given.blocks())
+        .flatMap(List::stream)
+        .forEach(block -> supplied.add(block.relation()));
+    return link(
+        given.program(),
+        new LinkOptions(
+            requireNonNullElse(given.parameters(), Map.of()),
+            requireNonNullElse(given.only(), List.of()),
+            supplied,
+            datasets(given),
+            requireNonNullElse(given.use(), Map.of())));
+  }
+
+  Linked link(ProgramText source, ProgramSignature.Context given) {
+    return link(
+        source,
+        new LinkOptions(
+            requireNonNullElse(given.parameters(), Map.of()),
+            List.of(),
+            requireNonNullElse(given.supplied(), Set.of()),
+            requireNonNullElse(given.datasets(), List.of()),
+            requireNonNullElse(given.use(), Map.of())));
+  }
+
+  private Linked link(ProgramText source, LinkOptions options) {
+    Map<String, DatasetStatus> datasets = new HashMap<>();
+    return link(
+        source,
+        options,
+        name -> {
+          if (datasets.isEmpty()) {
+            await(service.datasets()).forEach(dataset -> datasets.put(dataset.name(), dataset));
+          }
+          DatasetStatus found = datasets.get(name);
+          if (found == null) {
+            throw Refusal.notFound("unknown data set '" + name + "'; see datasets");
+          }
+          return found.relations().stream().map(DatasetStatus.Relation::heading).toList();
+        });
+  }
+
+  private static Linked link(
+      ProgramText source, LinkOptions options, Function<String, List<Heading>> catalogue) {
+    Map<String, String> includes = requireNonNullElse(source.includes(), Map.of());
+    QueryRequest.checkProgram(source.name(), source.text());
+    includes.forEach(QueryRequest::checkProgram);
+    String whole =
+        Linker.include(
+            source.name(), source.text(), path -> Optional.ofNullable(includes.get(path)));
+    QueryRequest.checkProgram(source.name(), whole);
+    String text = Linker.link(source.name(), whole, IncludedFiles.NONE, options, catalogue);
+    QueryRequest.checkProgram(source.name(), text);
+    return new Linked(text, Compiler.compile(source.name(), text));
+  }
+}
