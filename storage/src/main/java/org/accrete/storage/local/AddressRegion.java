@@ -264,7 +264,10 @@ final class AddressRegion {
     }
   }
 
-  private void release(int page) {
+  /** Releases every page that holds no block. */
+synchronized void releaseFreePages() { backing.openPages().stream().filter(this::isFree).forEach(this::release); }
+
+private void release(int page) {
     backing.close(page);
     idlePages.clear(page);
   }

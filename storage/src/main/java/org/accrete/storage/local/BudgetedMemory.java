@@ -23,7 +23,7 @@ public final class BudgetedMemory implements Memory, Pager {
 
   private final long budgetBytes;
   private final AddressRegion region;
-  private final PageCachePressure pressure = new PageCachePressure();
+  private final PageCachePressure pressure;
   private final AtomicLong libraryBytes = new AtomicLong();
   private final AtomicLong peakBytes = new AtomicLong();
 
@@ -31,6 +31,7 @@ public final class BudgetedMemory implements Memory, Pager {
     this.budgetBytes = budgetBytes;
     long addresses = ADDRESSES_PER_BYTE * (budgetBytes + Math.min(disk.totalBytes(), 1L << 43));
     region = new AddressRegion(addresses, disk, KernelMemoryStats.mostMappings() / 2);
+pressure = new PageCachePressure(region::releaseFreePages);
   }
 
   /** In use and in memory. */

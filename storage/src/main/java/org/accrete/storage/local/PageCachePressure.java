@@ -5,7 +5,9 @@ package org.accrete.storage.local;
  *
  * <p>There are two signs. Linux slows a writer to the disk's pace once about a sixth of the
  * available memory is dirty, which spills that are updated at random always are. And a process
- * whose mapped files do not fit keeps waiting for pages that it had before.
+ * whose mapped files do not fit keeps waiting for pages that it had before. Files that do fit are
+ * read back once, after which the waiting stops, so that sign counts only when more has been read
+ * back than the cache can hold.
  */
 final class PageCachePressure {
   private static final long LOOK_NANOS = 250_000_000;
@@ -19,11 +21,18 @@ final class PageCachePressure {
 
   private static final int FAULTING_LOOKS = 8;
 
-  private volatile long nextLookNanos = System.nanoTime();
+  private static final int PAGE_BYTES = 4096;
+
+private final Runnable onFaulting;
+private volatile long nextLookNanos = System.nanoTime();
   private volatile boolean high;
   private long faults;
   private long refaults;
   private int faultingLooks;
+private long rereadBytes;
+
+/** {@code onFaulting} may leave the cache more room, at the first sign that it has too little. */
+PageCachePressure(Runnable onFaulting) { this.onFaulting = onFaulting; }
 
   /** Cheap, but for a few calls a second. */
   boolean isHigh(long spilledBytes) {
@@ -49,9 +58,12 @@ final class PageCachePressure {
       long faultsSoFar, long refaultsSoFar, long spilledBytes, long availableBytes) {
     long again = Math.min(faultsSoFar - faults, refaultsSoFar - refaults);
     faultingLooks = again >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
-    refaults = refaultsSoFar;
+    rereadBytes = faultingLooks == 0 ? 0 : rereadBytes + (refaultsSoFar - refaults) * PAGE_BYTES;
+if (faultingLooks == 1) { onFaulting.run(); }
+refaults = refaultsSoFar;
     faults = faultsSoFar;
-    high = faultingLooks >= FAULTING_LOOKS || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
+    boolean thrashing = faultingLooks >= FAULTING_LOOKS && rereadBytes > availableBytes;
+high = thrashing || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
     return high;
   }
 }

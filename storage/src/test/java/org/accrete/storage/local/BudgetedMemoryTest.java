@@ -1,5 +1,6 @@
 package org.accrete.storage.local;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -55,7 +56,7 @@ class BudgetedMemoryTest {
 
   @Test
   void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
-    PageCachePressure pressure = new PageCachePressure();
+    PageCachePressure pressure = new PageCachePressure(() -> {});
     assertFalse(pressure.judge(1000, 0, 0, BUDGET));
     assertFalse(pressure.judge(1000, 0, BUDGET / 16, BUDGET));
     assertTrue(pressure.judge(1000, 0, BUDGET / 4, BUDGET));
@@ -68,7 +69,18 @@ class BudgetedMemoryTest {
   }
 
   @Test
-  void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
+void readingFilesBackOnceIsNoPressureButFreesWhatIsIdle() {
+  AtomicInteger freed = new AtomicInteger();
+  PageCachePressure pressure = new PageCachePressure(freed::incrementAndGet);
+  long cacheBytes = 100 * 1000 * 4096L;
+  for (long look = 1; look <= 100; look++) {
+    assertFalse(pressure.judge(look * 1000, look * 1000, 0, cacheBytes));
+  }
+  assertEquals(1, freed.get());
+  assertTrue(pressure.judge(101_000, 101_000, 0, cacheBytes));
+}
+
+@Test void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
     BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
     Exception refusal = assertThrows(MemoryExhausted.class, () -> memory.allocate(1L << 58));
     assertTrue(refusal.toString().contains("is full"));
