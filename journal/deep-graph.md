@@ -1,0 +1,70 @@
+# The deep graph: state as large as the input
+
+**Problem.** The institute's graph is 900 snapshots deep and has about as many vertices as edges. At its density, 150 million
+edges on each machine of 2 cores, 8 GB and 24 GB of disk, components filled the disks after 240 s, and `height` had 58% of its
+rows after 600 s (not our own figures). Unless it says otherwise, every figure below is one run on 8 such virtual machines, with
+TLS, on a forest of 1.2 billion edges with scattered 63-bit ids in no order. Their processors differ by up to a factor of two.
+
+## What a row costs
+
+We counted before we built. The network takes processor time on these machines, so sending 16 bytes for each edge takes about
+25 s, whether the bytes are an exchange, a checkpoint or a second copy. A hash table, a sort or a scan of as many rows takes 2 to
+5 s. So a design is judged by how many such *transfers* it needs, and by what it must probe at random.
+
+| design for components | transfers | probed at random, bytes a vertex | |
+| --- | --- | --- | --- |
+| local trees, then one distributed union-find (the old one) | over 12 | over 100 | its partitions took turns, and every waiting row was on two disks |
+| grow cells from one vertex in 32, then contract | about 12 | 40, all the time | needs an index of both directions. It would just fit 8 GB, and nothing less. Not built again: [it lost before](components.md#cells-which-forests-replaced) |
+| hook each vertex to a neighbour, level by level | about 9 | little | a path shrinks to a third at each level, so the stages grow with the graph. Not built |
+| state as sorted runs, merged to find duplicates | as the program | none | a frontier is 1/900 of the graph and touches every page of every run, so each hop would read them all. Not built |
+| **eliminate vertices in a random order, in slices** | about 10 | 60, for one slice | built, below |
+
+## Components by vertex elimination
+
+This is the node reduction of Sibeyn's external-memory algorithm, run without rounds. Vertices are ordered by a hash. A link goes to
+its earlier end, which keeps its latest neighbour as its parent and links every other neighbour to that parent. The order is cut into
+*slices* that fit in memory, with a stage for each. The number of stages follows the ratio of state to memory, and not the graph's
+depth: 13 at the institute's density, and 4 for a graph that fits. Labels then go up the forest and down again, for the 55% of
+vertices that have children, and last every vertex takes its parent's label.
+
+- **The result is not deterministic, and need not be.** The canonical choice of parent (the earliest neighbour, which gives the
+  elimination tree) makes a dense graph's tree as deep as the graph is large. But "every vertex except its component's last has a later parent"
+  speaks of one vertex at a time, so tables from different runs mix. Each stage's *fill* includes what it inherited, so that holds for it too.
+- **Contracting links where they lie** halves the work when a load keeps its order, and is wasted otherwise. A chunk is now contracted only if its
+  first thirty-second shares vertices. That depends on the links alone, so a restored partition decides the same.
+- **Seeds** are spread afterwards, over components that are named by their own ids. That costs seeded programs a table more, and spares a second
+  way to find which vertices have children.
+- **Further key columns** are added to every clause and step by `KeyPrefix`. Such links are not contracted in place.
+
+### The exception to the invariant is gone
+
+A partition that is sealing drops what a recovery sends it, since it has its share of *the* fixpoint. Elimination has many fixpoints,
+and the old cure was for that one store to go on working while frozen. Now a plan says whether its fixpoint is unique. If it is not, rows
+wait in the partition's backlog as they do for one that is paged out, and the partition runs and seals again (`PartitionState`).
+`verification/model/elimination.pml` checks that on every tree of five vertices, and finds the wrong answer if a sealed partition drops rows. On four
+vertices it finds none, which may be why that bug was so hard to meet.
+
+### A wrong answer that the simulator caught
+
+A checkpoint holds each vertex once, since any parent that it was ever offered will do. That stopped being true when a link from a vertex to
+itself began to make it its own parent: a restored vertex could stay a root for good. One of the first 60 ambushed seeds showed it, before the
+change had reached the main branch. Restoring a pair now replaces such a parent.
+
+## State beside the index's keys
+
+`height` has a fact for every vertex: 27 bytes each in a hash table, 4 GB in all, beside an index of 2.7 GB that is probed at random. The index
+already holds the keys and finds them. So once a `min` or `max` store has a million facts and a sixteenth of the keys of the index that it is joined
+with, later facts are an array of values and one of stamps beside those keys: 8 bytes each, or 12 if a value needs 64 bits. Smaller stores never
+switch, since a lookup should not pay for an array the size of the graph. Facts keep their numbers, so nothing is moved at the switch.
+
+It is chosen by the plan's shape: the store's whole key is the key of an index that its facts probe in their own partition.
+
+**A wrong guess.** With the state in 1.4 GB we expected `height` to run in memory, and it made 0.5 million facts a second and machine. Two of the
+eight nodes had begun to take turns, and the frontier piled up on them. They had seen the index being read back into the cache, after the index build's freed
+memory had pushed it out, and taken that for thrashing. Reading back now counts only once it exceeds what the cache can hold, and the first sign of it
+gives free memory back to the system.
+
+## Recompute or checkpoint
+
+Checkpoints were 40% of the bytes of an elimination stage. A stage that has no deep recursion is now marked `RECOMPUTE` by its plan, and has none for its
+first 20 s. A fault ends that grace unless the stage is one pass, because anything else is redone in full and a run of crashes would never let it finish.
