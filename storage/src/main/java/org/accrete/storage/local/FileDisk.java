@@ -127,7 +127,9 @@ public final class FileDisk implements Disk {
     try (FileChannel file = FileChannel.open(root.resolve(name))) {
       MemorySegment mapping =
           file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
-      unmapper.mapped(name, mapping);
+      // Probes of a large index otherwise spend most of their time translating addresses.
+Libc.adviseHugePages(mapping.address(), mapping.byteSize());
+unmapper.mapped(name, mapping);
       return mapping;
     }
   }

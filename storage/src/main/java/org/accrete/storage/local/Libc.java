@@ -124,7 +124,7 @@ final class Libc {
         () -> (long) MMAP.invokeExact(address, bytes, READ_WRITE, flags, descriptor, offset));
   }
 
-  private static void adviseHugePages(long address, long bytes) {
+  static void adviseHugePages(long address, long bytes) {
     if (LINUX) {
       call(() -> (int) MADVISE.invokeExact(address, bytes, ADVISE_HUGE_PAGES));
     }

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.components;
 
+import org.accrete.compiler.planner.statistics.RelationStats;
 import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.BY_VERTEX;
 import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.FIRST;
 import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.LABEL;
@@ -63,9 +64,8 @@ final class ForestLabelling {
   private void advance() {
     for (VertexSlice slice : slices) {
       define(
-          List.of(bestBelow(slice), children(slice)),
-          names(slice.earlier(), this::bestBelow),
-          plan -> climb(plan, slice));
+          List.of(bestBelow(slice)), names(slice.earlier(), this::bestBelow), plan -> climb(plan, slice));
+define(List.of(children(slice)), List.of(bestBelow(slice)), plan -> indexChildren(plan, slice));
       define(
           List.of(treeLabels(slice), roots(slice)),
           Lists.concat(
@@ -100,8 +100,7 @@ final class ForestLabelling {
     long rows = plan.stats(parents(slice)).rows();
     PhysicalPlanBuilder.Shape shape = plan.labels(bestBelow(slice)).as(problem.previewRole());
     int best = plan.store(shape, merge, BY_VERTEX, FIRST, rows);
-    Route byParent = new Route.Sliced(SECOND, hubs(plan, slice), FIRST);
-    int children = plan.store(plan.links(children(slice)), Merge.COLLECT, byParent, SECOND, rows);
+    
 
     boolean least = merge == Merge.MIN;
     ScalarOperator better = least ? ScalarOperator.LESS : ScalarOperator.GREATER;
@@ -134,16 +133,18 @@ final class ForestLabelling {
           offer);
     }
     plan.pipe(
-        plan.fired(best, into(VERTEX, LABEL)),
-        toParent(plan, slice),
+        plan.fired(best, into(VERTEX, LABEL)), fromBelow, toParent(plan, slice),
         inSlice,
-        emit(children, VERTEX, PARENT),
-        fromBelow,
-        betterThanParent,
-        offer);
-  }
+        betterThanParent, offer); }
 
-  /** The vertices with very many children. Their labels will go to every partition. */
+  private void indexChildren(PhysicalPlanBuilder plan, VertexSlice slice) {
+  RelationStats inner = plan.stats(bestBelow(slice));
+  Route byParent = new Route.Sliced(SECOND, hubs(plan, slice), FIRST);
+  int children = plan.store(plan.links(children(slice)), Merge.COLLECT, byParent, SECOND, inner.rows());
+  plan.pipe(inner, into(VERTEX), toParent(plan, slice), slice.holds(plan.vertex(PARENT)), emit(children, VERTEX, PARENT));
+}
+
+/** The vertices with very many children. Their labels will go to every partition. */
   private List<Long> hubs(PhysicalPlanBuilder plan, VertexSlice slice) {
     return slice.thisAndEarlier().stream()
         .flatMap(below -> plan.stats(parents(below)).hubs(problem.keys().columns(SECOND)).stream())
@@ -162,7 +163,7 @@ final class ForestLabelling {
     int roots = plan.store(plan.labels(roots(slice)), Merge.COLLECT, BY_VERTEX, FIRST, rows);
     Step take = emit(labels, VERTEX, LABEL);
 
-    var inner = plan.stats(bestBelow(slice));
+    RelationStats inner = plan.stats(bestBelow(slice));
     Step findParent = plan.find(parents(slice), VERTEX, 0);
     plan.pipe(
         inner, into(VERTEX, LABEL), findParent, unlessFound(0), take, emit(roots, VERTEX, LABEL));
