@@ -39,7 +39,7 @@ class SnapshottingTest extends QueryScenario {
   }
 
   @Test
-  void aSealedPreviewIsShownUnlessASnapshotOfItWas() {
+  void aLaterPreviewBuildsOnTheSealedOneOrOnTheSnapshotThatWasShownOfIt() {
     String components =
         """
         .decl edge(x: number, y: number) .input edge
@@ -52,10 +52,7 @@ class SnapshottingTest extends QueryScenario {
       RunningStage uniting = outputStage(query);
       long expected = shownEarly ? shownTable(snapshot(query, List.of())) : uniting.id();
       seal(uniting);
-      QueryResult later =
-          cluster.ask(new LeaderRequest.TakeSnapshot(query), LeaderReply.Outputs.class).result();
-      assertFalse(later.complete());
-      assertEquals(expected, shownTable(later));
+      assertFalse(snapshot(query, List.of(expected)).complete());
       assertEquals(QueryState.COMPLETE, finish(query).state());
     }
   }

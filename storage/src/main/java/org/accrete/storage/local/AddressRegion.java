@@ -265,9 +265,11 @@ final class AddressRegion {
   }
 
   /** Releases every page that holds no block. */
-synchronized void releaseFreePages() { backing.openPages().stream().filter(this::isFree).forEach(this::release); }
+  synchronized void releaseFreePages() {
+    backing.openPages().stream().filter(this::isFree).forEach(this::release);
+  }
 
-private void release(int page) {
+  private void release(int page) {
     backing.close(page);
     idlePages.clear(page);
   }

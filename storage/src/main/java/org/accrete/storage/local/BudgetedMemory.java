@@ -31,7 +31,7 @@ public final class BudgetedMemory implements Memory, Pager {
     this.budgetBytes = budgetBytes;
     long addresses = ADDRESSES_PER_BYTE * (budgetBytes + Math.min(disk.totalBytes(), 1L << 43));
     region = new AddressRegion(addresses, disk, KernelMemoryStats.mostMappings() / 2);
-pressure = new PageCachePressure(region::releaseFreePages);
+    pressure = new PageCachePressure(region::releaseFreePages);
   }
 
   /** In use and in memory. */

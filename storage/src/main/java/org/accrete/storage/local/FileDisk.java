@@ -128,8 +128,8 @@ public final class FileDisk implements Disk {
       MemorySegment mapping =
           file.map(FileChannel.MapMode.READ_ONLY, 0, file.size(), Arena.ofAuto());
       // Probes of a large index otherwise spend most of their time translating addresses.
-Libc.adviseHugePages(mapping.address(), mapping.byteSize());
-unmapper.mapped(name, mapping);
+      Libc.adviseHugePages(mapping.address(), mapping.byteSize());
+      unmapper.mapped(name, mapping);
       return mapping;
     }
   }

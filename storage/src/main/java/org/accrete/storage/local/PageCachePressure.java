@@ -23,16 +23,18 @@ final class PageCachePressure {
 
   private static final int PAGE_BYTES = 4096;
 
-private final Runnable onFaulting;
-private volatile long nextLookNanos = System.nanoTime();
+  private final Runnable onFaulting;
+  private volatile long nextLookNanos = System.nanoTime();
   private volatile boolean high;
   private long faults;
   private long refaults;
   private int faultingLooks;
-private long rereadBytes;
+  private long rereadBytes;
 
-/** {@code onFaulting} may leave the cache more room, at the first sign that it has too little. */
-PageCachePressure(Runnable onFaulting) { this.onFaulting = onFaulting; }
+  /** {@code onFaulting} may leave the cache more room, at the first sign that it has too little. */
+  PageCachePressure(Runnable onFaulting) {
+    this.onFaulting = onFaulting;
+  }
 
   /** Cheap, but for a few calls a second. */
   boolean isHigh(long spilledBytes) {
@@ -59,11 +61,13 @@ PageCachePressure(Runnable onFaulting) { this.onFaulting = onFaulting; }
     long again = Math.min(faultsSoFar - faults, refaultsSoFar - refaults);
     faultingLooks = again >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
     rereadBytes = faultingLooks == 0 ? 0 : rereadBytes + (refaultsSoFar - refaults) * PAGE_BYTES;
-if (faultingLooks == 1) { onFaulting.run(); }
-refaults = refaultsSoFar;
+    if (faultingLooks == 1) {
+      onFaulting.run();
+    }
+    refaults = refaultsSoFar;
     faults = faultsSoFar;
     boolean thrashing = faultingLooks >= FAULTING_LOOKS && rereadBytes > availableBytes;
-high = thrashing || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
+    high = thrashing || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
     return high;
   }
 }

@@ -1,6 +1,5 @@
 package org.accrete.storage.local;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -13,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.MemoryExhausted;
 import org.junit.jupiter.api.Test;
@@ -69,18 +69,19 @@ class BudgetedMemoryTest {
   }
 
   @Test
-void readingFilesBackOnceIsNoPressureButFreesWhatIsIdle() {
-  AtomicInteger freed = new AtomicInteger();
-  PageCachePressure pressure = new PageCachePressure(freed::incrementAndGet);
-  long cacheBytes = 100 * 1000 * 4096L;
-  for (long look = 1; look <= 100; look++) {
-    assertFalse(pressure.judge(look * 1000, look * 1000, 0, cacheBytes));
+  void readingFilesBackOnceIsNoPressureButFreesWhatIsIdle() {
+    AtomicInteger freed = new AtomicInteger();
+    PageCachePressure pressure = new PageCachePressure(freed::incrementAndGet);
+    long cacheBytes = 100 * 1000 * 4096L;
+    for (long look = 1; look <= 100; look++) {
+      assertFalse(pressure.judge(look * 1000, look * 1000, 0, cacheBytes));
+    }
+    assertEquals(1, freed.get());
+    assertTrue(pressure.judge(101_000, 101_000, 0, cacheBytes));
   }
-  assertEquals(1, freed.get());
-  assertTrue(pressure.judge(101_000, 101_000, 0, cacheBytes));
-}
 
-@Test void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
+  @Test
+  void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
     BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
     Exception refusal = assertThrows(MemoryExhausted.class, () -> memory.allocate(1L << 58));
     assertTrue(refusal.toString().contains("is full"));

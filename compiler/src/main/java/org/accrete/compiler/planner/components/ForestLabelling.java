@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.components;
 
-import org.accrete.compiler.planner.statistics.RelationStats;
 import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.BY_VERTEX;
 import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.FIRST;
 import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.LABEL;
@@ -15,6 +14,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Route;
@@ -64,8 +64,11 @@ final class ForestLabelling {
   private void advance() {
     for (VertexSlice slice : slices) {
       define(
-          List.of(bestBelow(slice)), names(slice.earlier(), this::bestBelow), plan -> climb(plan, slice));
-define(List.of(children(slice)), List.of(bestBelow(slice)), plan -> indexChildren(plan, slice));
+          List.of(bestBelow(slice)),
+          names(slice.earlier(), this::bestBelow),
+          plan -> climb(plan, slice));
+      define(
+          List.of(children(slice)), List.of(bestBelow(slice)), plan -> indexChildren(plan, slice));
       define(
           List.of(treeLabels(slice), roots(slice)),
           Lists.concat(
@@ -100,7 +103,6 @@ define(List.of(children(slice)), List.of(bestBelow(slice)), plan -> indexChildre
     long rows = plan.stats(parents(slice)).rows();
     PhysicalPlanBuilder.Shape shape = plan.labels(bestBelow(slice)).as(problem.previewRole());
     int best = plan.store(shape, merge, BY_VERTEX, FIRST, rows);
-    
 
     boolean least = merge == Merge.MIN;
     ScalarOperator better = least ? ScalarOperator.LESS : ScalarOperator.GREATER;
@@ -133,18 +135,28 @@ define(List.of(children(slice)), List.of(bestBelow(slice)), plan -> indexChildre
           offer);
     }
     plan.pipe(
-        plan.fired(best, into(VERTEX, LABEL)), fromBelow, toParent(plan, slice),
+        plan.fired(best, into(VERTEX, LABEL)),
+        fromBelow,
+        toParent(plan, slice),
         inSlice,
-        betterThanParent, offer); }
+        betterThanParent,
+        offer);
+  }
 
   private void indexChildren(PhysicalPlanBuilder plan, VertexSlice slice) {
-  RelationStats inner = plan.stats(bestBelow(slice));
-  Route byParent = new Route.Sliced(SECOND, hubs(plan, slice), FIRST);
-  int children = plan.store(plan.links(children(slice)), Merge.COLLECT, byParent, SECOND, inner.rows());
-  plan.pipe(inner, into(VERTEX), toParent(plan, slice), slice.holds(plan.vertex(PARENT)), emit(children, VERTEX, PARENT));
-}
+    RelationStats inner = plan.stats(bestBelow(slice));
+    Route byParent = new Route.Sliced(SECOND, hubs(plan, slice), FIRST);
+    int children =
+        plan.store(plan.links(children(slice)), Merge.COLLECT, byParent, SECOND, inner.rows());
+    plan.pipe(
+        inner,
+        into(VERTEX),
+        toParent(plan, slice),
+        slice.holds(plan.vertex(PARENT)),
+        emit(children, VERTEX, PARENT));
+  }
 
-/** The vertices with very many children. Their labels will go to every partition. */
+  /** The vertices with very many children. Their labels will go to every partition. */
   private List<Long> hubs(PhysicalPlanBuilder plan, VertexSlice slice) {
     return slice.thisAndEarlier().stream()
         .flatMap(below -> plan.stats(parents(below)).hubs(problem.keys().columns(SECOND)).stream())
