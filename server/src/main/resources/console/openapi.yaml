@@ -225,7 +225,7 @@ paths:
                 properties:
                   inputs: *schemas
                   outputs: *schemas
-                  parameters: {type: array, items: {type: object, properties: {name: *string, type: *string, value: *string}}}
+                  parameters: &parameters {type: array, items: {type: object, properties: {name: *string, type: *string, value: *string}}}
                   warnings: &diagnostics {type: array, items: {$ref: "#/components/schemas/Diagnostic"}}
         default: *problem
   /api/v1/rules:
@@ -243,7 +243,7 @@ paths:
                     type: array
                     items:
                       type: object
-                      properties: {name: *string, summary: *string, inputs: &names {type: array, items: *string}, outputs: *names}
+                      properties: {name: *string, summary: *string, inputs: *names, outputs: *names, parameters: *parameters}
         default: *problem
   /api/v1/rules/{name}:
     parameters: [{name: name, in: path, required: true, schema: *string}]

@@ -9,11 +9,14 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.syntax.ClauseRewriter;
 import org.accrete.compiler.syntax.Formula;
+import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
@@ -71,7 +74,7 @@ final class StoredRelations {
     options.only().forEach(name -> mentioned.putIfAbsent(name, Linker.option("outputs", name)));
   }
 
-  /** A relation that is found nowhere is left as it is, for the checker or the leader to report. */
+  /** A declared relation that is found nowhere is left as it is, for the leader to report. */
   List<String> statements() {
     if (options.datasets().size() > 1) {
       options.datasets().forEach(this::relationsOf);
@@ -84,6 +87,9 @@ final class StoredRelations {
       } else if (needsLinking(name)) {
         Optional<Location> found =
             Optional.ofNullable(located.get(name)).or(() -> find(name, place));
+        if (found.isEmpty() && !declared.contains(name) && !options.datasets().isEmpty()) {
+          throw unknown(name, place);
+        }
         found
             .flatMap(this::heading)
             .filter(_ -> !declared.contains(name))
@@ -151,6 +157,20 @@ final class StoredRelations {
         .map(dataset -> new Location(dataset, name.substring(dot + 1)))
         .filter(location -> heading(location).isPresent())
         .findFirst();
+  }
+
+  private ProgramError unknown(String name, SourceSpan place) {
+    Set<String> known = new TreeSet<>(declared);
+    options
+        .datasets()
+        .forEach(dataset -> relationsOf(dataset).forEach(stored -> known.add(stored.relation())));
+    return place.error(
+        "relation `%s` is not declared, and not stored in %s"
+            .formatted(name, String.join(" or ", options.datasets())),
+        NameSuggestions.nearest(name, known)
+                .map(near -> "did you mean `" + near + "`? If not, ")
+                .orElse("")
+            + "load it, or declare it with `.decl`");
   }
 
   private void requireUsable(String relation, String dataset) {

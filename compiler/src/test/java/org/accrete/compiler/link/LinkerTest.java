@@ -105,6 +105,12 @@ final class LinkerTest {
   }
 
   @Test
+  void aMisspeltStoredRelationGetsASuggestion() {
+    assertTrue(
+        refusal("?- membr(p, h).", datasets(Map.of(), "sky")).contains("did you mean `member`"));
+  }
+
+  @Test
   void aNameInTwoDataSetsMustBeChosen() {
     String message = refusal("?- halo(id: h), galaxy(h).", datasets(Map.of(), "sky", "run-2"));
     assertTrue(message.contains("ambiguous") && message.contains("--use halo=sky"), message);

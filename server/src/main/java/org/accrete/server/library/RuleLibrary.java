@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.client.api.LibraryEntry;
+import org.accrete.client.api.ProgramSignature;
 import org.accrete.client.api.ProgramText;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.link.LibrarySources;
@@ -61,7 +62,14 @@ public final class RuleLibrary {
         name,
         summary(source),
         program.inputs().stream().map(Relation::name).toList(),
-        program.outputs().stream().map(Relation::name).toList());
+        program.outputs().stream().map(Relation::name).toList(),
+        parameters(program));
+  }
+
+  public static List<ProgramSignature.Parameter> parameters(Program program) {
+    return program.parameters().stream()
+        .map(each -> new ProgramSignature.Parameter(each.name(), each.type(), each.value()))
+        .toList();
   }
 
   /** The opening paragraph of a program's first comment. */

@@ -26,12 +26,11 @@ final class ProgramRoutes {
     ProgramLinker.Linked linked =
         linker.link(request.json(ProgramText.class), request.json(ProgramSignature.Context.class));
     Program program = linked.program();
-    List<ProgramSignature.Parameter> parameters =
-        program.parameters().stream()
-            .map(each -> new ProgramSignature.Parameter(each.name(), each.type(), each.value()))
-            .toList();
     return new ProgramSignature(
-        schemas(program.inputs()), schemas(program.outputs()), parameters, linked.warnings());
+        schemas(program.inputs()),
+        schemas(program.outputs()),
+        RuleLibrary.parameters(program),
+        linked.warnings());
   }
 
   private static ProgramText find(String name) {

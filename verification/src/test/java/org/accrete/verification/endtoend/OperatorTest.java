@@ -78,6 +78,14 @@ class OperatorTest {
   }
 
   @Test
+  void aStartThatFailsLeavesNoNodeRunning() throws Exception {
+    shell.write("cluster/node2", "a file where the node's folder should be");
+    Shell.Result failed = shell.run("cluster start --dir cluster --nodes 3" + SMALL);
+    assertTrue(failed.exitCode() != 0 && failed.err().contains("node2"), failed::toString);
+    assertEquals(0, shell.json("cluster stop").get("stopped").asInt());
+  }
+
+  @Test
   void aNodeWhoseFolderVanishesWhileItRunsIsTakenOver() throws Exception {
     JsonNode nodes = shell.json("cluster start --dir cluster --nodes 3" + SMALL).get("nodes");
     shell.json("generate graph --rows 300k --dataset web");

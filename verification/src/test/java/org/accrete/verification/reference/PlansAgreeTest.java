@@ -46,6 +46,20 @@ class PlansAgreeTest {
   }
 
   @Test
+  void aRangeWhoseStepIsLostFailsTheQueryUnlessATestLeavesItOut() {
+    String text =
+        """
+        .decl start, out(x: float) .output out start(1). start(9007199254740990).
+        out(y) :- start(x), y = range(x, x + 6), x < %s.
+        """;
+    Example failing = Example.of(text.formatted("1e16"), Map.of());
+    Example guarded = Example.of(text.formatted("1e15"), Map.of());
+    assertInstanceOf(Outcome.EvaluationFails.class, failing.expected());
+    assertInstanceOf(Outcome.Fixpoint.class, guarded.expected());
+    IntStream.range(0, 20).forEach(seed -> check(seed % 2 == 0 ? failing : guarded, seed));
+  }
+
+  @Test
   void anAssertionFailsTheQueryExactlyIfItsBodyHolds() {
     String text =
         """

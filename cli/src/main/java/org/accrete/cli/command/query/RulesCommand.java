@@ -15,8 +15,8 @@ import picocli.CommandLine.Parameters;
     footer =
         """
 
-        Any command takes a name from the library in place of a file. A program's parameters are its
-        small inputs: give them with --fact.
+        Any command takes a name from the library in place of a file. Give its small inputs with --fact,
+        and set its parameters with --param.
 
         Examples:
           accrete rules
@@ -42,6 +42,9 @@ public final class RulesCommand extends Subcommand {
                   String.join(", ", entry.inputs()),
                   String.join(", ", entry.outputs()),
                   entry.summary()));
+      entry
+          .parameters()
+          .forEach(each -> text.append("    --param %s=%s\n".formatted(each.name(), each.value())));
     }
     return done(listing, text.toString());
   }
