@@ -14,6 +14,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.compiler.program.Diagnostic;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
@@ -72,6 +73,20 @@ final class CompilerTest {
         "planned",
         (name, text) ->
             Planner.explain(Compiler.compile(name, text), PlanningContext.withoutData(24, 4)));
+  }
+
+  @TestFactory
+  Stream<DynamicTest> eachPassRewritesItsPrograms() {
+    return expect("passes", (name, text) -> PassListing.of(name.replace(".dl", ""), text));
+  }
+
+  @Test
+  void everyPassHasPrograms() {
+    assertEquals(
+        Optimizer.PASSES.stream().map(pass -> pass.name() + ".dl").distinct().sorted().toList(),
+        SamplePrograms.files("passes").stream()
+            .map(file -> file.getFileName().toString())
+            .toList());
   }
 
   @Test

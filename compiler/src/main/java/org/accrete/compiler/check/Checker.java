@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.accrete.compiler.program.Fact;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
@@ -100,6 +101,7 @@ public final class Checker {
             List.copyOf(facts),
             dependencies.strata(),
             List.copyOf(parameters),
+            disabledPasses(statements),
             List.of());
     return checked.withWarnings(Warnings.of(statements, clauses, checked, declarations, sourceMap));
   }
@@ -108,6 +110,16 @@ public final class Checker {
     Type type = declarations.declaredType(parameter.type().orElseThrow()).primitive();
     ConstantTyping.value(parameter.value(), type);
     parameters.add(new Program.Parameter(parameter.name().text(), type, parameter.value().text()));
+  }
+
+  private static List<String> disabledPasses(List<Statement> statements) {
+    return statements.stream()
+        .flatMap(statement ->
+            statement instanceof Statement.Pragma(String key, String value)
+                    && key.equals("disable-passes")
+                ? Stream.of(value.split(",", -1)).map(String::strip)
+                : Stream.empty())
+        .toList();
   }
 
   private void add(Statement.Clause clause) {

@@ -14,7 +14,7 @@ import java.util.function.Function;
  * The strongly connected components of a graph, by the path-based algorithm. It keeps a stack of
  * its own, since a chain of relations may be longer than the thread's is deep.
  */
-final class StronglyConnectedComponents {
+public final class StronglyConnectedComponents {
   private record Visit(int place, Iterator<String> successors) {}
 
   private static final int FINISHED = -1;
@@ -31,7 +31,8 @@ final class StronglyConnectedComponents {
   }
 
   /** Each component comes after all those that it reaches. */
-  static List<List<String>> of(List<String> vertices, Function<String, Set<String>> successors) {
+  public static List<List<String>> of(
+      List<String> vertices, Function<String, Set<String>> successors) {
     StronglyConnectedComponents search = new StronglyConnectedComponents(successors);
     for (String vertex : vertices) {
       search.reach(vertex);

@@ -3,10 +3,10 @@ package org.accrete.compiler.planner;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.Type;
@@ -66,14 +66,18 @@ final class Explanation {
             Set.of(),
             real.hubs(),
             real.thresholds());
+    LogicalPlan plan = new LogicalPlan(program, imagined);
+    OptimizerPrinter optimizer = new OptimizerPrinter(program, plan);
+    text.append(optimizer.warnings()).append(optimizer.passes());
     for (int number = 1; number <= MOST_STAGES + program.rules().size() * 4; number++) {
-      Optional<StageBuilder> stage = Planner.stage(program, imagined);
-      if (stage.isEmpty()) {
+      Worklist worklist = plan.worklist();
+      if (worklist.needAll(plan.answers())) {
         return text.toString();
       }
+      StageBuilder stage = worklist.stage();
       text.append("\nstage ").append(number).append(": ");
-      text.append(new StagePrinter(program, stage.get()).render());
-      seal(stage.get());
+      text.append(new StagePrinter(program, stage).render());
+      seal(stage);
     }
     return text.append("\nand so on.\n").toString();
   }
@@ -93,6 +97,15 @@ final class Explanation {
   }
 
   private Table imagine(List<Type> types, Route route, List<Integer> key, long rows) {
-    return new Table(nextTable++, types, route, key, Statistics.counted(rows));
+    List<Statistics.ColumnBounds> bounds =
+        types.stream().map(type -> imaginedBounds(type, rows)).toList();
+    return new Table(
+        nextTable++, types, route, key, new Statistics(rows, 0, List.of(), List.of(), bounds));
+  }
+
+  /** Values are taken to be ordinary ones, from 0 to the number of rows. */
+  private static Statistics.ColumnBounds imaginedBounds(Type type, long rows) {
+    long greatest = type == Type.FLOAT ? Double.doubleToLongBits((double) rows) : rows;
+    return new Statistics.ColumnBounds(type.sortable(0), type.sortable(greatest));
   }
 }

@@ -8,9 +8,10 @@ import org.accrete.core.plan.Table;
 /** What a query should do now. */
 public sealed interface NextAction {
   /**
-   * Run this stage, add what it seals and the faults it reports to the situation, and ask again.
+   * Run this stage, add what it seals and the errors it reports to the situation, and ask again.
    *
-   * @param spent the names of this query's tables that neither this stage nor a later one reads
+   * @param unneededTables the names of this query's tables that neither this stage nor a later one
+   *     reads
    */
   record Run(StagePlan stage, List<String> unneededTables) implements NextAction {}
 

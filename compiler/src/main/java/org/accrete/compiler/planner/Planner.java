@@ -1,20 +1,26 @@
 package org.accrete.compiler.planner;
 
-import java.util.Comparator;
+import static java.util.stream.Collectors.toSet;
+
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.Lowering;
-import org.accrete.compiler.planner.stage.StageBuilder;
+import org.accrete.compiler.planner.passes.Optimizer;
+import org.accrete.compiler.planner.passes.Pass;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
-import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Pipeline;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 
 /**
@@ -35,24 +41,31 @@ public final class Planner {
   }
 
   private static NextAction decide(Program program, PlanningContext context) {
-    Worklist worklist = worklist(program, context);
-    Optional<NextAction> auditing = audit(suspects(program, context), worklist);
-    if (auditing.isPresent()) {
-      return auditing.get();
+    List<String> known = Optimizer.PASSES.stream().map(Pass::name).distinct().toList();
+    List<String> unknown = Lists.without(program.disabledPasses(), known);
+    if (!unknown.isEmpty()) {
+      return new NextAction.Fail(
+          "there is no pass `%s` to disable; the passes are %s"
+              .formatted(unknown.getFirst(), String.join(", ", known)));
+    }
+    LogicalPlan plan = new LogicalPlan(program, context);
+    Worklist worklist = plan.worklist();
+    Optional<NextAction> checking = checkForErrors(program, plan, worklist);
+    if (checking.isPresent()) {
+      return checking.get();
     }
     Optional<String> violation = violation(program, context);
     if (violation.isPresent()) {
       return new NextAction.Fail(violation.get());
     }
-    if (!worklist.needAll(answers(program))) {
-      return new NextAction.Run(worklist.stage().plan(), worklist.unneededTables());
+    if (!worklist.needAll(plan.answers())) {
+      return run(program, plan, worklist);
     }
     Map<String, Table> tables = new LinkedHashMap<>();
     program.relations().stream()
         .filter(each -> each.isRequired() && each.assertion().isEmpty())
         .forEach(each -> tables.put(each.name(), context.table(each.name())));
-    return audit(ErrorCheck.alwaysSuspect(program, answers(program)), worklist)
-        .orElse(new NextAction.Done(tables));
+    return new NextAction.Done(tables);
   }
 
   /** The stages that are left, as they would be if the estimates came true. */
@@ -69,49 +82,47 @@ public final class Planner {
         .formatted(program.rules().get(cause.rule()).position(), cause.getMessage());
   }
 
-  /** The next stage of a query that has met no fault, unless it is complete. */
-  static Optional<StageBuilder> stage(Program program, PlanningContext context) {
-    Worklist worklist = worklist(program, context);
-    return worklist.needAll(answers(program)) ? Optional.empty() : Optional.of(worklist.stage());
-  }
-
-  private static Worklist worklist(Program program, PlanningContext context) {
-    Worklist worklist = new Worklist(context);
-    Strata.enter(program, worklist);
-    return worklist;
-  }
-
-  /** What to do about these rules, unless all are cleared. */
-  private static Optional<NextAction> audit(List<Rule> rules, Worklist worklist) {
-    boolean audited = true;
-    for (Rule rule : rules) {
-      Optional<RelationStats> audit = worklist.need(ErrorCheck.define(rule, worklist));
-      Optional<String> verdict = audit.flatMap(stats -> ErrorCheck.verdict(rule, stats));
-      if (verdict.isPresent()) {
-        return Optional.of(new NextAction.Fail(verdict.get()));
+  /**
+   * What to do about the rules that may have failed, unless all are cleared: those that a stage
+   * reported, and those whose errors no stage need meet. They are judged from the inputs up, since
+   * a rule that reads the rows of a failed one is not to blame.
+   */
+  private static Optional<NextAction> checkForErrors(
+      Program program, LogicalPlan plan, Worklist worklist) {
+    Set<Integer> reported =
+        worklist.context().errors().stream().map(EvaluationError::rule).collect(toSet());
+    Set<Integer> unwitnessed = plan.rulesToCheck();
+    boolean cleared = true;
+    for (Rule rule : plan.rules()) {
+      if (reported.contains(rule.number()) || (cleared && unwitnessed.contains(rule.number()))) {
+        LogicalProgram check = ErrorCheck.of(rule, plan.statistics());
+        Strata.enter(check, worklist);
+        Optional<RelationStats> result = worklist.need(check.answers().getFirst());
+        Optional<String> verdict = result.flatMap(stats -> ErrorCheck.verdict(rule, stats));
+        if (cleared && verdict.isPresent() && worklist.needAll(plan.fallibleInputsOf(rule))) {
+          return Optional.of(new NextAction.Fail(verdict.get()));
+        }
+        cleared &= result.isPresent() && verdict.isEmpty();
       }
-      audited &= audit.isPresent();
     }
-    return audited
-        ? Optional.empty()
-        : Optional.of(new NextAction.Run(worklist.stage().plan(), List.of()));
+    return cleared ? Optional.empty() : Optional.of(run(program, plan, worklist));
   }
 
-  private static List<Rule> suspects(Program program, PlanningContext context) {
-    return context.errors().stream()
-        .map(EvaluationError::rule)
-        .distinct()
-        .sorted()
-        .map(program.rules()::get)
-        .toList();
-  }
-
-  private static List<String> answers(Program program) {
-    return program.relations().stream()
-        .filter(Relation::isRequired)
-        .sorted(Comparator.comparing(relation -> relation.assertion().isEmpty()))
-        .map(Relation::name)
-        .toList();
+  /** Runs what has been needed so far, and drops only what the answers do not need either. */
+  private static NextAction run(Program program, LogicalPlan plan, Worklist worklist) {
+    StagePlan stage = worklist.stage().plan();
+    worklist.needAll(plan.answers());
+    Set<Integer> rules = stage.pipelines().stream().map(Pipeline::rule).collect(toSet());
+    String warnings =
+        plan.expensiveShapes().stream()
+            .filter(finding -> rules.contains(finding.rule()))
+            .map(finding ->
+                " (line %d is %s: see `accrete explain`)"
+                    .formatted(
+                        program.rules().get(finding.rule()).position().line(), finding.shape()))
+            .findFirst()
+            .orElse("");
+    return new NextAction.Run(stage.withTitle(stage.title() + warnings), worklist.unneededTables());
   }
 
   /** Why the query fails, if the relation of one of its assertions is finished and has rows. */

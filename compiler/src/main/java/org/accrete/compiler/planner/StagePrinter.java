@@ -4,23 +4,20 @@ import static java.util.stream.Collectors.joining;
 
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.accrete.compiler.planner.analysis.ExpensiveShapes;
 import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.ExpressionPrinter;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Rule;
-import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.columns.Type;
-import org.accrete.core.columns.Values;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression;
-import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Route;
-import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
@@ -29,29 +26,6 @@ import org.accrete.core.plan.Store;
 
 /** Writes a stage out for people: its stores, and then each pipeline a step to a line. */
 final class StagePrinter {
-  private static final Map<ScalarOperator, String> INFIX =
-      Map.of(
-          ScalarOperator.ADD,
-          "+",
-          ScalarOperator.SUBTRACT,
-          "-",
-          ScalarOperator.MULTIPLY,
-          "*",
-          ScalarOperator.DIVIDE,
-          "/",
-          ScalarOperator.EQUAL,
-          "=",
-          ScalarOperator.NOT_EQUAL,
-          "!=",
-          ScalarOperator.LESS,
-          "<",
-          ScalarOperator.LESS_OR_EQUAL,
-          "<=",
-          ScalarOperator.GREATER,
-          ">",
-          ScalarOperator.GREATER_OR_EQUAL,
-          ">=");
-
   private final Program program;
   private final StageBuilder stage;
   private final StagePlan plan;
@@ -63,25 +37,32 @@ final class StagePrinter {
     this.plan = stage.plan();
   }
 
+  /** A relation that was loaded in several pieces has the same pipeline for each, shown once. */
   String render() {
-
     StringBuilder text = new StringBuilder(plan.title());
     text.append(plan.recursive() ? " (a recursive stratum)\n" : "\n");
-    plan.stores().forEach(store -> text.append("  ").append(describe(store)).append('\n'));
-    for (int index = 0; index < plan.pipelines().size(); index++) {
-      Pipeline pipeline = plan.pipelines().get(index);
-      names = stage.names(index).registers();
-      if (pipeline.rule() == Clause.NO_RULE) {
-        text.append("  ");
-      } else {
-        Rule rule = program.rules().get(pipeline.rule());
-        text.append("  line %d: %s\n    ".formatted(rule.position().line(), rule.text()));
-      }
-      text.append(describe(pipeline.source(), stage.names(index).scanned()));
-      pipeline.steps().forEach(step -> text.append("\n    ").append(describe(step)));
-      text.append('\n');
+    for (int store = 0; store < plan.stores().size(); store++) {
+      String rows = ExpensiveShapes.approximately((double) stage.expectedRows(store));
+      text.append("  %s; about %s rows\n".formatted(describe(plan.stores().get(store)), rows));
     }
+    IntStream.range(0, plan.pipelines().size())
+        .mapToObj(this::describePipeline)
+        .distinct()
+        .forEach(text::append);
     return text.toString();
+  }
+
+  private String describePipeline(int index) {
+    Pipeline pipeline = plan.pipelines().get(index);
+    names = stage.names(index).registers();
+    StringBuilder text = new StringBuilder("  ");
+    if (pipeline.rule() != Clause.NO_RULE) {
+      Rule rule = program.rules().get(pipeline.rule());
+      text.append("line %d: %s\n    ".formatted(rule.position().line(), rule.text()));
+    }
+    text.append(describe(pipeline.source(), stage.names(index).scanned()));
+    pipeline.steps().forEach(step -> text.append("\n    ").append(describe(step)));
+    return text.append('\n').toString();
   }
 
   private static String describe(Store store) {
@@ -157,27 +138,7 @@ final class StagePrinter {
   }
 
   private String describe(Expression expression) {
-    return switch (expression) {
-      case Register register -> names.get(register.index());
-      case Expression.Constant(long bits, Type type) ->
-          Values.print(type, bits, new SymbolDictionary());
-      case Expression.Text(String text) -> '"' + text + '"';
-      case Expression.Apply(var operator, var operands, _) when INFIX.containsKey(operator) ->
-          operands.stream()
-              .map(each ->
-                  each instanceof Expression.Apply ? "(" + describe(each) + ")" : describe(each))
-              .collect(joining(" " + INFIX.get(operator) + " "));
-      case Expression.Apply apply -> call(lowerCase(apply.operator()), apply.operands());
-      case Expression.OrElse(var operand, var fallback) ->
-          call("or_else", List.of(operand, fallback));
-      case Expression.ErrorCode(var operand) -> call("fault_of", List.of(operand));
-      case Expression.Raise(var code, var operand) -> call("unless_fault", List.of(code, operand));
-      case Expression.Hash(var operands) -> call("hash", operands);
-    };
-  }
-
-  private String call(String function, List<Expression> operands) {
-    return operands.stream().map(this::describe).collect(joining(", ", function + "(", ")"));
+    return new ExpressionPrinter(register -> names.get(register.index())).print(expression);
   }
 
   private String join(String relation, List<Integer> key, List<Binding> bindings) {

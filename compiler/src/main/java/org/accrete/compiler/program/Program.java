@@ -10,6 +10,7 @@ import org.accrete.core.columns.Type;
  * @param relations in order of declaration
  * @param rules in order of {@link Rule#number}, which is the index here
  * @param strata every relation once, each stratum after those that it reads
+ * @param disabledPasses the optimiser's passes that `.pragma "disable-passes"` names
  * @param warnings probable mistakes, in the order of the text
  */
 public record Program(
@@ -18,6 +19,7 @@ public record Program(
     List<Fact> facts,
     List<Stratum> strata,
     List<Parameter> parameters,
+    List<String> disabledPasses,
     List<Diagnostic> warnings) {
   /** A parameter, with the value that it has in this program. */
   public record Parameter(String name, Type type, String value) {}
@@ -44,7 +46,7 @@ public record Program(
   }
 
   public Program withWarnings(List<Diagnostic> found) {
-    return new Program(relations, rules, facts, strata, parameters, found);
+    return new Program(relations, rules, facts, strata, parameters, disabledPasses, found);
   }
 
   /**

@@ -185,10 +185,28 @@ final class PlannerTest {
   }
 
   @Test
+  void aStencilIsCheckedForErrorsInOnePipeline() {
+    load("a", LARGE, row -> row);
+    String tests =
+        IntStream.range(0, 24)
+            .mapToObj(i -> "v%1$d = x + %1$d, v%1$d != y, !a(v%1$d, _)".formatted(i))
+            .collect(joining(", "));
+    errors.add(new EvaluationError(0, EvaluationError.Kind.OVERFLOW));
+    StagePlan check =
+        stages("out(x, y) :- a(x, y), " + tests + ".").stream()
+            .filter(stage -> stage.title().startsWith("error check"))
+            .findFirst()
+            .orElseThrow();
+    assertEquals(1, check.pipelines().size());
+  }
+
+  @Test
   void aRuleWithMillionsOfCasesFailsItsQueryAndNotThePlanner() {
     load("a", LARGE, row -> row);
     String tests =
-        IntStream.range(0, 24).mapToObj(i -> "!a(x + " + i + ", _)").collect(joining(", "));
+        IntStream.range(0, 24)
+            .mapToObj(i -> "v%1$d = x + %1$d, !a(v%1$d * 2, _)".formatted(i))
+            .collect(joining(", "));
     Program program = compile("out(x, y) :- a(x, y), " + tests + ".");
     errors.add(new EvaluationError(0, EvaluationError.Kind.OVERFLOW));
     String reason =

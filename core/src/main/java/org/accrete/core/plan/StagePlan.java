@@ -33,6 +33,10 @@ public record StagePlan(
     this(title, inputs, stores, pipelines, Recovery.CHECKPOINT);
   }
 
+  public StagePlan withTitle(String newTitle) {
+    return new StagePlan(newTitle, inputs, stores, pipelines, recovery);
+  }
+
   public boolean recursive() {
     return pipelines.stream().anyMatch(pipeline -> pipeline.source() instanceof Source.Fired);
   }

@@ -10,6 +10,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.IntFunction;
 import java.util.stream.Collectors;
@@ -35,6 +36,8 @@ class PlannedComponentsTest {
       .decl link(x: TYPE, y: TYPE)
       .decl road(x: TYPE, y: TYPE, grade: TYPE)
       .decl cc(x: TYPE, MARK label: TYPE) .output cc
+      .decl graded(grade: TYPE, x: TYPE, MARK label: TYPE) .output graded
+      .decl last(x: TYPE, kind: number, grade: TYPE, MARK label: TYPE) .output last
       """;
   private static final String BOTH_WAYS =
       "cc(y, c) :- cc(x, c), edge(x, y). cc(x, c) :- edge(x, y), cc(y, c).\n";
@@ -43,10 +46,23 @@ class PlannedComponentsTest {
       "cc(y, c) :- cc(x, c), road(x, y, g), !seed(g, _).\n";
   private static final String EITHER_WAY = "(edge(x, y) ; edge(y, x))";
   private static final String OWN_IDS = "cc(x, x), cc(y, y) :- edge(x, y).\n";
+  private static final String GRADED_ROADS =
+      "link(g, g) :- g = min x : { seed(x, _) }; g = max x : { seed(x, _) }.\n"
+          + "road(x, y, g), road(y, x, g) :- edge(x, y), link(g, _), (x < g; y < x).\n";
   private static final String SEEDS = "cc(x, c) :- seed(x, c).\n";
 
   private static final List<String> SYMMETRIC =
       List.of(
+          GRADED_ROADS
+              + "graded(g, x, x) :- road(x, _, g). graded(g, y, c) :- graded(g, x, c), road(x, y,"
+              + " g).",
+          GRADED_ROADS
+              + "graded(g, x, c) :- seed(x, c), road(_, _, g). graded(g, y, c) :- graded(g, x, c),"
+              + " road(x, y, g).",
+          GRADED_ROADS
+              + "last(x, 7, g, y) :- road(x, y, g). last(y, k, g, c) :- last(x, k, g, c), road(x,"
+              + " y, g), x != y.",
+          OWN_IDS + OVER_GOOD_ROADS + "road(x, y, x), road(y, x, y) :- edge(x, y).",
           OWN_IDS + BOTH_WAYS,
           SEEDS + BOTH_WAYS,
           OWN_IDS + SEEDS + "cc(y, MARK(c, y)) :- cc(x, c), " + EITHER_WAY + ".",
@@ -78,7 +94,10 @@ class PlannedComponentsTest {
   private static final List<String> NOT_SYMMETRIC =
       List.of(
           OWN_IDS + "cc(y, c) :- cc(x, c), edge(x, y).",
-          OWN_IDS + OVER_GOOD_ROADS + "road(x, y, x), road(y, x, y) :- edge(x, y).",
+          OWN_IDS
+              + OVER_GOOD_ROADS
+              + "road(x, y, x), road(y, x, x) :- edge(x, y), seed(_, x). road(x, y, y) :- edge(x,"
+              + " y).",
           OWN_IDS
               + OVER_GOOD_ROADS
               + "road(x, y, x) :- edge(x, y). road(y, x, y) :- road(x, y, _).",
@@ -174,7 +193,13 @@ class PlannedComponentsTest {
     query.load(
         "link", types, edges.stream().flatMap(edge -> Stream.of(edge, edge.reversed())).toList());
     assertEquals(
-        Map.of("cc", ids.stream().map(id -> List.of(id, Value.of(0))).collect(Collectors.toSet())),
+        Map.of(
+            "graded",
+            Set.of(),
+            "last",
+            Set.of(),
+            "cc",
+            ids.stream().map(id -> List.of(id, Value.of(0))).collect(Collectors.toSet())),
         query.rows(assertInstanceOf(NextAction.Done.class, query.run(program, 0))));
     return query.joined;
   }

@@ -16,6 +16,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Store;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
@@ -50,13 +51,16 @@ class PlannedIndexesTest {
   private final Map<String, List<List<Value>>> inputs = new TreeMap<>();
 
   @Test
-  void aJoinThatWasUsedHeavilyIsKeptByTheNextQuery() {
+  void aLookupBuildsNoViewButUsesOneThatIsThere() {
     Program program = given(LINEAGE, "member", members(), 905);
-    run(program, 1);
-    assertEquals(0, rowsInKeptJoins());
     run(program, 2);
+    assertEquals(0, rowsInKeptJoins());
+    start(LongStream.range(900, 912).toArray());
+    run(program, 1);
     assertTrue(rowsInKeptJoins() > 0);
-    assertEquals(1, query.stages.size());
+    start(905);
+    run(program, 1);
+    assertTrue(query.joined < members().size(), query.joined + " joins");
   }
 
   @Test
@@ -94,7 +98,9 @@ class PlannedIndexesTest {
             """
                 .formatted(mark);
     run(given(text, "member", members(), LongStream.range(900, 912).toArray()), 2);
-    assertTrue(query.stages.stream().anyMatch(stage -> stage.title().contains("arrival.passed")));
+    assertTrue(
+        query.stages.stream()
+            .anyMatch(stage -> stage.title().contains("confirmed candidates for arrival")));
   }
 
   @ParameterizedTest
@@ -110,7 +116,9 @@ class PlannedIndexesTest {
             """
                 .formatted(mark);
     run(given(text, "member", members(), LongStream.range(900, 912).toArray()), 2);
-    assertTrue(query.stages.stream().anyMatch(stage -> stage.title().contains("arrival.passed")));
+    assertTrue(
+        query.stages.stream()
+            .anyMatch(stage -> stage.title().contains("confirmed candidates for arrival")));
   }
 
   @ParameterizedTest
@@ -173,12 +181,6 @@ class PlannedIndexesTest {
   }
 
   @Test
-  void aJoinThatIsOnlyLookedIntoIsNotKept() {
-    run(given(LINEAGE, "member", members(), 5), 3);
-    assertEquals(0, rowsInKeptJoins());
-  }
-
-  @Test
   void aRelationThatWouldBeReadWidelyIsScannedAndNotIndexed() {
     String text =
         """
@@ -200,7 +202,7 @@ class PlannedIndexesTest {
         copies.add(row(p, p * 10 + h % 3, 900 + h));
       }
     }
-    run(given(LINEAGE, "member", copies, 905), 2);
+    run(given(LINEAGE, "member", copies, LongStream.range(900, 912).toArray()), 2);
     assertEquals(0, rowsInKeptJoins());
   }
 
@@ -254,6 +256,9 @@ class PlannedIndexesTest {
   @ValueSource(
       strings = {
         "found(a) :- start(g), before(g, a).",
+        "found(g) :- start(a), before(g, a - 5).",
+        "found(a) :- before(59, a). found(g) :- before(g, 3).",
+        "found(a) :- start(a), !before(_, a - 1). found(a) :- before(59, a).",
         "found(a) :- before(59, a). found(a) :- halo(a, 58), g = 39, !before(g, a).",
       })
   void aClosureIsDerivedOnlyFromTheValuesThatItsReadersAskFor(String readers) {
@@ -263,10 +268,7 @@ class PlannedIndexesTest {
   @ParameterizedTest
   @ValueSource(
       strings = {
-        "found(g) :- start(a), before(g, a - 5).",
-        "found(a) :- before(59, a). found(g) :- before(g, 3).",
         "found(a) :- before(59, a). found(n) :- n = count : before(_, _).",
-        "found(a) :- start(a), !before(_, a - 1). found(a) :- before(59, a).",
         "found(a) :- before(59, a). .printsize before"
       })
   void aClosureIsDerivedWholeIfAnyReaderMayNeedIt(String readers) {
@@ -311,13 +313,19 @@ class PlannedIndexesTest {
   }
 
   private Program given(String text, String relation, List<List<Value>> rows, long... starts) {
-    List<List<Value>> start = Arrays.stream(starts).mapToObj(each -> row(each)).toList();
+
     Program program = Compiler.compile(Example.FILE, text);
     inputs.put(relation, rows);
-    inputs.put("start", start);
+
     query.load(relation, program.relation(relation).types(), rows);
-    query.supply("start", program.relation("start").types(), start);
+    start(starts);
     return program;
+  }
+
+  private void start(long... ids) {
+    List<List<Value>> start = Arrays.stream(ids).mapToObj(each -> row(each)).toList();
+    inputs.put("start", start);
+    query.supply("start", List.of(Type.NUMBER), start);
   }
 
   private void run(Program program, int times) {
@@ -338,7 +346,7 @@ class PlannedIndexesTest {
 
   private long rowsInKeptJoins() {
     return query.context().sealed().entrySet().stream()
-        .filter(table -> table.getKey().matches(".*\\.(join|counts)"))
+        .filter(table -> table.getKey().matches(".*\\.(join of|counts over) member"))
         .mapToLong(table -> table.getValue().statistics().rows())
         .sum();
   }

@@ -29,7 +29,15 @@ class PlannedMutantsTest {
     IntStream.range(first, first + Integer.getInteger("plans.count", 600))
         .parallel()
         .forEach(seed -> check(seed, titles));
-    for (String rewrite : List.of("tree_labels", "entered", "counts", "join", "passed", "faults")) {
+    for (String rewrite :
+        List.of(
+            "tree_labels",
+            "first labels",
+            "counts over",
+            "join of",
+            "confirmed candidates",
+            "restricted",
+            "error check")) {
       assertTrue(
           titles.stream().anyMatch(title -> title.contains(rewrite)),
           rewrite + " was never planned");

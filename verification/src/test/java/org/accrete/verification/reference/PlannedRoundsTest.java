@@ -31,8 +31,7 @@ final class PlannedRoundsTest {
     NextAction.Done done = assertInstanceOf(NextAction.Done.class, query.run(example.program(), 0));
 
     assertEquals(example.expected(), new Outcome.Fixpoint(query.rows(done)));
-    List<StagePlan> rounds =
-        query.stages.stream().filter(stage -> stage.title().matches("r@\\d+")).toList();
+    List<StagePlan> rounds = query.stages.stream().filter(StagePlan::recursive).toList();
     assertTrue(rounds.size() >= 10);
     assertTrue(rounds.stream().skip(1).allMatch(PlannedRoundsTest::scansATable));
   }

@@ -35,8 +35,11 @@ class PlannedSelfJoinsTest {
     IntStream.range(0, Integer.getInteger("plans.count", 150))
         .parallel()
         .forEach(seed -> new Trial(seed).run(titles));
-    for (String expected : List.of("counts", "join", "picked.passed")) {
-      assertTrue(titles.contains(expected), expected + " was never planned: " + titles);
+    for (String expected :
+        List.of("counts over member", "join of member", "confirmed candidates for picked")) {
+      assertTrue(
+          titles.stream().anyMatch(title -> title.contains(expected)),
+          expected + " was never planned: " + titles);
     }
   }
 

@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.components;
 
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.logical.Atom;
@@ -17,16 +19,11 @@ import org.accrete.core.plan.ScalarOperator;
 import org.accrete.core.plan.Store.Merge;
 
 /**
- * Finds out whether stored links happen to be there in both directions, which no rule can show. The
- * sketches rule most directed graphs out for nothing, and a sample the rest. The verdict is kept.
+ * Finds out whether stored links happen to be there in both directions, which no rule can show. A
+ * sample rules most directed graphs out. The verdict is kept.
  */
 record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
   private static final long SAMPLE_ONE_IN = 1024;
-
-  /** Whether both columns seem to hold the same vertices. */
-  boolean isPossible() {
-    return links.isShared() && links.haveSameSketch(0, 1);
-  }
 
   /** Empty until it is known. */
   Optional<Boolean> holds() {
@@ -34,8 +31,11 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
     List<Register> ends = variables.fresh(links.types());
     List<Expression> unordered =
         List.of(ScalarOperator.MIN, ScalarOperator.MAX).stream()
-            .<Expression>map(
-                each -> new Expression.Apply(each, List.copyOf(ends), links.types().getFirst()))
+            .<Expression>map(each ->
+                new Expression.Apply(
+                    each,
+                    List.copyOf(ends.subList(ends.size() - 2, ends.size())),
+                    links.types().getLast()))
             .toList();
     String sample =
         keep(
@@ -53,6 +53,8 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
   private Optional<Boolean> isMirrored(String pairs, String purpose) {
     Variables variables = new Variables();
     List<Register> ends = variables.fresh(links.types());
+    List<Register> reversed = new ArrayList<>(ends);
+    Collections.swap(reversed, ends.size() - 2, ends.size() - 1);
     Register found = variables.fresh(Type.NUMBER);
     Clause oneWay =
         new Clause(
@@ -61,7 +63,7 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
             Atom.of(links.identity() + "." + purpose, found),
             List.of(
                 new Goal.Match(Atom.of(pairs, ends)),
-                new Goal.Absent(Atom.of(pairs, ends.reversed())),
+                new Goal.Absent(Atom.of(pairs, reversed)),
                 new Goal.Define(found, Expressions.number(1))));
     return worklist.need(keep(oneWay)).map(stats -> stats.rows() == 0);
   }

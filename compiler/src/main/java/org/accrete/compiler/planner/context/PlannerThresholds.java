@@ -4,13 +4,14 @@ package org.accrete.compiler.planner.context;
  * The sizes at which plans change shape. Any values give the same answers, so tests set them low to
  * see on a few rows the plans that billions would get.
  *
- * @param copiedRows a relation is copied to every partition if that makes no more rows than this
+ * @param broadcastRows a relation is copied to every partition if that makes no more rows than this
  * @param hubRows the fewest rows for which a key is sliced
- * @param wholeRows an aggregate over no more rows than this is reduced whole, however skewed
+ * @param singlePhaseAggregateRows an aggregate over no more rows than this is reduced whole,
+ *     however skewed
  * @param propagatedEdges labels are propagated over this many edges without contracting them
  * @param largeRows a stored relation larger than this is worth extra planning, such as a join index
- * @param mostDemanded caps the small numbers that single rewrites demand of the data, such as rows
- *     for each key; by default it caps none
+ * @param maxRequiredRatio caps the ratios that single passes require of the data, such as rows for
+ *     each key; by default it caps none
  * @param partitionBytes the nodes' memory for each partition, by which a large graph is cut into
  *     slices
  */
@@ -55,7 +56,7 @@ public record PlannerThresholds(
         Math.clamp(most, 1, partitionBytes));
   }
 
-  /** What a rewrite that usually demands this much of the data demands here. */
+  /** What a pass that usually requires this ratio of the data requires here. */
   public long requiredRatio(long usual) {
     return Math.min(usual, maxRequiredRatio);
   }

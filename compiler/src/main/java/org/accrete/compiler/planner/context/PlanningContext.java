@@ -15,7 +15,7 @@ import org.accrete.core.plan.Table;
  * @param stored by relation, the data set's tables as they were when the query was submitted
  * @param supplied by relation, rows given with the query
  * @param sealed by {@code Seal} name, this query's intact tables and those kept by any query
- * @param faults all that this query's sealed stages have reported
+ * @param errors all that this query's sealed stages have reported
  * @param hubs those for which one of its stages was given up
  */
 public record PlanningContext(

@@ -29,6 +29,16 @@ public record Atom(String relation, List<Integer> columns, List<Register> variab
     return some.stream().map(this::at).toList();
   }
 
+  public boolean has(int column, Register variable) {
+    return columns.contains(column) && at(column).equals(variable);
+  }
+
+  /** Whether the other holds whenever this does, because it has only some of these arguments. */
+  public boolean implies(Atom other) {
+    return relation.equals(other.relation)
+        && other.columns.stream().allMatch(column -> has(column, other.at(column)));
+  }
+
   /** The first column of each variable, all of which must be here. */
   public List<Integer> columnsOf(List<Register> some) {
     return Lists.pick(columns, Lists.positions(variables, some));

@@ -2,13 +2,16 @@ package org.accrete.compiler.planner.logical;
 
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
 
@@ -43,13 +46,83 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
   public List<Goal> inPlaceOf(Atom use, Variables others) {
     Map<Register, Register> renamed = new HashMap<>();
     UnaryOperator<Register> renaming =
-        variable -> renamed.computeIfAbsent(variable, _ -> others.fresh(variable.type()));
+        variable ->
+            renamed.computeIfAbsent(
+                variable, _ -> others.like(variables.name(variable), variable.type()));
     List<Goal> goals = new ArrayList<>();
     body.forEach(goal -> goals.add(goal.rename(renaming)));
     for (int column : use.columns()) {
       goals.add(new Goal.Define(use.at(column), renaming.apply(head.at(column))));
     }
     return goals;
+  }
+
+  public Clause ofRule(int number) {
+    return new Clause(number, variables, head, body);
+  }
+
+  /** With its relations renamed, the head's included. */
+  public Clause onRelations(UnaryOperator<String> renaming) {
+    return with(
+        Atom.of(renaming.apply(head.relation()), head.variables()),
+        body.stream().map(goal -> goal.onRelation(renaming)).toList());
+  }
+
+  /** Makes one variable of any two that must be equal, and keeps the older. */
+  public Clause unified() {
+    Map<Register, Register> replacements = new HashMap<>();
+    UnaryOperator<Register> renaming =
+        variable -> {
+          Register current = variable;
+          while (replacements.containsKey(current)) {
+            current = replacements.get(current);
+          }
+          return current;
+        };
+    List<Goal> rest = new ArrayList<>();
+    for (Goal goal : body) {
+      if (goal instanceof Goal.Define(Register left, Register right)) {
+        List<Register> both =
+            Stream.of(left, right)
+                .map(renaming)
+                .distinct()
+                .sorted(Comparator.comparingInt(Register::index))
+                .toList();
+        both.stream().skip(1).forEach(younger -> replacements.put(younger, both.getFirst()));
+      } else {
+        rest.add(goal);
+      }
+    }
+    return rest.size() == body.size()
+        ? this
+        : with(head.rename(renaming), rest.stream().map(goal -> goal.rename(renaming)).toList());
+  }
+
+  /** How often each variable occurs, in the head too. */
+  public Map<Register, Integer> uses() {
+    Map<Register, Integer> uses = new HashMap<>();
+    head.variables().forEach(variable -> uses.merge(variable, 1, Integer::sum));
+    body.forEach(
+        goal -> goal.variables().forEach(variable -> uses.merge(variable, 1, Integer::sum)));
+    return uses;
+  }
+
+  public Clause withoutUnusedColumns() {
+    Map<Register, Integer> uses = uses();
+    Predicate<Register> used = variable -> uses.getOrDefault(variable, 0) > 1;
+    return with(
+        head,
+        body.stream()
+            .map(goal ->
+                goal instanceof Goal.Match(Atom atom) ? new Goal.Match(atom.only(used)) : goal)
+            .toList());
+  }
+
+  /** Whether it only tests, and computes from, the rows of one atom. */
+  public boolean isFilter() {
+    return joins() == 1
+        && atoms().size() == 1
+        && body.stream().noneMatch(Goal.Absent.class::isInstance);
   }
 
   public List<String> relationsRead() {

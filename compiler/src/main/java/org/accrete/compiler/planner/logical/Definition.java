@@ -2,6 +2,9 @@ package org.accrete.compiler.planner.logical;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Route;
@@ -15,7 +18,49 @@ import org.accrete.core.plan.Store.Merge;
  * @param merge never {@code COLLECT}, which is chosen later
  */
 public record Definition(
-    String name, List<Type> types, Merge merge, Form form, List<Clause> clauses) {
+    String name, List<Type> types, Merge merge, Form form, List<Clause> clauses, Method method) {
+  /** How the relation's rows follow from its clauses. */
+  public sealed interface Method {}
+
+  /** They are all that the clauses derive, merged. */
+  public record Fixpoint() implements Method {}
+
+  /**
+   * The clauses derive a set, and the relation has a row of group, result and error code for each
+   * value of that set's leading columns.
+   *
+   * @param type of the values that are summed
+   */
+  public record GroupBy(int columns, Reduction.Function function, Type type) implements Method {}
+
+  /**
+   * As {@link Fixpoint}, for the groups that a recursion asks of an aggregate. The aggregate reads
+   * what was asked in the previous round, which is what lets it stand on a cycle.
+   */
+  public record PreviousRound() implements Method {}
+
+  /**
+   * Each vertex gets the best label among the seeds of its connected component. The clauses derive
+   * the same by propagation, and are used if the operator turns out not to apply or not to pay. All
+   * three relations may begin with further key columns, each value of which is a graph of its own.
+   *
+   * @param seeds vertex and label; if absent, each vertex of a link is its own first label
+   * @param provenSymmetric if not, the links' rows must first be checked
+   * @param absorbsIds whether a vertex's id replaces a worse label that reaches it
+   * @param fewestSeeds from fewer than this, propagation is likely to touch little of the graph
+   */
+  public record Components(
+      String links,
+      Optional<String> seeds,
+      boolean provenSymmetric,
+      boolean absorbsIds,
+      long fewestSeeds)
+      implements Method {}
+
+  public Definition(String name, List<Type> types, Merge merge, Form form, List<Clause> clauses) {
+    this(name, types, merge, form, clauses, new Fixpoint());
+  }
+
   /** What must be true of the relation's table. */
   public sealed interface Form {}
 
@@ -36,7 +81,7 @@ public record Definition(
   }
 
   public Definition as(Form newForm) {
-    return new Definition(name, types, merge, newForm, clauses);
+    return new Definition(name, types, merge, newForm, clauses, method);
   }
 
   public Definition stored() {
@@ -49,7 +94,67 @@ public record Definition(
   }
 
   public Definition with(List<Clause> newClauses) {
-    return new Definition(name, types, merge, form, newClauses);
+    return new Definition(name, types, merge, form, newClauses, method);
+  }
+
+  public Definition by(Method newMethod) {
+    return new Definition(name, types, merge, form, clauses, newMethod);
+  }
+
+  public Definition rewriteClauses(Function<Clause, List<Clause>> rewrite) {
+    return with(clauses.stream().flatMap(clause -> rewrite.apply(clause).stream()).toList());
+  }
+
+  /** A free relation like this one, with these clauses' bodies. */
+  public Definition renamedTo(String newName, List<Clause> newClauses) {
+    List<Clause> headed =
+        newClauses.stream().map(each -> each.deriving(newName, each.head().variables())).toList();
+    return new Definition(newName, types, merge, new Free(), headed, method);
+  }
+
+  /** With every relation renamed, itself included. */
+  public Definition renamed(UnaryOperator<String> renaming) {
+    Method renamedMethod =
+        method instanceof Components old
+            ? new Components(
+                renaming.apply(old.links),
+                old.seeds.map(renaming),
+                old.provenSymmetric,
+                old.absorbsIds,
+                old.fewestSeeds)
+            : method;
+    return new Definition(
+        renaming.apply(name),
+        types,
+        merge,
+        form,
+        clauses.stream().map(clause -> clause.onRelations(renaming)).toList(),
+        renamedMethod);
+  }
+
+  /** Whether it is just the union of what its clauses derive, and need have no table. */
+  public boolean isPlainSet() {
+    return merge == Merge.SET && form instanceof Free && method instanceof Fixpoint;
+  }
+
+  /** The relations that its method reads, besides those in its clauses. */
+  public List<String> operands() {
+    return method instanceof Components operator
+        ? Lists.plus(operator.seeds().stream().toList(), operator.links())
+        : List.of();
+  }
+
+  public List<String> relationsRead() {
+    return Stream.concat(
+            clauses.stream().flatMap(clause -> clause.relationsRead().stream()),
+            operands().stream())
+        .distinct()
+        .toList();
+  }
+
+  /** The leading columns, for each value of which the relation has one row. */
+  public List<Integer> groupColumns() {
+    return method instanceof GroupBy groupBy ? Lists.upTo(groupBy.columns()) : keyColumns();
   }
 
   public Seal.Role role() {
@@ -67,6 +172,10 @@ public record Definition(
 
   /** The types that its table holds. */
   public List<Type> sealedTypes() {
+    if (method instanceof GroupBy(int columns, var function, Type type)) {
+      return new Reduction(function, type, Reduction.Phase.WHOLE)
+          .reducedTypes(types.subList(0, columns));
+    }
     if (form instanceof Keyed keyed && keyed.reduction().isPresent()) {
       return keyed.reduction().get().reducedTypes(types.subList(0, keyed.keyColumns()));
     }

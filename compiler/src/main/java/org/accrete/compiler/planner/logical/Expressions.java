@@ -2,6 +2,7 @@ package org.accrete.compiler.planner.logical;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
@@ -30,7 +31,7 @@ public final class Expressions {
   }
 
   /** Errs towards true, which costs only time. */
-  static boolean canFail(Expression expression) {
+  public static boolean canFail(Expression expression) {
     return switch (expression) {
       case Register _, Expression.Constant _, Expression.Text _, Expression.ErrorCode _ -> false;
       case Expression.Raise _ -> true;
@@ -41,7 +42,8 @@ public final class Expressions {
     };
   }
 
-  private static boolean isTotal(ScalarOperator operator) {
+  /** Whether it has a result for all operands. */
+  public static boolean isTotal(ScalarOperator operator) {
     return switch (operator) {
       case EQUAL, NOT_EQUAL, LESS, LESS_OR_EQUAL, GREATER, GREATER_OR_EQUAL, MIN, MAX -> true;
       case BIT_AND, BIT_OR, BIT_XOR, BIT_NOT, STRLEN, CONTAINS -> true;
@@ -62,9 +64,14 @@ public final class Expressions {
   }
 
   public static Expression rename(Expression expression, UnaryOperator<Register> renaming) {
-    UnaryOperator<Expression> within = operand -> rename(operand, renaming);
+    return substitute(expression, renaming::apply);
+  }
+
+  public static Expression substitute(
+      Expression expression, Function<Register, Expression> values) {
+    UnaryOperator<Expression> within = operand -> substitute(operand, values);
     return switch (expression) {
-      case Register register -> renaming.apply(register);
+      case Register register -> values.apply(register);
       case Expression.Constant _, Expression.Text _ -> expression;
       case Expression.Apply(var operator, var operands, var type) ->
           new Expression.Apply(operator, operands.stream().map(within).toList(), type);

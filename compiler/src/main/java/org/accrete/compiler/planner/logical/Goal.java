@@ -1,8 +1,12 @@
 package org.accrete.compiler.planner.logical;
 
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
@@ -98,6 +102,59 @@ public sealed interface Goal {
     };
   }
 
+  /** The same goal, with its relation renamed if it has one. */
+  default Goal onRelation(UnaryOperator<String> renaming) {
+    UnaryOperator<Atom> renamed =
+        atom -> new Atom(renaming.apply(atom.relation()), atom.columns(), atom.variables());
+    return switch (this) {
+      case Match(Atom atom) -> new Match(renamed.apply(atom));
+      case Absent(Atom atom) -> new Absent(renamed.apply(atom));
+      case Define _, Test _, Range _ -> this;
+    };
+  }
+
+  /** Whether it is {@code v = a + b} or {@code v = a - b}, with no further operation. */
+  default boolean isSingleSum() {
+    return this instanceof Define(_, Expression.Apply(ScalarOperator operator, var operands, _))
+        && (operator == ScalarOperator.ADD || operator == ScalarOperator.SUBTRACT)
+        && operands.stream()
+            .allMatch(each -> each instanceof Register || each instanceof Expression.Constant);
+  }
+
+  /**
+   * Whether it is certain to hold, without an error, once the other goal does: {@code s = t + 1}
+   * restates {@code t = s - 1}.
+   */
+  default boolean restates(Goal other) {
+    return isSingleSum()
+        && other instanceof Define
+        && LinearForm.ofEquation(this)
+            .flatMap(own -> LinearForm.ofEquation(other).filter(own::isSameEquation))
+            .isPresent();
+  }
+
+  /** The goals in groups that share no variable, each in the order given. */
+  static List<List<Goal>> connectedParts(List<Goal> goals) {
+    List<List<Goal>> parts = new ArrayList<>();
+    List<Goal> left = goals;
+    while (!left.isEmpty()) {
+      Set<Register> variables = new HashSet<>(left.getFirst().variables());
+      for (int before = -1; variables.size() > before; ) {
+        before = variables.size();
+        left.stream()
+            .map(Goal::variables)
+            .filter(some -> !Collections.disjoint(variables, some))
+            .forEach(variables::addAll);
+      }
+      Goal first = left.getFirst();
+      Predicate<Goal> joined =
+          goal -> goal.equals(first) || !Collections.disjoint(variables, goal.variables());
+      parts.add(left.stream().filter(joined).toList());
+      left = left.stream().filter(joined.negate()).toList();
+    }
+    return parts;
+  }
+
   /** Those of the goals that can be evaluated, in some order, with nothing else bound. */
   static List<Goal> evaluable(List<Goal> goals) {
     List<Goal> reached = new ArrayList<>();
@@ -105,9 +162,9 @@ public sealed interface Goal {
     int before = -1;
     while (reached.size() > before) {
       before = reached.size();
-      List<Register> bound = boundBy(reached);
+      Set<Register> bound = Set.copyOf(boundBy(reached));
       waiting.stream().filter(goal -> bound.containsAll(goal.reads())).forEach(reached::add);
-      waiting.removeAll(reached);
+      waiting.removeIf(goal -> bound.containsAll(goal.reads()));
     }
     return reached;
   }

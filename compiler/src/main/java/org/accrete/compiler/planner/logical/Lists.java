@@ -36,6 +36,10 @@ public final class Lists {
     return list.stream().filter(element -> !elements.contains(element)).toList();
   }
 
+  public static boolean hasRepeats(List<?> list) {
+    return list.stream().distinct().count() < list.size();
+  }
+
   public static <T> List<T> pick(List<T> list, List<Integer> positions) {
     return positions.stream().map(list::get).toList();
   }

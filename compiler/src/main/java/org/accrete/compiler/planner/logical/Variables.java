@@ -25,6 +25,11 @@ public final class Variables {
     return new Register(names.size() - 1, type);
   }
 
+  /** A new variable with the name that another clause's has, unless that was made up. */
+  Register like(String name, Type type) {
+    return name.matches("_\\d+") ? fresh(type) : named(name, type);
+  }
+
   public Register fresh(Type type) {
     return named("#", type);
   }

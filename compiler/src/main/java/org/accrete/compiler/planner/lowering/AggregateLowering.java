@@ -1,21 +1,19 @@
 package org.accrete.compiler.planner.lowering;
 
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
+import org.accrete.compiler.planner.analysis.JoinEstimate;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.program.Literal;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
@@ -26,15 +24,15 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Replaces an aggregate by a relation from its groups to their results. The rule then has a case
- * for the groups that have rows, one for those that have none and, in an audit, one for those whose
- * rows met a fault.
+ * for the groups that have rows, one for those that have none and, in an error check, one for those
+ * whose rows met an error.
  */
 final class AggregateLowering {
   /** Each default doubles a rule's clauses, so with more than this they are filled in first. */
   private static final int MOST_DEFAULTS = 3;
 
-  /** An outer relation this many times smaller than an inner one is used to narrow it. */
-  private static final int SELECTIVE = 16;
+  /** The groups that a rule asks for narrow its aggregate if they are one in this many. */
+  private static final int SELECTIVE = 8;
 
   private final Lowering lowering;
   private final LoweringScope scope;
@@ -44,10 +42,10 @@ final class AggregateLowering {
   record Case(Branch branch, List<Goal> goals) {}
 
   /**
-   * @param values group, result and, for a reduction, a fault's code
-   * @param faults group and code
+   * @param values group, result and, for a reduction, an error's code
+   * @param errors group and code
    */
-  private record Results(String values, Optional<String> faults) {}
+  private record Results(String values, Optional<String> errors) {}
 
   AggregateLowering(Lowering lowering, LoweringScope scope) {
     this.lowering = lowering;
@@ -63,10 +61,10 @@ final class AggregateLowering {
       if (bindsItsGroup(aggregate)) {
         return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
       }
+      Clause asking = lowering.clause(Atom.of(name("groups", aggregate), group), branch.goals());
       String asked =
-          scope.demand(
-              group.stream().map(Register::type).toList(),
-              name -> lowering.clause(Atom.of(name, group), branch.goals()));
+          scope.define(
+              Definition.of(Merge.SET, List.of(asking)).by(new Definition.PreviousRound()));
       List<Goal> known = List.of(new Goal.Match(Atom.of(asked, group)));
       return casesOf(aggregate, branch, results(aggregate, known), known);
     }
@@ -74,7 +72,7 @@ final class AggregateLowering {
     if (!fill && bindsItsGroup(aggregate) && !isSelective(settled, aggregate)) {
       return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
     }
-    Atom groups = Atom.of(scope.name("groups"), group);
+    Atom groups = Atom.of(name("groups", aggregate), group);
     scope.define(Definition.of(Merge.SET, List.of(lowering.clause(groups, settled))));
     Results results = results(aggregate, List.of(new Goal.Match(groups)));
     return fill
@@ -91,19 +89,18 @@ final class AggregateLowering {
     Register code = lowering.variables().fresh(Type.NUMBER);
     List<Case> cases = new ArrayList<>();
     Branch sound = branch;
-    if (results.faults().isPresent()) {
-      String faults = results.faults().get();
-      Goal faulted = new Goal.Match(Atom.of(faults, Lists.plus(group, code)));
-      cases.add(new Case(branch.and(faulted).spoiledBy(code), List.of()));
-      sound = branch.and(new Goal.Absent(Atom.of(faults, group)));
+    if (results.errors().isPresent()) {
+      String errors = results.errors().get();
+      Goal failed = new Goal.Match(Atom.of(errors, Lists.plus(group, code)));
+      cases.add(new Case(branch.and(failed).failedWith(code), List.of()));
+      sound = branch.and(new Goal.Absent(Atom.of(errors, group)));
     }
-    boolean canFault = aggregate.addsUp();
-    List<Register> row = Lists.concat(group, canFault ? List.of(value, code) : List.of(value));
+    boolean canFail = aggregate.addsUp();
+    List<Register> row = Lists.concat(group, canFail ? List.of(value, code) : List.of(value));
     cases.add(
         new Case(
             sound.and(new Goal.Match(Atom.of(results.values(), row))),
-            List.of(
-                new Goal.Define(result, canFault ? new Expression.Raise(code, value) : value))));
+            List.of(new Goal.Define(result, canFail ? new Expression.Raise(code, value) : value))));
     if (aggregate.hasDefault() && emptyIf != null) {
       Goal zero = new Goal.Define(result, Expressions.zero(result.type()));
       Goal missing = new Goal.Absent(Atom.of(results.values(), group));
@@ -117,7 +114,8 @@ final class AggregateLowering {
     Register value = lowering.variables().fresh(aggregate.result().type());
     Register code = lowering.variables().fresh(Type.NUMBER);
     Atom head =
-        Atom.of(scope.name("filled"), Lists.concat(groups.variables(), List.of(value, code)));
+        Atom.of(
+            name("defaults", aggregate), Lists.concat(groups.variables(), List.of(value, code)));
     List<Goal> missing =
         List.of(
             new Goal.Match(groups),
@@ -128,7 +126,7 @@ final class AggregateLowering {
         List.of(
             Clause.copying(head.relation(), results.values(), head.types()),
             lowering.clause(head, missing));
-    return new Results(scope.define(Definition.of(Merge.SET, clauses)), results.faults());
+    return new Results(scope.define(Definition.of(Merge.SET, clauses)), results.errors());
   }
 
   private Results resultsForAll(Body.Aggregate aggregate) {
@@ -142,13 +140,13 @@ final class AggregateLowering {
 
   private Results results(Body.Aggregate aggregate, List<Goal> groups) {
     List<Branch> branches = lowering.branches(aggregate.body().after(groups));
-    List<Clause> faults = lowering.faults(scope.name("faults"), aggregate.group(), branches);
-    List<Branch> sound = branches.stream().filter(branch -> !branch.spoiled()).toList();
+    List<Clause> errors = lowering.errors(name("errors", aggregate), aggregate.group(), branches);
+    List<Branch> sound = branches.stream().filter(branch -> !branch.hasFailed()).toList();
     return new Results(
         defineValues(aggregate, sound),
-        faults.isEmpty()
+        errors.isEmpty()
             ? Optional.empty()
-            : Optional.of(scope.define(Definition.of(Merge.MAX, faults))));
+            : Optional.of(scope.define(Definition.of(Merge.MAX, errors))));
   }
 
   /** The least and the greatest are merged. The others must see each assignment exactly once. */
@@ -161,17 +159,25 @@ final class AggregateLowering {
     List<Register> row = new ArrayList<>(aggregate.group());
     row.addAll(merged ? List.of() : Lists.without(aggregate.locals(), value));
     row.addAll(value);
-    Atom head = Atom.of(scope.name(function.toLowerCase(Locale.ROOT)), row);
+    Atom head = Atom.of(name("results", aggregate), row);
     List<Clause> clauses =
         branches.stream().map(each -> lowering.clause(head, each.goals())).toList();
     if (merged) {
       return scope.define(Definition.of(Merge.valueOf(function), clauses));
     }
-    return new ReductionPlanner(
-            Definition.of(Merge.SET, clauses), aggregate.group().size(), scope.worklist())
-        .define(
-            Reduction.Function.valueOf(function),
-            aggregate.value().map(Register::type).orElse(Type.NUMBER));
+    Type type = aggregate.value().map(Register::type).orElse(Type.NUMBER);
+    return scope.define(
+        Definition.of(Merge.SET, clauses)
+            .by(
+                new Definition.GroupBy(
+                    aggregate.group().size(), Reduction.Function.valueOf(function), type)));
+  }
+
+  /** Such as "count in degree", or "groups of count in degree". */
+  private String name(String part, Body.Aggregate aggregate) {
+    String function = aggregate.function().name().toLowerCase(Locale.ROOT) + " in";
+    return scope.name(
+        part.equals("results") ? function : part + " of " + function, lowering.headRelation());
   }
 
   private static boolean bindsItsGroup(Body.Aggregate aggregate) {
@@ -182,32 +188,11 @@ final class AggregateLowering {
     return Goal.boundBy(Goal.evaluable(certain)).containsAll(aggregate.group());
   }
 
-  /** Whether the group is tied to a constant, or to a relation much smaller than the body's. */
+  /** Whether the rest of the rule is expected to ask for few of the groups that the body has. */
   private boolean isSelective(List<Goal> outer, Body.Aggregate aggregate) {
-    Set<Register> tied = new HashSet<>(aggregate.group());
-    double fewest = Double.POSITIVE_INFINITY;
-    int before = 0;
-    while (tied.size() > before) {
-      before = tied.size();
-      for (Goal goal : outer) {
-        if (Collections.disjoint(goal.binds(), tied)) {
-          continue;
-        }
-        tied.addAll(goal.variables());
-        if (goal instanceof Goal.Match(Atom atom)) {
-          fewest =
-              Math.min(
-                  fewest,
-                  scope
-                      .worklist()
-                      .known(atom.relation())
-                      .map(RelationStats::rows)
-                      .orElse(Long.MAX_VALUE));
-        } else if (goal.reads().isEmpty()) {
-          fewest = 1;
-        }
-      }
-    }
-    return fewest * SELECTIVE < scope.worklist().largest(aggregate.body().relations().toList());
+    ProgramStatistics statistics = scope.statistics();
+    JoinEstimate asking = statistics.estimate(outer.stream().filter(scope::isAnalysed).toList());
+    double all = statistics.estimate(aggregate.body().goals()).distinct(aggregate.group());
+    return asking.distinct(aggregate.group()) * SELECTIVE < all;
   }
 }

@@ -50,6 +50,15 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
             .anyMatch(each -> each.result().equals(variable) || each.group().contains(variable));
   }
 
+  /** Whether the variable is used, and only in tests and negations. */
+  boolean onlyTests(Register variable) {
+    List<Goal> others =
+        goals.stream()
+            .filter(goal -> !(goal instanceof Goal.Absent || goal instanceof Goal.Test))
+            .toList();
+    return mentions(variable) && !new Body(others, aggregates).mentions(variable);
+  }
+
   public boolean canFail() {
     return goals.stream().anyMatch(Goal::canFail)
         || aggregates.stream().anyMatch(each -> each.addsUp() || each.body().canFail());

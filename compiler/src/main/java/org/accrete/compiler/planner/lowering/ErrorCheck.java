@@ -1,73 +1,54 @@
 package org.accrete.compiler.planner.lowering;
 
-import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.logical.RelationNames;
+import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.statistics.RelationStats;
-import org.accrete.compiler.planner.worklist.Worklist;
-import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Rule;
-import org.accrete.compiler.program.Stratum;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.EvaluationError;
-import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 
 /**
- * Decides whether a fault that a stage met counts. It may have been met on a value that later
+ * Decides whether an error that a stage met counts. It may have been met on a value that later
  * improved, or before a test that would have dropped the row. So the rule is evaluated once more
- * over finished relations, looking only for a binding that passes every test and still faults.
+ * over finished relations, looking only for a binding that passes every test and still fails.
  */
 public final class ErrorCheck {
   private ErrorCheck() {}
 
-  /** Defines the relation that holds the code of the rule's fault, if it has one, and names it. */
-  public static String define(Rule rule, Worklist worklist) {
-    String name = "rule" + rule.number() + ".audit";
-    worklist.defineLater(
-        name,
-        () -> {
-          Translation.Translated translated = Translation.of(rule, relation -> relation);
-          if (worklist.needAll(translated.body().relations().toList())) {
-            Lowering lowering =
-                new Lowering(translated, new LoweringScope(worklist, name, List.of(), 0), true);
-            List<Clause> clauses =
-                lowering.faults(name, List.of(), lowering.branches(translated.body()));
-            Definition.Form stored = new Definition.Stored(new Seal.Temporary());
-            worklist.define(new Definition(name, List.of(Type.NUMBER), Merge.MAX, stored, clauses));
-          }
-        });
-    return name;
+  /** A program whose one answer holds the code of the rule's error, if it has one. */
+  public static LogicalProgram of(Rule rule, ProgramStatistics statistics) {
+    RelationNames names = new RelationNames("check" + rule.number());
+    String name = names.next("error check of line %s", rule.position().line());
+    Translation.Translated translated = Translation.of(rule);
+    LoweringScope scope = new LoweringScope(statistics, names, List.of());
+    Lowering lowering = new Lowering(translated, scope, true);
+    List<Clause> clauses = lowering.errors(name, List.of(), lowering.branches(translated.body()));
+    scope.define(
+        new Definition(name, List.of(Type.NUMBER), Merge.MAX, new Definition.Free(), clauses)
+            .stored());
+    return StructuralIdentity.assign(new LogicalProgram(scope.definitions(), List.of(name)));
   }
 
   /**
-   * The needed rules in which a fault could go unmet. A {@code min}, {@code max} or {@code mean} is
-   * joined like a relation, so it may drop a row before the value that picks its group is computed.
+   * Whether an error in the rule could go unmet even as it is written. A {@code min}, {@code max}
+   * or {@code mean} is joined like a relation, so it may drop a row before the value that picks its
+   * group is computed.
    */
-  public static List<Rule> alwaysSuspect(Program program, List<String> answers) {
-    Set<String> needed = new HashSet<>(answers);
-    List<Rule> suspects = new ArrayList<>();
-    for (Stratum stratum : program.strata().reversed()) {
-      if (stratum.relations().stream().anyMatch(needed::contains)) {
-        for (Rule rule : stratum.rules()) {
-          Body body = Translation.of(rule, relation -> relation).body();
-          body.relations().forEach(needed::add);
-          if (body.canFail() && body.picksGroupByComputing(List.of())) {
-            suspects.add(rule);
-          }
-        }
-      }
-    }
-    return suspects.reversed();
+  public static boolean isAlwaysNeeded(Rule rule) {
+    Body body = Translation.of(rule).body();
+    return body.canFail() && body.picksGroupByComputing(List.of());
   }
 
-  /** Why the query fails, if the finished audit says that it does. */
-  public static Optional<String> verdict(Rule rule, RelationStats audit) {
-    return audit.rowSources().stream()
+  /** Why the query fails, if the finished error check says that it does. */
+  public static Optional<String> verdict(Rule rule, RelationStats check) {
+    return check.rowSources().stream()
         .flatMap(source -> source.sample(1).stream())
         .findFirst()
         .map(row ->

@@ -1,70 +1,58 @@
 package org.accrete.compiler.planner.lowering;
 
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Function;
-import org.accrete.compiler.planner.logical.Clause;
+import java.util.Set;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
-import org.accrete.compiler.planner.worklist.Worklist;
-import org.accrete.core.columns.Type;
-import org.accrete.core.plan.Store.Merge;
+import org.accrete.compiler.planner.logical.RelationNames;
 
 /**
- * Where the relations that are made up for one stratum, or one audit, are named and defined.
+ * Collects the relations that lowering adds for one stratum, or for one {@link ErrorCheck}.
  *
  * <p>An aggregate may need to be told its groups. If they come only from the recursion that reads
  * it, the stratum is evaluated in rounds, each knowing the groups that the last one asked for.
  */
-public final class LoweringScope {
-  private final Worklist worklist;
-  private final String prefix;
-  private final List<String> recursive;
-  private final int round;
-  private final List<String> demands = new ArrayList<>();
-  private int names;
+final class LoweringScope {
+  private final ProgramStatistics statistics;
+  private final RelationNames names;
+  private final Set<String> growing;
+  private final List<Definition> definitions = new ArrayList<>();
 
-  /** The recursive relations are those whose rows are not known while the rules are lowered. */
-  public LoweringScope(Worklist worklist, String prefix, List<String> recursive, int round) {
-    this.worklist = worklist;
-    this.prefix = prefix;
-    this.recursive = recursive;
-    this.round = round;
+  /**
+   * @param recursive the relations of the stratum, whose rows are not known while its rules run
+   */
+  LoweringScope(ProgramStatistics statistics, RelationNames names, List<String> recursive) {
+    this.statistics = statistics;
+    this.names = names;
+    growing = new HashSet<>(recursive);
   }
 
-  public Worklist worklist() {
-    return worklist;
+  ProgramStatistics statistics() {
+    return statistics;
   }
 
-  public String name(String purpose) {
-    return inRound(prefix + "." + purpose + names++, round);
+  String name(String purpose, String relation) {
+    return names.next("%s %s", purpose, relation);
   }
 
-  public String define(Definition definition) {
-    return worklist.define(definition);
+  String define(Definition definition) {
+    definitions.add(definition);
+    return definition.name();
+  }
+
+  List<Definition> definitions() {
+    return definitions;
   }
 
   boolean isRecursive(Goal goal) {
-    return goal.relation().filter(recursive::contains).isPresent();
+    return goal.relation().filter(growing::contains).isPresent();
   }
 
-  /** Defines the groups that this round asks for, and names those that the last one did. */
-  String demand(List<Type> types, Function<String, Clause> asking) {
-    String name = prefix + ".demand" + demands.size();
-    demands.add(name);
-    define(Definition.of(Merge.SET, List.of(asking.apply(inRound(name, round + 1)))).stored());
-    if (round == 0) {
-      define(new Definition(name, types, Merge.SET, new Definition.Free(), List.of()));
-    }
-    return inRound(name, round);
-  }
-
-  /** The relations of groups, by their names before the first round. */
-  public List<String> demands() {
-    return demands;
-  }
-
-  public static String inRound(String name, int round) {
-    return round == 0 ? name : name + "@" + round;
+  /** Whether the statistics cover all that the goal reads. */
+  boolean isAnalysed(Goal goal) {
+    return !isRecursive(goal) && goal.relation().filter(RelationNames::isGenerated).isEmpty();
   }
 }

@@ -3,7 +3,6 @@ package org.accrete.compiler.planner.lowering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.UnaryOperator;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
@@ -20,20 +19,18 @@ import org.accrete.core.plan.ScalarOperator;
 /** Rewrites a checked rule's literals as goals, giving every computed argument a variable. */
 public final class Translation {
   private final Variables variables;
-  private final UnaryOperator<String> relationNames;
   private final List<Goal> goals = new ArrayList<>();
   private final List<Body.Aggregate> aggregates = new ArrayList<>();
 
   /** A rule in the planner's terms. */
   public record Translated(int rule, Variables variables, Atom head, Body body) {}
 
-  private Translation(Variables variables, UnaryOperator<String> relationNames) {
+  private Translation(Variables variables) {
     this.variables = variables;
-    this.relationNames = relationNames;
   }
 
-  public static Translated of(Rule rule, UnaryOperator<String> relationNames) {
-    Translation translation = new Translation(new Variables(), relationNames);
+  public static Translated of(Rule rule) {
+    Translation translation = new Translation(new Variables());
     rule.body().forEach(translation::add);
     Atom head = translation.atom(rule.head());
     return new Translated(rule.number(), translation.variables, head, translation.body());
@@ -47,9 +44,7 @@ public final class Translation {
     switch (literal) {
       case Literal.Atom atom -> goals.add(new Goal.Match(atom(atom)));
       case Literal.Negation(var relation, var columns, var arguments) ->
-          goals.add(
-              new Goal.Absent(
-                  new Atom(relationNames.apply(relation), columns, variablesFor(arguments))));
+          goals.add(new Goal.Absent(new Atom(relation, columns, variablesFor(arguments))));
       case Literal.Equality(Term left, Term right) -> equate(expression(left), expression(right));
       case Literal.Test(Term condition) -> goals.add(new Goal.Test(expression(condition)));
       case Literal.Range(var result, var from, var to, var step) -> {
@@ -73,7 +68,7 @@ public final class Translation {
   }
 
   private Body.Aggregate aggregate(Literal.Aggregate aggregate) {
-    Translation inner = new Translation(variables, relationNames);
+    Translation inner = new Translation(variables);
     aggregate.body().forEach(inner::add);
     Optional<Register> value = aggregate.value().map(inner::variableFor);
     return new Body.Aggregate(
@@ -86,7 +81,7 @@ public final class Translation {
   }
 
   private Atom atom(Literal.Atom atom) {
-    return Atom.of(relationNames.apply(atom.relation()), variablesFor(atom.arguments()));
+    return Atom.of(atom.relation(), variablesFor(atom.arguments()));
   }
 
   private List<Register> variablesFor(List<? extends Term> terms) {

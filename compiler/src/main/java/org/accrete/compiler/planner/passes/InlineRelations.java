@@ -1,86 +1,184 @@
 package org.accrete.compiler.planner.passes;
 
-import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.Optional;
+import java.util.Map;
+import java.util.Objects;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.worklist.Simplifier;
-import org.accrete.compiler.planner.worklist.Worklist;
-import org.accrete.core.plan.Store.Merge;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.query.Cancellation;
 
 /**
- * Takes out of a recursion the sets that only hand a join's rows on, as {@code step} does in {@code
- * step(x, y) :- reach(x), edge(x, y). reach(y) :- step(_, y).} Every store on a cycle adds to each
- * hop's latency, and holds its rows in memory. Such a set is derived afterwards, if it is needed.
+ * Replaces an atom by the bodies of its relation's clauses, where deriving the relation first would
+ * be wasted work.
+ *
+ * <p>Outside a recursion that is a relation that only renames another's columns; a filter of a
+ * large input, for a reader that starts from few rows and can look them up in the input's index;
+ * and a large join that is read once. Small results are left to be derived, since they cost little
+ * and their real sizes help to plan what follows. Within a recursion, see {@link
+ * RecursiveInlining}.
  */
-final class InlineRelations {
-  private final Worklist worklist;
-  private final List<Definition> group;
+final class InlineRelations implements Pass {
+  /** A filtered input must be this many times as large as what its reader starts from. */
+  private static final int SELECTIVE = 4096;
 
-  private InlineRelations(List<Definition> group, Worklist worklist) {
-    this.group = new ArrayList<>(group);
-    this.worklist = worklist;
+  /** A join that yields under this fraction of its input, or of its bindings, is worth storing. */
+  private static final double REDUCTION = 0.25;
+
+  static final int MOST_CLAUSES = 16;
+  static final int MOST_GOALS = 24;
+
+  /** Of two clauses that it joins, at most one may fail, and the result has that one's number. */
+  @Override
+  public boolean preservesErrors() {
+    return true;
   }
 
-  /** Defines what is left of the group, and each relation that has left it. */
-  static void define(List<Definition> group, Worklist worklist) {
-    InlineRelations inlineRelations = new InlineRelations(group, worklist);
-    while (inlineRelations.takeOneOut()) {}
-    worklist.define(List.copyOf(inlineRelations.group));
+  @Override
+  public LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics) {
+    Sweep sweep = new Sweep(program, statistics);
+    return program.with(
+        program.strata().stream().flatMap(each -> sweep.rewrite(each).stream()).toList());
   }
 
-  private boolean takeOneOut() {
-    for (Definition relation : group) {
-      Optional<Clause> join = onlyJoin(relation);
-      if (join.isPresent() && isOnlyHandedOn(relation.name())) {
-        group.remove(relation);
-        group.replaceAll(reader ->
-            reader.with(reader.clauses().stream().map(each -> unfold(each, join.get())).toList()));
-        worklist.define(relation);
-        return true;
+  /** One clause for each of the relation's, with its body in the atom's place. */
+  static List<Clause> inline(Clause reader, Goal.Match use, Definition relation) {
+    List<Goal> rest = Lists.minus(reader.body(), use);
+    return relation.clauses().stream()
+        .map(clause -> Lists.concat(clause.inPlaceOf(use.atom(), reader.variables()), rest))
+        .map(body -> reader.with(reader.head(), body).unified().withoutUnusedColumns())
+        .toList();
+  }
+
+  /** Goes through the strata from the inputs up, so that what it inlines is already rewritten. */
+  private static final class Sweep {
+    private final ProgramStatistics statistics;
+    private final Map<String, Integer> uses = new HashMap<>();
+    private final Map<String, Definition> inlinable = new HashMap<>();
+
+    Sweep(LogicalProgram program, ProgramStatistics statistics) {
+      this.statistics = statistics;
+      for (Definition definition : program.needed()) {
+        definition.clauses().stream()
+            .flatMap(clause -> clause.body().stream())
+            .flatMap(goal -> goal.relation().stream())
+            .forEach(name -> uses.merge(name, 1, Integer::sum));
       }
     }
-    return false;
-  }
 
-  /** The set's one clause, if that joins another growing relation with a finished one. */
-  private Optional<Clause> onlyJoin(Definition relation) {
-    List<String> growing = group.stream().map(Definition::name).toList();
-    List<Clause> clauses =
-        relation.clauses().stream().filter(each -> !worklist.copiesNothing(each, growing)).toList();
-    if (relation.merge() != Merge.SET
-        || !(relation.form() instanceof Definition.Free)
-        || clauses.size() != 1) {
-      return Optional.empty();
+    List<Definition> rewrite(LogicalProgram.Stratum stratum) {
+      Cancellation.check();
+      List<Definition> rewritten =
+          stratum.definitions().stream()
+              .map(each -> each.rewriteClauses(clause -> rewrite(clause, stratum)))
+              .toList();
+      Definition first = rewritten.getFirst();
+      if (stratum.isRecursive()) {
+        return stratum.isPlain()
+            ? new RecursiveInlining(rewritten, uses, statistics).result()
+            : rewritten;
+      } else if (first.isPlainSet() && !statistics.mayFail(first)) {
+        inlinable.put(first.name(), first);
+      }
+      return rewritten;
     }
-    Clause clause = clauses.getFirst();
-    return clause.joins() == 2
-            && clause.matches(growing).size() == 1
-            && !clause.relationsRead().contains(relation.name())
-            && clause.body().stream().noneMatch(Goal::canFail)
-        ? Optional.of(clause)
-        : Optional.empty();
-  }
 
-  /** A reader that joined would do so for each repeat, which the set's store removes. */
-  private boolean isOnlyHandedOn(String name) {
-    return group.stream()
-        .flatMap(reader -> reader.clauses().stream())
-        .filter(clause -> clause.relationsRead().contains(name))
-        .allMatch(clause -> clause.joins() == 1 && clause.relationsRead().size() == 1);
-  }
-
-  private static Clause unfold(Clause reader, Clause join) {
-    List<Goal.Match> uses = reader.matches(List.of(join.head().relation()));
-    if (uses.isEmpty()) {
-      return reader;
+    private List<Clause> rewrite(Clause written, LogicalProgram.Stratum stratum) {
+      Clause reader =
+          written.with(written.head(), written.body().stream().map(this::renamed).toList());
+      List<Clause> clauses = List.of(reader);
+      for (Goal.Match use : reader.matches(inlinable.keySet())) {
+        Definition relation = Objects.requireNonNull(inlinable.get(use.atom().relation()));
+        if (clauses.size() * relation.clauses().size() <= MOST_CLAUSES
+            && pays(relation, reader, stratum)) {
+          clauses =
+              clauses.stream().flatMap(clause -> inlineFirst(clause, relation).stream()).toList();
+        }
+      }
+      return clauses.equals(List.of(written))
+          ? clauses
+          : clauses.stream().map(clause -> Normalize.normalize(clause, statistics)).toList();
     }
-    List<Goal> inlined = join.inPlaceOf(uses.getFirst().atom(), reader.variables());
-    return Simplifier.unify(
-        reader.with(
-            reader.head(), Lists.concat(inlined, Lists.without(reader.body(), List.copyOf(uses)))));
+
+    private static List<Clause> inlineFirst(Clause clause, Definition relation) {
+      return clause.body().size() > MOST_GOALS
+          ? List.of(clause)
+          : inline(clause, clause.matches(List.of(relation.name())).getFirst(), relation);
+    }
+
+    /** The goal on the relation beneath, if it reads one that only picks columns of that. */
+    private Goal renamed(Goal goal) {
+      Definition relation = goal.relation().map(inlinable::get).orElse(null);
+      Clause clause =
+          relation == null || relation.clauses().size() != 1 ? null : relation.clauses().getFirst();
+      if (clause == null
+          || clause.projected().isEmpty()
+          || Lists.hasRepeats(clause.head().variables())) {
+        return goal;
+      }
+      Atom use = goal.tableAtom().orElseThrow();
+      List<Register> head = clause.head().variables();
+      Atom beneath =
+          clause
+              .projected()
+              .orElseThrow()
+              .only(variable -> use.columns().contains(head.indexOf(variable)))
+              .rename(variable -> use.at(head.indexOf(variable)));
+      return goal instanceof Goal.Match ? new Goal.Match(beneath) : new Goal.Absent(beneath);
+    }
+
+    private boolean pays(Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
+      return isFilterReadForFewRows(relation, reader, stratum)
+          || isLargeJoinReadOnce(relation, reader, stratum);
+    }
+
+    private boolean isFilterReadForFewRows(
+        Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
+      if (!relation.clauses().stream().allMatch(Clause::isFilter)
+          || relation.clauses().stream().allMatch(clause -> clause.projected().isPresent())) {
+        return false;
+      }
+      double start =
+          stratum.isRecursive(reader)
+              ? statistics.seeds(stratum)
+              : reader.atoms().stream()
+                  .filter(atom -> !atom.relation().equals(relation.name()))
+                  .mapToDouble(atom -> statistics.rows(atom.relation()))
+                  .min()
+                  .orElse(Double.POSITIVE_INFINITY);
+      double fewest = start * statistics.thresholds().requiredRatio(SELECTIVE);
+      return relation.relationsRead().stream()
+          .allMatch(name ->
+              statistics
+                  .input(name)
+                  .filter(input -> input.isShared() && input.rows() > fewest)
+                  .isPresent());
+    }
+
+    /**
+     * A recursion would repeat the join for each fact, so it takes only such joins as {@link
+     * HoistInvariantJoins} can take out again.
+     */
+    private boolean isLargeJoinReadOnce(
+        Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
+      if (uses.getOrDefault(relation.name(), 0) != 1 || relation.clauses().size() != 1) {
+        return false;
+      }
+      Clause clause = relation.clauses().getFirst();
+      int growing = reader.matches(stratum.names()).size();
+      double rows = statistics.rows(relation.name());
+      return (growing == 0
+              || (growing == 1
+                  && clause.relationsRead().stream().allMatch(statistics::isLargeInput)))
+          && rows > statistics.thresholds().largeRows()
+          && rows >= REDUCTION * statistics.largest(clause.relationsRead())
+          && rows >= REDUCTION * statistics.estimate(clause.body()).rows();
+    }
   }
 }

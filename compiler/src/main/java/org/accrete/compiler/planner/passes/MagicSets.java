@@ -1,122 +1,150 @@
 package org.accrete.compiler.planner.passes;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.lowering.Translation.Translated;
-import org.accrete.compiler.planner.statistics.RelationStats;
-import org.accrete.compiler.planner.worklist.Simplifier;
-import org.accrete.compiler.planner.worklist.Worklist;
-import org.accrete.core.plan.Expression.Register;
-import org.accrete.core.plan.Store.Merge;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.logical.RelationNames;
+import org.accrete.core.query.Cancellation;
 
 /**
- * Derives only the part of a recursion that is asked for, as when the ancestors of every halo are
- * defined and those of a few galaxies are read. If the recursion hands a column on unchanged, rows
- * with different values there never meet, so it need start only from the values that are wanted.
+ * Derives only the part of a relation that is asked for, as when the ancestors of every halo are
+ * defined and those of a few galaxies are read.
  *
- * @param largest the rows of the largest relation that the recursion reads
- * @param readers every rule outside the recursion that reads it
- * @param given a relation's rows, if no rule derives any
+ * <p>If every atom that reads a stratum can be given a few values for some column, its {@link
+ * Demand}, then each gets a {@link RestrictedCopy} of the stratum, and the stratum itself is no
+ * longer needed. A copy has one reader, so it cannot put a negation or an aggregate on a cycle. The
+ * strata are taken from the answers down, so that a copy's demand restricts what the copy reads.
  */
-public record MagicSets(
-    Worklist worklist,
-    long largest,
-    List<Translated> readers,
-    Function<String, Optional<RelationStats>> given) {
-  /** A relation picks few values if the recursion reads this many rows for each of its own. */
-  private static final int SELECTIVE = 8;
+final class MagicSets implements Pass {
+  /** Bounds the growth of the program, since each copy of a stratum reads those beneath it. */
+  private static final int MOST_COPIES = 32;
 
-  /**
-   * Returns the group as it is if it has no such column. Its rules must not be able to fault, since
-   * a row that is never derived would hide its fault.
-   */
-  public List<Definition> apply(List<Definition> group) {
-    Definition relation = group.getFirst();
-    String name = relation.name();
-    List<Clause> recursive =
-        relation.clauses().stream().filter(each -> each.relationsRead().contains(name)).toList();
-    if (group.size() > 1
-        || recursive.isEmpty()
-        || readers.isEmpty()
-        || !(relation.form() instanceof Definition.Free)) {
-      return group;
+  /** It restricts no stratum that may fail, and a reader finds every row that it found before. */
+  @Override
+  public boolean preservesErrors() {
+    return true;
+  }
+
+  @Override
+  public LogicalProgram apply(LogicalProgram original, ProgramStatistics statistics) {
+    LogicalProgram program = original;
+    Map<String, List<Use>> uses = Use.allIn(program);
+    int copies = 0;
+    for (LogicalProgram.Stratum stratum : original.strata().reversed()) {
+      Cancellation.check();
+      List<Use> outside = usesFromOutside(stratum, uses);
+      if (!outside.isEmpty()
+          && copies + outside.size() <= MOST_COPIES
+          && canRestrict(stratum, outside, statistics)) {
+        Optional<LogicalProgram> restricted = restrict(program, stratum, outside, statistics);
+        if (restricted.isPresent()) {
+          program = restricted.get();
+          statistics.covering(program);
+          uses = Use.allIn(program);
+          copies += outside.size();
+        }
+      }
     }
-    return relation.keyColumns().stream()
-        .filter(column -> recursive.stream().allMatch(clause -> handsOn(clause, column)))
-        .flatMap(
-            column -> wanted(relation, column).map(all -> start(relation, column, all)).stream())
-        .findFirst()
-        .map(List::of)
-        .orElse(group);
+    return program;
   }
 
-  private static boolean handsOn(Clause written, int column) {
-    Clause clause = Simplifier.unify(written);
-    Atom head = clause.head();
-    return clause.matches(List.of(head.relation())).stream()
-        .allMatch(match -> match.atom().at(column).equals(head.at(column)));
+  private static List<Use> usesFromOutside(
+      LogicalProgram.Stratum stratum, Map<String, List<Use>> uses) {
+    return stratum.names().stream()
+        .flatMap(name -> uses.getOrDefault(name, List.of()).stream())
+        .filter(use -> !stratum.contains(use.reader().name()))
+        .toList();
   }
 
-  private Definition start(Definition relation, int column, List<Clause> wanted) {
-    String values = worklist.define(Definition.of(Merge.SET, wanted));
-    List<Clause> clauses = new ArrayList<>();
-    for (Clause clause : relation.clauses()) {
-      Goal isWanted = Goal.match(values, clause.head().at(column));
-      boolean recursive = clause.relationsRead().contains(relation.name());
-      clauses.add(
-          recursive ? clause : clause.with(clause.head(), Lists.plus(clause.body(), isWanted)));
-    }
-    return relation.with(clauses);
+  private static boolean canRestrict(
+      LogicalProgram.Stratum stratum, List<Use> uses, ProgramStatistics statistics) {
+    Definition first = stratum.definitions().getFirst();
+    boolean isWork =
+        stratum.isRecursive()
+            || (Math.max(statistics.largest(stratum.inputs()), statistics.rows(first.name()))
+                    > statistics.thresholds().largeRows()
+                && !(first.isPlainSet()
+                    && first.clauses().stream()
+                        .allMatch(clause -> clause.projected().isPresent())));
+    return isWork
+        && (stratum.isPlain()
+            || (first.method() instanceof Definition.GroupBy && !stratum.isRecursive()))
+        && stratum.definitions().stream()
+            .allMatch(each -> each.form() instanceof Definition.Free && !statistics.mayFail(each))
+        && uses.stream().noneMatch(use -> use.reader().method() instanceof Definition.Components);
   }
 
-  /** Clauses for the values that readers can look for in the column, if those are few. */
-  private Optional<List<Clause>> wanted(Definition relation, int column) {
-    String name = relation.name();
-    List<Clause> wanted = new ArrayList<>();
-    for (Translated reader : readers) {
-      List<Goal> goals = reader.body().goals();
-      List<Goal> uses =
-          goals.stream().filter(goal -> goal.relation().equals(Optional.of(name))).toList();
-      if (reader.body().relations().filter(name::equals).count() > uses.size()) {
+  /** Empty unless every use has a demand that can be passed through the stratum. */
+  private static Optional<LogicalProgram> restrict(
+      LogicalProgram program,
+      LogicalProgram.Stratum stratum,
+      List<Use> uses,
+      ProgramStatistics statistics) {
+    RelationNames names = program.newNames();
+    List<Definition> changed = new ArrayList<>();
+    Map<Clause, Map<Goal, String>> copies = new HashMap<>();
+    for (Use use : uses) {
+      Optional<RestrictedCopy> copy =
+          Demand.of(use, stratum, statistics)
+              .flatMap(demand -> RestrictedCopy.of(stratum, demand, names, statistics));
+      if (copy.isEmpty()) {
         return Optional.empty();
       }
-      for (Goal use : uses) {
-        Atom atom = use instanceof Goal.Match(Atom matched) ? matched : ((Goal.Absent) use).atom();
-        if (!atom.columns().contains(column)) {
-          return Optional.empty();
-        }
-        Register value = atom.at(column);
-        Optional<Goal> choice =
-            goals.stream()
-                .filter(goal -> goal.binds().contains(value))
-                .flatMap(goal -> picksFew(goal).stream())
-                .findFirst();
-        if (choice.isEmpty()) {
-          return Optional.empty();
-        }
-        Atom head = Atom.of(name + ".wanted" + column, value);
-        wanted.add(new Clause(Clause.NO_RULE, reader.variables(), head, List.of(choice.get())));
-      }
+      changed.addAll(copy.get().definitions());
+      copies.computeIfAbsent(use.clause(), _ -> new HashMap<>()).put(use.goal(), copy.get().name());
     }
-    return Optional.of(wanted);
+    for (Definition reader : uses.stream().map(Use::reader).distinct().toList()) {
+      changed.add(
+          reader.rewriteClauses(
+              clause -> List.of(reading(clause, copies.getOrDefault(clause, Map.of())))));
+    }
+    return Optional.of(program.with(changed));
   }
 
-  /** The goal as it can be evaluated by itself, if it is a constant or reads a small input. */
-  private Optional<Goal> picksFew(Goal goal) {
-    if (goal instanceof Goal.Match(Atom atom)) {
-      return given
-          .apply(atom.relation())
-          .filter(rows -> rows.rows() * SELECTIVE <= largest)
-          .map(rows -> new Goal.Match(new Atom(rows.name(), atom.columns(), atom.variables())));
+  private static Clause reading(Clause clause, Map<Goal, String> copies) {
+    return clause.with(
+        clause.head(),
+        clause.body().stream()
+            .map(goal -> goal.onRelation(name -> copies.getOrDefault(goal, name)))
+            .toList());
+  }
+
+  /**
+   * A goal that reads a relation, with where it stands.
+   *
+   * @param stratum the reader's
+   */
+  record Use(LogicalProgram.Stratum stratum, Definition reader, Clause clause, Goal goal) {
+    Atom atom() {
+      return goal.tableAtom().orElseThrow();
     }
-    return Optional.of(goal)
-        .filter(_ -> goal instanceof Goal.Define && goal.reads().isEmpty() && !goal.canFail());
+
+    /** By the relation read. An operator's operands count as read with nothing bound. */
+    static Map<String, List<Use>> allIn(LogicalProgram program) {
+      Map<String, List<Use>> uses = new HashMap<>();
+      for (LogicalProgram.Stratum stratum : program.strata()) {
+        for (Definition reader : stratum.definitions()) {
+          for (Clause clause : reader.clauses()) {
+            for (Goal goal :
+                Lists.concat(clause.body(), reader.operands().stream().map(Goal::match).toList())) {
+              goal.relation()
+                  .ifPresent(name ->
+                      uses.computeIfAbsent(name, _ -> new ArrayList<>())
+                          .add(new Use(stratum, reader, clause, goal)));
+            }
+          }
+        }
+      }
+      return uses;
+    }
   }
 }

@@ -1,85 +1,120 @@
 package org.accrete.compiler.planner.passes;
 
+import static java.util.stream.Collectors.toSet;
+
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Optional;
+import java.util.Set;
+import java.util.function.UnaryOperator;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.logical.CanonicalForm;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
-import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.logical.RelationNames;
+import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.statistics.RelationStats;
-import org.accrete.compiler.planner.worklist.Simplifier;
-import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store.Merge;
 
 /**
- * Gives a recursion a {@link MaterializedJoinView}, or {@link MaterializedCountView}, wherever one
- * pays.
+ * Caches, for all later queries, a join of a data set's relations that a recursion looks into: the
+ * merger tree that lineage walks, for example. Such a view is named after its definition and the
+ * tables that it reads, so any program that needs the same rows finds it, and an append to the data
+ * set makes it unreachable. {@code accrete views} lists and drops them.
  */
-public final class MaterializeViews {
-  private final Worklist worklist;
-  private final List<String> growing;
-  private final long seeds;
-  private final Map<String, Definition> samples = new LinkedHashMap<>();
-  private boolean decided = true;
-
-  private MaterializeViews(List<Definition> group, Worklist worklist) {
-    this.worklist = worklist;
-    growing = group.stream().map(Definition::name).toList();
-    seeds =
-        group.stream()
-            .flatMap(definition -> definition.clauses().stream())
-            .filter(clause -> clause.matches(growing).isEmpty())
+final class MaterializeViews implements Pass {
+  @Override
+  public LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics) {
+    Set<String> readByRecursion =
+        program.strata().stream()
+            .filter(stratum -> stratum.isPlain() && stratum.isRecursive())
+            .flatMap(stratum -> stratum.clauses().stream().filter(stratum::isRecursive))
             .flatMap(clause -> clause.relationsRead().stream())
-            .flatMap(name -> worklist.known(name).stream())
-            .mapToLong(RelationStats::rows)
-            .sum();
+            .collect(toSet());
+    List<Definition> changed = new ArrayList<>();
+    for (Definition relation : program.needed()) {
+      if (readByRecursion.contains(relation.name())
+          && !program.answers().contains(relation.name())
+          && qualifies(relation, statistics)) {
+        Definition view = viewOf(relation, statistics);
+        changed.add(view);
+        changed.add(
+            Definition.of(
+                Merge.SET,
+                List.of(Clause.copying(relation.name(), view.name(), relation.sealedTypes()))));
+      }
+    }
+    return program.with(changed);
   }
 
-  /** Defines the group with what pays, or needs what will tell if it does. */
-  public static void define(List<Definition> group, Worklist worklist) {
-    MaterializeViews joins = new MaterializeViews(group, worklist);
-    List<Definition> rewritten = group.stream().map(joins::rewrite).toList();
-    if (joins.decided) {
-      InlineRelations.define(Lists.concat(rewritten, joins.samples.values()), worklist);
-      worklist.needAll(joins.samples.keySet());
-    }
+  /** Whether a relation that reads only large inputs has been cached. */
+  static boolean exists(Definition relation, ProgramStatistics statistics) {
+    return statistics.isCached(viewOf(relation, statistics).name());
   }
 
-  private Definition rewrite(Definition definition) {
-    List<MaterializedJoinView> kept = new ArrayList<>();
-    List<Clause> others = new ArrayList<>();
-    for (Clause clause : definition.clauses()) {
-      worthKeeping(clause).ifPresentOrElse(kept::add, () -> others.add(clause));
-    }
-    Optional<Definition> counted =
-        definition.merge() == Merge.COUNT
-                && !kept.isEmpty()
-                && others.stream().allMatch(each -> worklist.copiesNothing(each, growing))
-            ? MaterializedCountView.define(definition, kept, worklist)
-            : Optional.empty();
-    return counted.orElseGet(() ->
-        definition.with(
-            Lists.concat(others, kept.stream().map(MaterializedJoinView::define).toList())));
+  private static boolean qualifies(Definition relation, ProgramStatistics statistics) {
+    List<String> read = relation.relationsRead();
+    return !read.isEmpty()
+        && read.stream().allMatch(statistics::isLargeInput)
+        && relation.clauses().stream()
+            .allMatch(clause ->
+                isJoinWithoutConstants(clause)
+                    && statistics.estimate(clause.body()).rows()
+                        <= statistics.largest(read) * HoistInvariantJoins.MOST_GROWTH)
+        && !statistics.mayFail(relation);
   }
 
-  private Optional<MaterializedJoinView> worthKeeping(Clause written) {
-    Clause clause = Simplifier.withoutUnusedColumns(Simplifier.unify(written));
-    List<Goal.Match> fired = clause.matches(growing);
-    if (fired.size() != 1) {
-      return Optional.empty();
-    }
-    MaterializedJoinView join = new MaterializedJoinView(worklist, clause, fired.getFirst());
-    MaterializedJoinView.Verdict verdict =
-        join.decide(
-            seeds,
-            sample ->
-                samples.putIfAbsent(
-                    sample.head().relation(),
-                    Definition.of(Merge.SET, List.of(sample)).cached(join.sources())));
-    decided &= verdict != MaterializedJoinView.Verdict.WAIT;
-    return Optional.of(join).filter(_ -> verdict == MaterializedJoinView.Verdict.KEEP);
+  /** A view for each threshold that anyone tried would fill the cache. */
+  private static boolean isJoinWithoutConstants(Clause clause) {
+    return clause.body().stream().filter(goal -> goal.relation().isPresent()).count() > 1
+        && clause.body().stream()
+            .allMatch(goal ->
+                goal.relation().isPresent()
+                    || (goal instanceof Goal.Define && !goal.reads().isEmpty()));
+  }
+
+  /** A count is grouped as it is sealed, so that the view is the table that the stage writes. */
+  private static Definition viewOf(Definition relation, ProgramStatistics statistics) {
+    boolean counts = relation.merge() == Merge.COUNT;
+    Definition view =
+        counts
+            ? Definition.of(Merge.SET, relation.clauses())
+                .by(
+                    new Definition.GroupBy(
+                        relation.keyColumns().size(), Reduction.Function.COUNT, Type.NUMBER))
+            : relation;
+    UnaryOperator<String> identity = name -> statistics.input(name).orElseThrow().identity();
+    String structure =
+        List.of(
+                view.merge(),
+                view.form(),
+                view.method(),
+                CanonicalForm.of(
+                    view.clauses().stream()
+                        .map(clause ->
+                            clause
+                                .deriving("", clause.head().variables())
+                                .onRelations(name -> name.isEmpty() ? name : identity.apply(name)))
+                        .toList()))
+            .toString();
+    List<String> read = relation.relationsRead().stream().sorted().toList();
+    String label =
+        (counts ? "counts over " : "join of ") + RelationNames.label(String.join(" and ", read));
+    String name = RelationStats.CACHED_PREFIX + StructuralIdentity.digest(structure) + "." + label;
+    List<Long> sources =
+        read.stream()
+            .flatMap(each -> statistics.input(each).orElseThrow().sources().stream())
+            .distinct()
+            .toList();
+    Seal.Role role = new Seal.Cached(sources);
+    return view.renamedTo(name, view.clauses())
+        .as(
+            view.form() instanceof Definition.Keyed keyed
+                ? new Definition.Keyed(role, keyed.keyColumns(), keyed.route(), keyed.reduction())
+                : new Definition.Stored(role));
   }
 }

@@ -1,8 +1,8 @@
 /**
- * Cheaper clauses for the same answer, where the shape of the rules allows them. Each class is one
- * rewrite, and {@code Strata} applies them.
+ * The logical optimiser: a list of passes, each a function from a program to one with the same
+ * answers. Start at {@link org.accrete.compiler.planner.passes.Optimizer}.
  *
- * <p>A table is found again by its name alone. So a relation that a rewrite makes up must have a
- * name that differs whenever its rows can.
+ * <p>To add a pass, implement {@link org.accrete.compiler.planner.passes.Pass}, put it in {@code
+ * Optimizer.PASSES}, and give it a file of programs in {@code src/test/resources/programs/passes}.
  */
 package org.accrete.compiler.planner.passes;

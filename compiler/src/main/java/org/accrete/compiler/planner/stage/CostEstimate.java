@@ -12,7 +12,8 @@ import org.accrete.core.plan.Expression.Register;
  * @param rows how many reach this point
  * @param cost in units of reading one row
  * @param domains how many values a variable can have, where that is known
- * @param crowds the share of the rows that have a variable's commonest value, where that is large
+ * @param hubFractions the share of the rows that have a variable's commonest value, where that is
+ *     large
  */
 record CostEstimate(
     double rows, double cost, Map<Register, Double> domains, Map<Register, Double> hubFractions) {

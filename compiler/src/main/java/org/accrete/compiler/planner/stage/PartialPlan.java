@@ -322,6 +322,7 @@ final class PartialPlan {
 
   private void evaluate(Goal goal) {
     remaining.remove(goal);
+    remaining.removeIf(other -> other.restates(goal));
     if (goal instanceof Goal.Test(Expression condition)) {
       steps.add(new Step.Filter(Expressions.rename(condition, this::registerOf)));
       estimate = estimate.times(CostEstimate.DEFAULT_SELECTIVITY);

@@ -84,6 +84,11 @@ public final class RelationStats {
     return Math.max(1, Math.min((double) rows(), combinations));
   }
 
+  /** The values of a column in a fair sample of the rows. */
+  public long[] sampleOf(int column) {
+    return skew().valuesOf(column);
+  }
+
   /** Exact, if they are known. */
   public Optional<Statistics.ColumnBounds> bounds(int column) {
     return sketches.bounds().isEmpty()

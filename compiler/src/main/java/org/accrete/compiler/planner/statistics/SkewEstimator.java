@@ -40,6 +40,10 @@ final class SkewEstimator {
     hubHits = Math.max(hubRows * sample.size() / rows, (double) Math.min(CERTAIN_HITS, fewest));
   }
 
+  long[] valuesOf(int column) {
+    return sample.stream().mapToLong(row -> row[column]).toArray();
+  }
+
   List<Long> hubs(List<Integer> key) {
     return hits(key).entrySet().stream()
         .filter(each -> each.getValue() >= hubHits)

@@ -7,6 +7,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.core.plan.Expression.Register;
@@ -29,8 +30,9 @@ final class PrefixMaterializer {
     List<Goal> done = Lists.without(clause.body(), later);
     List<Register> passed = clause.passed(done, later);
     // Another query's index can move the cut, so the name depends on what the table holds.
-    String version = StageBuilder.version("" + done + passed + clause.rule());
-    Atom prefix = Atom.of(clause.head().relation() + version + ".prefix", passed);
+    String label = "first joins of " + StageBuilder.displayName(clause.head().relation());
+    Atom prefix =
+        Atom.of(StructuralIdentity.of(label, clause.with(Atom.of("", passed), done)), passed);
     worklist.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
     return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));
   }

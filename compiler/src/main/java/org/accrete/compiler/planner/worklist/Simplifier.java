@@ -2,20 +2,14 @@ package org.accrete.compiler.planner.worklist;
 
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Goal;
-import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
-import org.accrete.core.plan.Expression.Register;
 
 /** Rewrites a clause to do less, given the relations that it reads. */
 public final class Simplifier {
@@ -23,7 +17,7 @@ public final class Simplifier {
 
   /** Empty if the clause can derive nothing. Recursive relations have no extent. */
   public static Optional<Clause> simplify(Clause clause, Map<String, RelationStats> relations) {
-    Clause narrowed = withoutUnusedColumns(unify(clause));
+    Clause narrowed = clause.unified().withoutUnusedColumns();
     List<Goal> body = new ArrayList<>();
     for (Goal goal : narrowed.body()) {
       RelationStats stats = goal.relation().map(relations::get).orElse(null);
@@ -58,37 +52,5 @@ public final class Simplifier {
           .ifPresent(value -> goals.add(new Goal.Define(atom.at(column), value)));
     }
     return goals.size() == atom.columns().size() ? Optional.of(goals) : Optional.empty();
-  }
-
-  /** Makes one variable of any two that must be equal. */
-  public static Clause unify(Clause clause) {
-    for (Goal goal : clause.body()) {
-      if (goal instanceof Goal.Define(Register left, Register right)) {
-        Register kept = left.index() < right.index() ? left : right;
-        UnaryOperator<Register> renaming =
-            variable -> variable.equals(left) || variable.equals(right) ? kept : variable;
-        List<Goal> rest = Lists.minus(clause.body(), goal);
-        return unify(
-            clause.with(
-                clause.head().rename(renaming),
-                rest.stream().map(each -> each.rename(renaming)).toList()));
-      }
-    }
-    return clause;
-  }
-
-  public static Clause withoutUnusedColumns(Clause clause) {
-    Map<Register, Integer> uses = new HashMap<>();
-    Stream.concat(
-            clause.head().variables().stream(),
-            clause.body().stream().flatMap(goal -> goal.variables().stream()))
-        .forEach(variable -> uses.merge(variable, 1, Integer::sum));
-    Predicate<Register> used = variable -> uses.getOrDefault(variable, 0) > 1;
-    List<Goal> body =
-        clause.body().stream()
-            .map(goal ->
-                goal instanceof Goal.Match(Atom atom) ? new Goal.Match(atom.only(used)) : goal)
-            .toList();
-    return clause.with(clause.head(), body);
   }
 }

@@ -46,6 +46,7 @@ public final class Worklist {
   private final Map<String, Job> jobs = new LinkedHashMap<>();
 
   private final Map<String, Consumer<StageBuilder>> handPlanned = new LinkedHashMap<>();
+  private final Map<String, List<Long>> cachedSources = new HashMap<>();
   private int depth;
 
   /** Unwinds a long chain of relations, which is then taken up from its far end. */
@@ -78,6 +79,20 @@ public final class Worklist {
    */
   public void defineLater(String name, Runnable definer) {
     definers.put(name, definer);
+  }
+
+  /** As {@link #defineLater}, for a definer that wants the sizes of all that the relation reads. */
+  public void defineOnceInputsExist(Definition relation, Runnable definer) {
+    defineLater(
+        relation.name(),
+        () -> {
+          if (needAll(relation.relationsRead())) {
+            definer.run();
+          }
+        });
+    if (relation.role() instanceof Seal.Cached(List<Long> sources)) {
+      cachedSources.put(relation.name(), sources);
+    }
   }
 
   /** The relations of a group may read each other. */
@@ -136,16 +151,6 @@ public final class Worklist {
   /** The rows of a relation that has been needed, and was finished. */
   public Optional<RelationStats> known(String name) {
     return needed.getOrDefault(name, Optional.empty());
-  }
-
-  /** Whether the clause only copies an empty relation, as that for the given rows mostly does. */
-  public boolean copiesNothing(Clause clause, List<String> growing) {
-    return clause
-        .projected()
-        .filter(atom -> !growing.contains(atom.relation()))
-        .flatMap(atom -> need(atom.relation()))
-        .filter(stats -> stats.rows() == 0)
-        .isPresent();
   }
 
   /** Empty unless all that the clause reads is finished. */
@@ -276,7 +281,9 @@ public final class Worklist {
   }
 
   private RelationStats statsOf(String name, Table table) {
-    Optional<RelationSource.Shared> shared = Optional.empty();
+    Optional<RelationSource.Shared> shared =
+        Optional.ofNullable(cachedSources.get(name))
+            .map(sources -> new RelationSource.Shared(name, sources));
     Table placed = table;
     for (Definition definition : groups.getOrDefault(name, List.of())) {
       if (definition.name().equals(name)

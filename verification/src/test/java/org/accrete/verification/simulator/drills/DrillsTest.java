@@ -17,9 +17,7 @@ final class DrillsTest {
 
   @ParameterizedTest
   // These reproduce open defects, and leave this list as they are mended.
-  @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"ROUNDS_WITH_A_HUB", "AGGREGATES_IN_ROUNDS", "EMPTY_RANGE_BESIDE_A_JOIN"})
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ROUNDS_WITH_A_HUB")
   @Execution(ExecutionMode.CONCURRENT)
   void passes(Drill drill) {
     ScenarioBatch.silenceNodes();

@@ -1,4 +1,4 @@
-package org.accrete.compiler.planner.lowering;
+package org.accrete.compiler.planner.worklist;
 
 import java.util.List;
 import java.util.Optional;
@@ -9,7 +9,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.stage.ClauseEstimate;
-import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
@@ -29,7 +29,7 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
    * each.
    */
   public static Definition spreadCount(Definition counted, Worklist worklist) {
-    String name = counted.name() + ".count";
+    String name = "counts of " + counted.name();
     List<Clause> witnesses =
         counted.clauses().stream()
             .map(each -> each.deriving(name, each.head().variables()))
@@ -52,7 +52,8 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
       return define(rows, new Reduction(function, type, Reduction.Phase.WHOLE), byGroup);
     }
     Reduction partial = new Reduction(function, type, Reduction.Phase.PARTIAL);
-    String parts = rows.name() + ".parts";
+    String parts =
+        StageBuilder.displayName(rows.name()) + " in parts" + StageBuilder.version(rows.name());
     List<Clause> clauses =
         rows.clauses().stream().map(each -> each.deriving(parts, each.head().variables())).toList();
     define(Definition.of(Merge.SET, clauses), partial, routeOfParts());

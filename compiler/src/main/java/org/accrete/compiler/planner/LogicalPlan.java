@@ -1,0 +1,113 @@
+package org.accrete.compiler.planner;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.Comparator;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.accrete.compiler.planner.analysis.ExpensiveShapes;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.logical.StructuralIdentity;
+import org.accrete.compiler.planner.lowering.ErrorCheck;
+import org.accrete.compiler.planner.lowering.ProgramLowering;
+import org.accrete.compiler.planner.passes.Optimizer;
+import org.accrete.compiler.planner.worklist.Worklist;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.program.Rule;
+
+/**
+ * A query's optimised program, with the rules that must be checked for errors before it is
+ * complete. It depends on the inputs and not on what has been derived, so it is the same at every
+ * stage, unless a materialised view comes or goes.
+ */
+final class LogicalPlan {
+  private final ProgramLowering.Lowered lowered;
+  private final Optimizer.Result optimized;
+  private final PlanningContext context;
+
+  LogicalPlan(Program program, PlanningContext context) {
+    this.context = context;
+    // Assertions come first, so that one which fails does so early.
+    List<String> answers =
+        program.relations().stream()
+            .filter(Relation::isRequired)
+            .sorted(Comparator.comparing(relation -> relation.assertion().isEmpty()))
+            .map(Relation::name)
+            .toList();
+    lowered = ProgramLowering.lower(program, answers, context);
+    optimized =
+        Optimizer.optimize(
+            lowered.program(), statistics(), Optimizer.passesWithout(program.disabledPasses()));
+  }
+
+  List<String> answers() {
+    return lowered.program().answers();
+  }
+
+  ProgramStatistics statistics() {
+    return lowered.statistics();
+  }
+
+  List<Optimizer.Application> applications() {
+    return optimized.applications();
+  }
+
+  /** The rules that the answers depend on, each after those that it reads. */
+  List<Rule> rules() {
+    return lowered.rules();
+  }
+
+  /** The numbers of the rules that may have an error which no stage meets. */
+  Set<Integer> rulesToCheck() {
+    Set<Integer> rules = new TreeSet<>(optimized.rulesToCheck());
+    for (Rule rule : rules()) {
+      if (ErrorCheck.isAlwaysNeeded(rule) && mayFail(rule)) {
+        rules.add(rule.number());
+      }
+    }
+    return rules;
+  }
+
+  /**
+   * The relations of earlier strata that the rule's stratum depends on, and whose rules may fail.
+   */
+  List<String> fallibleInputsOf(Rule rule) {
+    List<LogicalProgram.Stratum> strata =
+        new LogicalProgram(lowered.program().needed(), List.of(rule.head().relation())).strata();
+    Set<Integer> fallible =
+        strata.stream()
+            .flatMap(stratum -> stratum.clauses().stream())
+            .filter(statistics()::mayFail)
+            .map(Clause::rule)
+            .collect(toSet());
+    return rules().stream()
+        .filter(each -> fallible.contains(each.number()))
+        .map(each -> each.head().relation())
+        .filter(name -> !strata.getLast().contains(name))
+        .distinct()
+        .toList();
+  }
+
+  List<ExpensiveShapes.Finding> expensiveShapes() {
+    return ExpensiveShapes.in(optimized.program(), statistics());
+  }
+
+  /** A worklist that knows how to derive every relation, and has been asked for none. */
+  Worklist worklist() {
+    Worklist worklist = new Worklist(context);
+    lowered.inputs().values().forEach(worklist::give);
+    Strata.enter(StructuralIdentity.assign(optimized.program()), worklist);
+    return worklist;
+  }
+
+  private boolean mayFail(Rule rule) {
+    return lowered.program().needed().stream()
+        .flatMap(definition -> definition.clauses().stream())
+        .anyMatch(clause -> clause.rule() == rule.number() && statistics().mayFail(clause));
+  }
+}

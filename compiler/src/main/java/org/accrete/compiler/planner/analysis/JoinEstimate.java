@@ -1,0 +1,98 @@
+package org.accrete.compiler.planner.analysis;
+
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+
+/**
+ * How many bindings a conjunction has, by the textbook assumptions: columns are independent, and
+ * the side of a join with fewer keys has only keys of the other. Comparisons of an input's column
+ * with a constant are tried on its sample.
+ */
+public final class JoinEstimate {
+  private static final double DEFAULT_SELECTIVITY = 0.5;
+  private static final double DEFAULT_RANGE_LENGTH = 100;
+
+  private final ProgramStatistics statistics;
+  private final List<Goal> body;
+  private final Map<Register, Double> distinct = new HashMap<>();
+  private double rows = 1;
+
+  JoinEstimate(List<Goal> body, ProgramStatistics statistics) {
+    this.statistics = statistics;
+    this.body = body;
+    List<Goal> waiting = new ArrayList<>(body);
+    while (true) {
+      Optional<Goal> next =
+          waiting.stream()
+              .filter(goal -> distinct.keySet().containsAll(goal.reads()))
+              .min(Comparator.comparing(Goal::multiplies).thenComparingDouble(this::fanOut));
+      if (next.isEmpty()) {
+        return;
+      }
+      waiting.remove(next.get());
+      waiting.removeIf(goal -> goal.restates(next.get()));
+      apply(next.get());
+    }
+  }
+
+  public double rows() {
+    return rows;
+  }
+
+  /** How many different values the variables take together. */
+  public double distinct(List<Register> variables) {
+    return Math.max(1, Math.min(rows, combinations(variables)));
+  }
+
+  private double combinations(List<Register> variables) {
+    return variables.stream()
+        .distinct()
+        .mapToDouble(variable -> distinct.getOrDefault(variable, 1.0))
+        .reduce(1, (a, b) -> a * b);
+  }
+
+  private void apply(Goal goal) {
+    double fanOut = fanOut(goal);
+    switch (goal) {
+      case Goal.Match(Atom atom) -> {
+        Cardinality relation = statistics.cardinality(atom.relation());
+        atom.columns()
+            .forEach(at -> distinct.merge(atom.at(at), relation.distinct().get(at), Math::min));
+      }
+      case Goal.Define(Register variable, _) ->
+          distinct.merge(variable, combinations(goal.reads()), Math::min);
+      case Goal.Range(Register variable, _) -> distinct.merge(variable, fanOut, Math::min);
+      case Goal.Absent _, Goal.Test _ -> {}
+    }
+    rows = Math.min(rows * fanOut, Float.MAX_VALUE);
+  }
+
+  private double fanOut(Goal goal) {
+    return switch (goal) {
+      case Goal.Match(Atom atom) -> {
+        Cardinality relation = statistics.cardinality(atom.relation());
+        Atom key = atom.only(distinct::containsKey);
+        yield Math.min(relation.rows(), relation.distinct(atom.columns()))
+            / Math.max(relation.distinct(key.columns()), distinct(key.variables()));
+      }
+      case Goal.Define(Register variable, _) ->
+          distinct.containsKey(variable) ? 1 / Math.max(1, combinations(List.of(variable))) : 1;
+      case Goal.Range(Register variable, _) -> {
+        Interval values = statistics.bounds(body).of(variable);
+        double length = values.high() - values.low();
+        yield length >= 1 && length < Integer.MAX_VALUE ? length : DEFAULT_RANGE_LENGTH;
+      }
+      case Goal.Test(Expression condition) ->
+          SampledSelectivity.of(condition, body, statistics::input).orElse(DEFAULT_SELECTIVITY);
+      case Goal.Absent _ -> DEFAULT_SELECTIVITY;
+    };
+  }
+}

@@ -1,0 +1,168 @@
+package org.accrete.compiler.planner.analysis;
+
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.statistics.RelationStats;
+
+/**
+ * What a pass may know besides the program. All of it follows from the inputs, which are fixed when
+ * a query is submitted, except {@link #isCached}.
+ *
+ * <p>Answers may rest on {@link #bounds} and {@link #mayFail}, which are proved. The rest are
+ * estimates, and decide only how long a query takes. What is found out about a relation is
+ * remembered from pass to pass, which is sound because a name always stands for the same rows.
+ */
+public final class ProgramStatistics {
+  /** A recursion is taken to derive this many rows for each that it starts from. */
+  private static final double GROWTH = 1000;
+
+  private final Map<String, RelationStats> inputs;
+  private final PlanningContext context;
+  private final RelationBounds bounds;
+  private final Map<String, Cardinality> cardinalities = new HashMap<>();
+  private final Map<String, Integer> arities = new HashMap<>();
+
+  public ProgramStatistics(Map<String, RelationStats> inputs, PlanningContext context) {
+    this.inputs = inputs;
+    this.context = context;
+    bounds = new RelationBounds(inputs);
+    inputs.forEach((name, input) -> arities.put(name, input.types().size()));
+  }
+
+  /** Analyses the relations of the program that it has not seen yet, and returns itself. */
+  public ProgramStatistics covering(LogicalProgram program) {
+    for (LogicalProgram.Stratum stratum : program.allStrata()) {
+      List<Definition> unseen =
+          stratum.definitions().stream().filter(each -> !arities.containsKey(each.name())).toList();
+      if (!unseen.isEmpty()) {
+        unseen.forEach(each -> arities.put(each.name(), each.sealedTypes().size()));
+        bounds.add(unseen);
+        estimate(new LogicalProgram.Stratum(unseen), stratum.isRecursive());
+      }
+    }
+    return this;
+  }
+
+  public PlannerThresholds thresholds() {
+    return context.thresholds();
+  }
+
+  /** Empty for a derived relation. */
+  public Optional<RelationStats> input(String relation) {
+    return Optional.ofNullable(inputs.get(relation));
+  }
+
+  /** Whether the relation is a large one of the data set's. */
+  public boolean isLargeInput(String relation) {
+    return input(relation)
+        .filter(input -> input.isShared() && input.rows() > thresholds().largeRows())
+        .isPresent();
+  }
+
+  /** Whether an earlier query has left a materialised view of this name. */
+  public boolean isCached(String view) {
+    return context.sealed().containsKey(view);
+  }
+
+  public int arity(String relation) {
+    return Objects.requireNonNull(arities.get(relation), relation);
+  }
+
+  public ClauseBounds bounds(List<Goal> body) {
+    return bounds.of(body);
+  }
+
+  /** False only if no binding of the clause can meet an evaluation error on these inputs. */
+  public boolean mayFail(Clause clause) {
+    return clause.canFail() && bounds(clause.body()).mayFail();
+  }
+
+  public boolean mayFail(Definition definition) {
+    return definition.clauses().stream().anyMatch(this::mayFail);
+  }
+
+  public Cardinality cardinality(String relation) {
+    return cardinalities.computeIfAbsent(
+        relation, _ -> Cardinality.of(input(relation).orElseThrow()));
+  }
+
+  public double rows(String relation) {
+    return cardinality(relation).rows();
+  }
+
+  /** The rows of the largest of the relations. */
+  public double largest(Collection<String> relations) {
+    return relations.stream().mapToDouble(this::rows).max().orElse(0);
+  }
+
+  public JoinEstimate estimate(List<Goal> body) {
+    return new JoinEstimate(body, this);
+  }
+
+  /** How many rows a stratum has before any recursive clause is applied. */
+  public double seeds(LogicalProgram.Stratum stratum) {
+    return stratum.clauses().stream()
+        .filter(clause -> !stratum.isRecursive(clause))
+        .mapToDouble(clause -> estimate(clause.body()).distinct(clause.head().variables()))
+        .sum();
+  }
+
+  private void estimate(LogicalProgram.Stratum stratum, boolean isRecursive) {
+    for (Definition definition : stratum.definitions()) {
+      List<Double> ones = Collections.nCopies(definition.sealedTypes().size(), 1.0);
+      cardinalities.put(definition.name(), new Cardinality(0, ones));
+    }
+    for (int round = isRecursive ? Math.min(stratum.definitions().size(), 3) : 1;
+        round > 0;
+        round--) {
+      stratum.definitions().forEach(each -> cardinalities.put(each.name(), applyOnce(each)));
+    }
+    if (isRecursive) {
+      double domain = Math.max(GROWTH, largest(stratum.inputs()));
+      stratum
+          .definitions()
+          .forEach(each -> cardinalities.put(each.name(), grown(each, stratum, domain)));
+    }
+  }
+
+  private Cardinality applyOnce(Definition definition) {
+    List<Integer> key = definition.groupColumns();
+    double[] distinct = new double[definition.sealedTypes().size()];
+    double rows = 0;
+    for (Clause clause : definition.clauses()) {
+      JoinEstimate estimate = estimate(clause.body());
+      rows += Math.min(estimate.rows(), estimate.distinct(clause.head().at(key)));
+      key.forEach(at -> distinct[at] += estimate.distinct(List.of(clause.head().at(at))));
+    }
+    Arrays.fill(distinct, key.size(), distinct.length, rows);
+    return new Cardinality(
+        rows, Arrays.stream(distinct).map(each -> Math.max(1, each)).boxed().toList());
+  }
+
+  /** A column that the recursion passes on unchanged gains no values. */
+  private Cardinality grown(Definition definition, LogicalProgram.Stratum stratum, double domain) {
+    Cardinality start = cardinality(definition.name());
+    List<Double> distinct = new ArrayList<>(start.distinct());
+    for (int column : Lists.without(Lists.upTo(distinct.size()), stratum.invariantColumns())) {
+      distinct.set(
+          column, Math.max(distinct.get(column), Math.min(distinct.get(column) * GROWTH, domain)));
+    }
+    double rows =
+        new Cardinality(start.rows() * GROWTH, distinct).distinct(definition.groupColumns());
+    return new Cardinality(rows, distinct);
+  }
+}

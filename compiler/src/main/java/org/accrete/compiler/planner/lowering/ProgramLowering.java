@@ -1,0 +1,168 @@
+package org.accrete.compiler.planner.lowering;
+
+import static java.util.stream.Collectors.groupingBy;
+
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.compiler.planner.logical.RelationNames;
+import org.accrete.compiler.planner.statistics.RelationSource;
+import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.compiler.program.Fact;
+import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
+import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Stratum;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.plan.Table;
+import org.accrete.core.query.Cancellation;
+
+/**
+ * Turns a checked program into a logical one, with only the relations that its answers depend on.
+ */
+public final class ProgramLowering {
+  private final PlanningContext context;
+  private final Map<String, Relation> relations = new HashMap<>();
+  private final Map<String, RelationStats> inputs = new LinkedHashMap<>();
+  private final Set<String> readLater = new HashSet<>();
+  private final List<Stratum> needed = new ArrayList<>();
+
+  /**
+   * A logical program, with what it is planned from.
+   *
+   * @param inputs the rows of each relation that the logical program does not define
+   * @param rules those that the answers depend on, each after those that it reads
+   */
+  public record Lowered(
+      LogicalProgram program,
+      Map<String, RelationStats> inputs,
+      ProgramStatistics statistics,
+      List<Rule> rules) {}
+
+  private ProgramLowering(Program program, List<String> answers, PlanningContext context) {
+    this.context = context;
+    program.relations().forEach(relation -> relations.put(relation.name(), relation));
+    Map<String, List<Fact>> facts = program.facts().stream().collect(groupingBy(Fact::relation));
+    Set<String> wanted = new HashSet<>(answers);
+    for (Stratum stratum : program.strata().reversed()) {
+      if (stratum.relations().stream()
+          .anyMatch(name -> wanted.contains(name) || readLater.contains(name))) {
+        needed.add(stratum);
+        stratum.rules().stream()
+            .flatMap(rule -> Translation.of(rule).body().relations())
+            .filter(name -> !stratum.relations().contains(name))
+            .forEach(readLater::add);
+        stratum
+            .relations()
+            .forEach(
+                name -> addInput(relation(name), stratum, facts.getOrDefault(name, List.of())));
+      }
+    }
+  }
+
+  public static Lowered lower(Program program, List<String> answers, PlanningContext context) {
+    ProgramLowering lowering = new ProgramLowering(program, answers, context);
+    ProgramStatistics statistics = new ProgramStatistics(lowering.inputs, context);
+    RelationNames names = new RelationNames("lowered");
+    List<Definition> definitions = new ArrayList<>();
+    for (Stratum stratum : lowering.needed.reversed()) {
+      Cancellation.check();
+      List<Definition> lowered =
+          lowering.lower(stratum, new LoweringScope(statistics, names, stratum.relations()));
+      statistics.covering(new LogicalProgram(lowered, List.of()));
+      definitions.addAll(lowered);
+    }
+    List<Rule> rules =
+        lowering.needed.reversed().stream().flatMap(each -> each.rules().stream()).toList();
+    return new Lowered(
+        new LogicalProgram(definitions, answers), lowering.inputs, statistics, rules);
+  }
+
+  private List<Definition> lower(Stratum stratum, LoweringScope scope) {
+    Map<String, List<Rule>> rules =
+        stratum.rules().stream().collect(groupingBy(rule -> rule.head().relation()));
+    for (String name : Lists.without(stratum.relations(), inputs.keySet())) {
+      Relation relation = relation(name);
+      List<Clause> clauses = new ArrayList<>();
+      if (inputs.containsKey(givenName(name))) {
+        clauses.add(Clause.copying(name, givenName(name), relation.types()));
+      }
+      for (Rule rule : rules.getOrDefault(name, List.of())) {
+        clauses.addAll(new Lowering(Translation.of(rule), scope, false).clauses());
+      }
+      scope.define(
+          new Definition(name, relation.types(), merge(relation), form(relation), clauses));
+    }
+    return scope.definitions();
+  }
+
+  /**
+   * A set with no rules is an input as it is. Any other relation copies the rows that it is given.
+   */
+  private void addInput(Relation relation, Stratum stratum, List<Fact> facts) {
+    List<RelationSource> sources = new ArrayList<>();
+    if (relation.isInput()) {
+      for (Table table : context.stored().getOrDefault(relation.name(), List.of())) {
+        sources.add(RelationSource.OfTable.loaded(table));
+      }
+    }
+    for (RowBlock block : context.supplied().getOrDefault(relation.name(), List.of())) {
+      sources.add(RelationSource.OfBlock.whole(block));
+    }
+    if (!facts.isEmpty()) {
+      sources.add(
+          RelationSource.OfBlock.whole(Fact.block(relation, facts, new SymbolDictionary())));
+    }
+    boolean isInput =
+        stratum.rules().isEmpty() && !relation.mark().improves() && !relation.isRequired();
+    RelationStats given =
+        new RelationStats(
+            isInput ? relation.name() : givenName(relation.name()),
+            relation.types(),
+            sources,
+            context);
+    if (isInput || given.rows() > 0) {
+      inputs.put(given.name(), given);
+    }
+  }
+
+  private static String givenName(String relation) {
+    return "given " + relation;
+  }
+
+  private static Merge merge(Relation relation) {
+    return switch (relation.mark()) {
+      case NONE, UNION -> Merge.SET;
+      case MIN -> Merge.MIN;
+      case MAX -> Merge.MAX;
+      case COUNT -> Merge.COUNT;
+    };
+  }
+
+  private Definition.Form form(Relation relation) {
+    if (!relation.isRequired()) {
+      return new Definition.Free();
+    }
+    boolean isLast = !readLater.contains(relation.name());
+    return new Definition.Stored(
+        relation.isOutput() ? new Seal.Output(relation.name(), isLast) : new Seal.Temporary());
+  }
+
+  private Relation relation(String name) {
+    return Objects.requireNonNull(relations.get(name));
+  }
+}

@@ -1,0 +1,98 @@
+package org.accrete.compiler.planner.passes;
+
+import static java.util.stream.Collectors.toSet;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.LogicalProgram;
+import org.accrete.core.query.Cancellation;
+
+/**
+ * Runs the passes, and sees to it that none of them changes whether a query fails.
+ *
+ * <p>The engine reports an evaluation error when a clause meets one. A clause that a pass has
+ * changed or left out may never meet the error that the rule as written has. So after each pass,
+ * every such rule is noted, unless the inputs' bounds prove that it cannot fail, and the query is
+ * not complete until each noted rule has been checked as written.
+ */
+public final class Optimizer {
+  private static final Pass INLINE = new InlineRelations();
+
+  /** Inlining runs again at the end, since the passes between leave relations that only copy. */
+  public static final List<Pass> PASSES =
+      List.of(
+          new Normalize(),
+          INLINE,
+          new SolveJoinKeys(),
+          new IsolateExistenceTests(),
+          new LinearizeClosures(),
+          new MatchComponents(),
+          new MagicSets(),
+          new SpeculativeTop1(),
+          new HoistInvariantJoins(),
+          new MaterializeViews(),
+          INLINE);
+
+  /** What one pass made of the program. */
+  public record Application(String pass, LogicalProgram before, LogicalProgram after) {}
+
+  /**
+   * The optimised program, and how it came about.
+   *
+   * @param rulesToCheck the numbers of the rules whose errors the program may not meet
+   */
+  public record Result(
+      LogicalProgram program, SortedSet<Integer> rulesToCheck, List<Application> applications) {}
+
+  private Optimizer() {}
+
+  public static Result optimize(
+      LogicalProgram lowered, ProgramStatistics statistics, List<Pass> passes) {
+    LogicalProgram program = lowered;
+    SortedSet<Integer> rulesToCheck = new TreeSet<>();
+    List<Application> applications = new ArrayList<>();
+    for (Pass pass : passes) {
+      Cancellation.check();
+      LogicalProgram before = program;
+      program = pass.apply(before, statistics);
+      applications.add(new Application(pass.name(), before, program));
+      if (!program.equals(before)) {
+        statistics.covering(program);
+        rulesToCheck.addAll(rulesNoLongerWitnessed(before, program, pass, statistics));
+      }
+    }
+    return new Result(program, rulesToCheck, applications);
+  }
+
+  /** The passes, but for those named. */
+  public static List<Pass> passesWithout(Collection<String> names) {
+    return PASSES.stream().filter(pass -> !names.contains(pass.name())).toList();
+  }
+
+  private static List<Integer> rulesNoLongerWitnessed(
+      LogicalProgram before, LogicalProgram after, Pass pass, ProgramStatistics statistics) {
+    Set<Clause> remaining = evaluatedClauses(after).collect(toSet());
+    Set<Integer> remainingRules = remaining.stream().map(Clause::rule).collect(toSet());
+    return evaluatedClauses(before)
+        .filter(clause -> clause.rule() != Clause.NO_RULE && !remaining.contains(clause))
+        .filter(clause -> !(pass.preservesErrors() && remainingRules.contains(clause.rule())))
+        .filter(statistics::mayFail)
+        .map(Clause::rule)
+        .toList();
+  }
+
+  /** The components operator may or may not fall back on its clauses. */
+  private static Stream<Clause> evaluatedClauses(LogicalProgram program) {
+    return program.needed().stream()
+        .filter(definition -> !(definition.method() instanceof Definition.Components))
+        .flatMap(definition -> definition.clauses().stream());
+  }
+}
