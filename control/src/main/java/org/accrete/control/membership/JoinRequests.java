@@ -83,10 +83,7 @@ final class JoinRequests {
     return answered.containsKey(node);
   }
 
-  /** Whether any node that has answered is like this. */
-  boolean anyMatch(Predicate<NodeId> test) {
-    return answered.keySet().stream().anyMatch(test);
-  }
+  
 
   /** Lets in those that are ready. */
   List<NodeIdentity> takeReady(long nowMillis) {

@@ -35,7 +35,7 @@ public final class MembershipManager {
   /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
   private static final int TIMEOUTS_TO_AWAIT_MEMBERS = 4;
 
-  private static final long LONGEST_WAIT_FOR_REDO_MILLIS = 20_000;
+  
 
   /** Is told of each fault that may have cost work. */
   public interface FaultListener {
@@ -61,7 +61,7 @@ public final class MembershipManager {
   private final long awaitMembersUntilMillis;
   private boolean awaitingMembers = true;
   private long admitAtMillis;
-  private long redoUntilMillis;
+  
   private @Nullable BrokenLink brokenLink;
 
   /** Takes over. */
@@ -203,7 +203,7 @@ public final class MembershipManager {
       return;
     }
     List<NodeIdentity> joiners = List.of();
-    if (!losses.isEmpty() || (workingState.millis() >= admitAtMillis && !canJoinersWait())) {
+    if (!losses.isEmpty() || workingState.millis() >= admitAtMillis) {
       joiners = joinRequests.takeReady(workingState.millis());
     }
     if (!losses.isEmpty() || !joiners.isEmpty()) {
@@ -218,29 +218,7 @@ public final class MembershipManager {
     coordinatorReplacer.step();
   }
 
-  /**
-   * Admitting a node rewinds every stage, so it waits a little for those that are making up for a
-   * fault. Not if a stage may need its files, if it may have to lead, if its last process still
-   * counts as a member, or if its eviction was a mistake to learn from.
-   */
-  private boolean canJoinersWait() {
-    long now = workingState.millis();
-    if (now >= redoUntilMillis
-        || !rebalancer.canSpareANode()
-        || !replicaTracker.unavailable().isEmpty()) {
-      return false;
-    }
-    List<StageProgress> stages =
-        state.all(RunningStage.class).stream()
-            .flatMap(stage -> context.progress().apply(stage.id()).stream())
-            .toList();
-    return stages.stream().anyMatch(StageProgress::redoing)
-        && stages.stream().noneMatch(stage -> stage.phase() == StageProgress.Phase.RECOVERING)
-        && !joinRequests.anyMatch(node ->
-            state.view().coordinators().contains(node)
-                || state.view().isLive(node)
-                || joinRequests.briefAbsenceNanos(node, now).isPresent());
-  }
+  
 
   /**
    * A leader that has itself just started waits for the others, which are probably starting too.
@@ -321,7 +299,7 @@ public final class MembershipManager {
   private void fault(String cause, long atMillis) {
     workingState.logAfterCommit(cause);
     faults.occurred(cause, atMillis);
-    redoUntilMillis = workingState.millis() + LONGEST_WAIT_FOR_REDO_MILLIS;
+    
   }
 
   /** If either end has died instead, its eviction will start the epoch. */

@@ -208,11 +208,7 @@ public final class Rebalancer {
       return;
     }
     long waitedMillis = workingState.millis() - waitingSinceMillis;
-    if (waitedMillis < LONGEST_DELAY_MILLIS
-        && canSpareANode()
-        && state.all(RunningStage.class).stream().anyMatch(this::isRedoing)) {
-      return;
-    }
+    
     if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
       handOver(moving);
     } else if (waitedMillis >= (worthAnEpoch ? LONG_STAGE_MILLIS : LONGEST_DELAY_MILLIS)) {
@@ -371,15 +367,7 @@ public final class Rebalancer {
             .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition()));
   }
 
-  /** Among few nodes, redoing without one of them costs more than the epoch that brings it back. */
-  boolean canSpareANode() {
-    return !ClusterSize.isSmall(state.view().live().size());
-  }
-
-  /** A handover would rewind it again before it has made up for the last time. */
-  private boolean isRedoing(RunningStage stage) {
-    return context.progress().apply(stage.id()).filter(StageProgress::redoing).isPresent();
-  }
+  
 
   /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
   private boolean isLongAndSealing(RunningStage stage) {

@@ -34,9 +34,7 @@ public final class ReplayProgress {
     replays.clear();
   }
 
-  public boolean isReplaying() {
-    return !replays.isEmpty();
-  }
+  
 
   /** Nothing is owed for this epoch, or for any before it. */
   public long redoneEpoch() {

@@ -1,5 +1,6 @@
 package org.accrete.runtime.schedule;
 
+import org.accrete.core.env.ClusterSize;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
 
@@ -9,7 +10,7 @@ import org.accrete.runtime.port.RuntimeLimits;
  * commit it, so they leave the core to those for part of the time.
  */
 public final class LongQueryThrottle {
-  private static final int FEW_MEMBERS = 8;
+  
   private static final int STEP_DIVISOR = 16;
   private static final int MOST_REST_TO_WORK = 3;
 
@@ -30,7 +31,7 @@ public final class LongQueryThrottle {
 
   /** Among many nodes a hop's time goes on the network, and resting would only waste the core. */
   public static boolean helps(ClusterOrders orders) {
-    return orders.members().size() <= FEW_MEMBERS;
+    return ClusterSize.isSmall(orders.members().size());
   }
 
   public int stepRows() {

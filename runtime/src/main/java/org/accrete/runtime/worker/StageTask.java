@@ -97,10 +97,7 @@ final class StageTask implements AutoCloseable {
         && nowNanos - bornNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
   }
 
-  /** Whether it has yet to get back to where it was before a fault. */
-  boolean isReplaying() {
-    return evaluation == null ? !assignment.mayFire() : replay.isReplaying();
-  }
+  
 
   int step(int budgetRows) {
     long startNanos = context.scheduler().nanos();

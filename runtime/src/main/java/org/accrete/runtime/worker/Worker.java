@@ -27,8 +27,7 @@ import org.accrete.runtime.schedule.LongQueryThrottle;
  * has had least goes next. A stage that has been idle gains no claim by it, but it does go first.
  */
 public final class Worker implements Agent {
-  /** A stage that is making up for a fault gets this many shares, since that time is promised. */
-  private static final int REDOING_SHARES = 4;
+  
 
   /** A longer step was probably a pause of the whole process, which is not the stage's doing. */
   private static final long LONGEST_CHARGE_NANOS = 20_000_000;
@@ -138,10 +137,10 @@ public final class Worker implements Agent {
     }
     for (ScheduledTask scheduled : tasks) {
       scheduled.virtualTime = Math.max(scheduled.virtualTime, served);
-      boolean redoing = scheduled.task.isReplaying();
+      
       boolean yields =
           light > 0
-              && !redoing
+              
               && !scheduled.task.isLight(nowNanos)
               && LongQueryThrottle.helps(scheduled.task.assignment().orders);
       if (yields && throttle.restNanos(nowNanos) > 0) {
@@ -161,7 +160,7 @@ public final class Worker implements Agent {
         long nanos = scheduled.task.isLight(nowNanos) ? 0 : toNanos - fromNanos;
         long cost = work + Math.min(nanos, LONGEST_CHARGE_NANOS);
         scheduled.virtualTime +=
-            cost * stagesOfSameAnalyst(scheduled) * (redoing ? 1 : REDOING_SHARES);
+            cost * stagesOfSameAnalyst(scheduled) ;
         return work;
       }
     }
