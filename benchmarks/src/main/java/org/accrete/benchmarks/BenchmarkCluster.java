@@ -59,7 +59,8 @@ public final class BenchmarkCluster {
               1,
               options.partitions,
               options.tls,
-              List.of());
+              List.of(),
+              0);
       Client client = temporary.startProcesses(options.nodes, size, terminal);
       return new BenchmarkCluster(client, Optional.of(temporary.processes()), options, terminal);
     }

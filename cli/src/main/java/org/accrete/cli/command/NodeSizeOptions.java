@@ -37,6 +37,13 @@ public final class NodeSizeOptions {
       description = "Fixed for good at the first load. Default: follows the cluster's size.")
   private @Nullable Integer partitions;
 
+  @Option(
+      names = "--failure-timeout",
+      paramLabel = "TIME",
+      description =
+          "The least silence after which a node is lost. Default: 1.5s, or more above 200 nodes.")
+  private @Nullable String failureTimeout;
+
   /** The settings, with whatever was given in place of their own values. */
   public LocalClusterConfig.Settings applyTo(LocalClusterConfig.Settings settings) {
     if (memoryBytes != null && memoryBytes < MachineResources.LEAST_NODE_BYTES) {
@@ -53,7 +60,23 @@ public final class NodeSizeOptions {
         settings.nodesPerHost(),
         Objects.requireNonNullElse(partitions, settings.partitions()),
         settings.tls(),
-        settings.allowedFolders());
+        settings.allowedFolders(),
+        failureTimeoutMillis(settings.failureTimeoutMillis()));
+  }
+
+  private long failureTimeoutMillis(long usual) {
+    if (failureTimeout == null) {
+      return usual;
+    }
+    try {
+      long millis = Units.parseTime(failureTimeout).toMillis();
+      if (millis < 250 || millis > 30_000) {
+        throw new IllegalArgumentException("it must be from 250ms to 30s");
+      }
+      return millis;
+    } catch (IllegalArgumentException e) {
+      throw CommandFailure.badInput("--failure-timeout: " + e.getMessage());
+    }
   }
 
   /** Soufflé's users write {@code -j auto}. */

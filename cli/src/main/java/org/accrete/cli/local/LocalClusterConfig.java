@@ -14,6 +14,7 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
    *
    * @param diskBytes 0 for no limit
    * @param partitions 0 to leave it to the cluster
+   * @param failureTimeoutMillis 0 for the usual one
    * @param allowedFolders where the nodes themselves may read input
    */
   public record Settings(
@@ -23,7 +24,8 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
       int nodesPerHost,
       int partitions,
       boolean tls,
-      List<String> allowedFolders) {
+      List<String> allowedFolders,
+      long failureTimeoutMillis) {
 
     /** This machine's cores and half its memory, shared among so many nodes. */
     public static Settings defaultsFor(int nodes) {
@@ -34,7 +36,8 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
           1,
           0,
           false,
-          List.of());
+          List.of(),
+          0);
     }
   }
 

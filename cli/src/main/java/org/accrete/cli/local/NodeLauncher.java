@@ -70,6 +70,9 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
     if (settings.diskBytes() > 0) {
       arguments.add("--disk=" + settings.diskBytes());
     }
+    if (settings.failureTimeoutMillis() > 0) {
+      arguments.add("--failure-timeout=" + settings.failureTimeoutMillis() + "ms");
+    }
     settings.allowedFolders().forEach(allowed -> arguments.add("--allow=" + allowed));
     if (settings.tls()) {
       arguments.add("--tls");

@@ -4,7 +4,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.TreeMap;
-import java.util.function.Predicate;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.port.Timings;
@@ -82,8 +81,6 @@ final class JoinRequests {
   boolean isWaiting(NodeId node) {
     return answered.containsKey(node);
   }
-
-  
 
   /** Lets in those that are ready. */
   List<NodeIdentity> takeReady(long nowMillis) {

@@ -19,9 +19,7 @@ import org.accrete.control.state.Epoch;
 import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
-import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
-import org.accrete.runtime.port.StageProgress;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,8 +32,6 @@ import org.jspecify.annotations.Nullable;
 public final class MembershipManager {
   /** After a restart of everything, how long the slowest node is waited for, in usual silences. */
   private static final int TIMEOUTS_TO_AWAIT_MEMBERS = 4;
-
-  
 
   /** Is told of each fault that may have cost work. */
   public interface FaultListener {
@@ -61,7 +57,7 @@ public final class MembershipManager {
   private final long awaitMembersUntilMillis;
   private boolean awaitingMembers = true;
   private long admitAtMillis;
-  
+
   private @Nullable BrokenLink brokenLink;
 
   /** Takes over. */
@@ -218,8 +214,6 @@ public final class MembershipManager {
     coordinatorReplacer.step();
   }
 
-  
-
   /**
    * A leader that has itself just started waits for the others, which are probably starting too.
    * Evicting them one by one would give their partitions to nodes that hold none of the files.
@@ -299,7 +293,6 @@ public final class MembershipManager {
   private void fault(String cause, long atMillis) {
     workingState.logAfterCommit(cause);
     faults.occurred(cause, atMillis);
-    
   }
 
   /** If either end has died instead, its eviction will start the epoch. */

@@ -20,7 +20,6 @@ import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
-import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.StageProgress;
 
@@ -32,10 +31,6 @@ import org.accrete.runtime.port.StageProgress;
  * are made together, when that disturbs running stages least.
  */
 public final class Rebalancer {
-  /**
-   * Work that has gone on for this long will probably go on long enough to gain from more workers.
-   */
-  private static final long LONG_STAGE_MILLIS = 10_000;
 
   /** On a cluster that is never idle, handovers wait no longer than this. */
   private static final long LONGEST_DELAY_MILLIS = 60_000;
@@ -184,7 +179,7 @@ public final class Rebalancer {
     }
     if (!targetsAreBackups) {
       if (state.count(SealedWork.class) == 0
-          || workingState.millis() - targetChosenAtMillis >= LONG_STAGE_MILLIS) {
+          || workingState.millis() - targetChosenAtMillis >= RunningStage.LONG_MILLIS) {
         addTargetsAsBackups(state.view().placement());
       }
     } else if (state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing)) {
@@ -208,10 +203,10 @@ public final class Rebalancer {
       return;
     }
     long waitedMillis = workingState.millis() - waitingSinceMillis;
-    
+
     if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
       handOver(moving);
-    } else if (waitedMillis >= (worthAnEpoch ? LONG_STAGE_MILLIS : LONGEST_DELAY_MILLIS)) {
+    } else if (waitedMillis >= (worthAnEpoch ? RunningStage.LONG_MILLIS : LONGEST_DELAY_MILLIS)) {
       List<ReplicaSet> ready = moving.stream().filter(this::isReady).toList();
       if (2 * ready.size() >= moving.size()
           || (!ready.isEmpty() && waitedMillis >= LONGEST_DELAY_MILLIS)) {
@@ -367,11 +362,9 @@ public final class Rebalancer {
             .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition()));
   }
 
-  
-
   /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
   private boolean isLongAndSealing(RunningStage stage) {
-    return isLong(stage)
+    return stage.isLong(workingState.millis())
         && context
             .progress()
             .apply(stage.id())
@@ -380,18 +373,16 @@ public final class Rebalancer {
   }
 
   private boolean hasLongStage() {
-    return state.all(RunningStage.class).stream().anyMatch(this::isLong);
-  }
-
-  private boolean isLong(RunningStage stage) {
-    return workingState.millis() - stage.startedAtMillis() >= LONG_STAGE_MILLIS;
+    return state.all(RunningStage.class).stream()
+        .anyMatch(stage -> stage.isLong(workingState.millis()));
   }
 
   private boolean isGoodTime() {
     long now = workingState.millis();
     return state.count(RunningStage.class) == 0
         || now - targetChosenAtMillis >= LONGEST_DELAY_MILLIS
-        || (worthAnEpoch && (now - targetChosenAtMillis >= LONG_STAGE_MILLIS || hasLongStage()));
+        || (worthAnEpoch
+            && (now - targetChosenAtMillis >= RunningStage.LONG_MILLIS || hasLongStage()));
   }
 
   private boolean holdsNothing() {

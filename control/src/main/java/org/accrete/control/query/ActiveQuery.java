@@ -107,8 +107,7 @@ final class ActiveQuery {
         : Optional.empty();
   }
 
-  void stopPlanning() {
-    compiled.cancel(false);
+  void discardPlan() {
     if (pendingPlan != null) {
       pendingPlan.next().cancel(false);
       pendingPlan = null;

@@ -118,18 +118,17 @@ final class LostTableHandler {
 
   /** Runs the stage again from its start, because none of its facts can be trusted. */
   void restart(ActiveQuery run, RunningStage stage, String cause) {
-    workingState.logAfterCommit("query " + run.id() + " runs a stage again: " + cause);
-    abandon(run, stage);
+    abandon(run, stage, cause);
     run.rebuilding = true;
     historyRecorder.recordRecovery(run, cause, workingState.millis());
   }
 
-  private void abandon(ActiveQuery run, RunningStage stage) {
-    ActiveQuery.AbandonedStage abandonedStage =
+  private void abandon(ActiveQuery run, RunningStage stage, String cause) {
+    ActiveQuery.AbandonedStage abandoned =
         new ActiveQuery.AbandonedStage(
             stage.plan().title(), workingState.millis() - stage.startedAtMillis());
-    run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandonedStage));
-    stages.end(run, stage, false);
+    run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandoned));
+    stages.abandon(run, cause);
   }
 
   private void replan(ActiveQuery run, Set<Long> lost) {
@@ -137,7 +136,7 @@ final class LostTableHandler {
     Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
     boolean stageLost = stage.filter(s -> !Collections.disjoint(s.inputs(), lost)).isPresent();
     if (stageLost) {
-      abandon(run, stage.orElseThrow());
+      abandon(run, stage.orElseThrow(), "a table that it reads was lost");
     } else if (stage
         .flatMap(RunningStage::snapshot)
         .filter(snapshot -> !Collections.disjoint(snapshot.previous().values(), lost))
@@ -146,10 +145,7 @@ final class LostTableHandler {
     }
     if (stageLost || !Collections.disjoint(work.tables().values(), lost)) {
       workingState.put(work.without((_, table) -> lost.contains(table)));
-      if (run.pendingPlan != null) {
-        run.pendingPlan.next().cancel(false);
-      }
-      run.pendingPlan = null;
+      run.discardPlan();
       run.rebuilding = true;
       historyRecorder.recordRecovery(
           run, "both copies of a derived table were lost", workingState.millis());

@@ -5,18 +5,15 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.query.FairShare;
-import org.accrete.runtime.port.StageProgress;
 
 /**
  * Decides which queries run and which wait.
  *
- * <p>A query is heavy if it scans much, or has run for a while. Heavy ones share a few places.
- * Others have places of their own, which they soon leave by ending or by turning heavy, so a lookup
- * does not wait behind long work. Among those waiting, the analyst with the fewest running is
- * first.
+ * <p>A query is small or heavy, by its {@link ServiceClass}. Heavy ones share a few places. Others
+ * have places of their own, which they soon leave by ending or by turning heavy, so a lookup does
+ * not wait behind long work. Among those waiting, the analyst with the fewest running is first.
  *
  * <p>No analyst can take all places: each has a {@link FairShare} of them, and one with nothing
  * running, or nothing heavy, has a place in reserve.
@@ -36,15 +33,6 @@ final class QueryAdmission {
   /** Beyond those, only analysts with nothing running are let in, up to this many queries. */
   private static final int MOST_RUNNING_WITH_RESERVE = 64;
 
-  private static final long HEAVY_ROWS = 4_000_000;
-  private static final long HEAVY_AFTER_MILLIS = 3_000;
-
-  /** About what it takes to join a row and send it on. */
-  private static final long EFFORT_PER_ROW = 4;
-
-  /** A stage that is older than this has done too much to give up. */
-  private static final long YOUNG_MILLIS = 10_000;
-
   private QueryAdmission() {}
 
   /** The order in which to offer places. */
@@ -60,14 +48,15 @@ final class QueryAdmission {
   /** Gives the query a place for this stage, if there is one. */
   static boolean admit(
       ActiveQuery run, StagePlan stage, Collection<ActiveQuery> runs, long nowMillis) {
-    boolean heavyStage = run.requeued || scannedRows(stage) >= HEAVY_ROWS;
-    if (run.admitted && (!heavyStage || isHeavy(run, nowMillis))) {
+    boolean heavyStage = run.requeued || ServiceClass.isHeavy(stage);
+    if (run.admitted && (!heavyStage || ServiceClass.isHeavy(run, nowMillis))) {
       run.heavy |= heavyStage;
       return true;
     }
     List<ActiveQuery> others =
         runs.stream().filter(other -> other.admitted && other != run).toList();
-    List<ActiveQuery> heavy = others.stream().filter(other -> isHeavy(other, nowMillis)).toList();
+    List<ActiveQuery> heavy =
+        others.stream().filter(other -> ServiceClass.isHeavy(other, nowMillis)).toList();
     long own = others.stream().filter(other -> other.analyst().equals(run.analyst())).count();
     boolean hasShare =
         own == 0
@@ -81,19 +70,11 @@ final class QueryAdmission {
     return run.admitted;
   }
 
-  /** In rows. Those that a stage only makes up, computes and drops weigh less, but they weigh. */
-  static long work(StageProgress progress) {
-    return Math.max(progress.loadStats().work(), progress.effort() / EFFORT_PER_ROW);
-  }
-
   /** Gives a query whose stage has proved heavy a place, or says that the stage must end. */
-  static boolean mustRequeue(
-      ActiveQuery run, long work, long ageMillis, Collection<ActiveQuery> runs) {
-    if (run.heavy || work < HEAVY_ROWS) {
-      return false;
-    }
+  static boolean mustRequeue(ActiveQuery run, boolean cheapToRepeat, Collection<ActiveQuery> runs) {
+
     List<ActiveQuery> heavy = runs.stream().filter(other -> other.admitted && other.heavy).toList();
-    run.requeued = !hasHeavyPlace(run, heavy) && ageMillis < YOUNG_MILLIS;
+    run.requeued = !hasHeavyPlace(run, heavy) && cheapToRepeat;
     run.admitted = !run.requeued;
     run.heavy = run.admitted;
     return run.requeued;
@@ -105,19 +86,5 @@ final class QueryAdmission {
     return heavy.size() < MOST_HEAVY
         || (!hasOne
             && heavy.stream().map(ActiveQuery::analyst).distinct().count() < MOST_HEAVY_ANALYSTS);
-  }
-
-  private static boolean isHeavy(ActiveQuery run, long nowMillis) {
-    return run.heavy || nowMillis - run.admittedAtMillis >= HEAVY_AFTER_MILLIS;
-  }
-
-  private static long scannedRows(StagePlan stage) {
-    return stage.inputs().stream()
-        .filter(table ->
-            stage.pipelines().stream()
-                .flatMap(pipeline -> pipeline.source().underlying().stream())
-                .anyMatch(source -> source instanceof Source.Scan s && s.table() == table.id()))
-        .mapToLong(table -> table.statistics().rows())
-        .sum();
   }
 }

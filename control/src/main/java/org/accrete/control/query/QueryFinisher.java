@@ -16,7 +16,6 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.PublishedSnapshot;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
-import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.SnapshotWatermark;
 import org.accrete.control.state.SubmissionEntry;
@@ -47,7 +46,7 @@ final class QueryFinisher {
 
   /** Ends the query with no answer. */
   void stop(ActiveQuery run, QueryState ending, String reason) {
-    state.find(RunningStage.class, run.id()).ifPresent(stage -> stages.end(run, stage, false));
+    stages.abandon(run, "it is ending");
     state.all(PublishedSnapshot.class, run.id()).forEach(workingState::remove);
     end(run, ending, reason, Map.of(), List.of());
   }

@@ -114,7 +114,7 @@ final class QueryScheduler {
 
   void stop(ActiveQuery run, QueryState ending, String reason) {
     finisher.stop(run, ending, reason);
-    run.stopPlanning();
+    run.compiled.cancel(false);
     runs.remove(run.id());
   }
 
@@ -190,12 +190,17 @@ final class QueryScheduler {
 
   /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
   private boolean requeueIfHeavy(ActiveQuery run, RunningStage stage) {
-    long work = context.progress().apply(stage.id()).map(QueryAdmission::work).orElse(0L);
-    boolean untouched = !stages.isShown(stage) && stage.rewinds().size() == 1;
-    long ageMillis = untouched ? workingState.millis() - stage.startedAtMillis() : Long.MAX_VALUE;
-    boolean requeues = QueryAdmission.mustRequeue(run, work, ageMillis, runs.values());
+    if (run.heavy
+        || context.progress().apply(stage.id()).filter(ServiceClass::hasProvedHeavy).isEmpty()) {
+      return false;
+    }
+    boolean cheapToRepeat =
+        !stages.isShown(stage)
+            && stage.rewinds().size() == 1
+            && !stage.isLong(workingState.millis());
+    boolean requeues = QueryAdmission.mustRequeue(run, cheapToRepeat, runs.values());
     if (requeues) {
-      stages.end(run, stage, false);
+      stages.abandon(run, "it has proved heavy, and must wait for a place");
     }
     return requeues;
   }
@@ -212,14 +217,8 @@ final class QueryScheduler {
         new SkewPolicy(progress.get(), workers, ageMillis)
             .worthSlicing(work.hubs(), context.thresholds());
     if (!hubs.isEmpty()) {
-      workingState.logAfterCommit(
-          "query "
-              + run.id()
-              + " met a hub in "
-              + hubs.getFirst().relation()
-              + ", and plans that stage again");
       workingState.put(work.withHubs(hubs));
-      stages.end(run, stage, false);
+      stages.abandon(run, "it met a hub in " + hubs.getFirst().relation());
     }
   }
 

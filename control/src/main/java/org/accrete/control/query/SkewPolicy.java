@@ -23,9 +23,6 @@ record SkewPolicy(StageProgress progress, int workers, long ageMillis) {
   /** While we are at it, keys are sliced from one part in this many of the mean. */
   private static final int LESSER_HUB = 8;
 
-  /** An older stage is given up only for a hub that is larger in proportion. */
-  private static final long YOUNG_MILLIS = 4_000;
-
   /** Empty if the stage should go on as it is. */
   List<Hub> worthSlicing(List<Hub> sliced, PlannerThresholds thresholds) {
     List<Hub> fresh =
@@ -33,8 +30,10 @@ record SkewPolicy(StageProgress progress, int workers, long ageMillis) {
     Map<Long, Long> workByHash =
         fresh.stream().collect(groupingBy(Hub::hash, summingLong(Hub::work)));
     long mean = progress.loadStats().work() / workers;
-    // A deep stage spends its time waiting for hops, and would wait for them all again.
-    long enough = Math.max(mean, thresholds.hubWork() * Math.max(1, ageMillis / YOUNG_MILLIS));
+    // A deep stage spends its time waiting for hops, and would wait for them all again. So an older
+    // stage is given up only for a hub that is larger in proportion.
+    long enough =
+        Math.max(mean, thresholds.hubWork() * Math.max(1, ageMillis / ServiceClass.SMALL_MILLIS));
     List<Hub> spreadable = fresh.stream().filter(hub -> hub.rows() > 0).toList();
     if (workers == 1
         || spreadable.stream()

@@ -218,12 +218,11 @@ final class SpaceManager {
 
   private void requeueYoungest(List<ActiveQuery> large, String shortage) {
     ActiveQuery run = large.getLast();
-    state.find(RunningStage.class, run.id()).ifPresent(stage -> stages.end(run, stage, false));
+    stages.abandon(run, "it must yield");
     workingState.put(state.get(SealedWork.class, run.id()).without((_, _) -> true));
     workingState.logAfterCommit(
         "query %d yields its %s to query %d, and will start again"
             .formatted(run.id(), shortage, large.getFirst().id()));
-    run.pendingPlan = null;
     run.admitted = false;
     run.requeued = true;
     QuerySpace query = run.space;

@@ -160,7 +160,22 @@ final class StageLifecycle {
     }
   }
 
-  void end(ActiveQuery run, RunningStage stage, boolean sealed) {
+  /**
+   * The one way to give up a stage, running or only planned. Nothing of it is kept. Unless the
+   * query ends, the planner is then asked again, and sees whatever the caller has changed.
+   */
+  void abandon(ActiveQuery run, String reason) {
+    run.discardPlan();
+    state
+        .find(RunningStage.class, run.id())
+        .ifPresent(stage -> {
+          workingState.logAfterCommit(
+              "query %d gives up %s: %s".formatted(run.id(), stage.plan().title(), reason));
+          end(run, stage, false);
+        });
+  }
+
+  private void end(ActiveQuery run, RunningStage stage, boolean sealed) {
     historyRecorder.stageEnded(run, stage, sealed);
     workingState.remove(stage);
     run.stageBytes = 0;

@@ -36,6 +36,13 @@ public record RunningStage(
    */
   public record PendingSnapshot(@Tag(1) long firstTable, @Tag(2) Map<Integer, Long> previous) {}
 
+  /** A stage that has run for this long will probably go on, and is costly to start again. */
+  public static final long LONG_MILLIS = 10_000;
+
+  public boolean isLong(long nowMillis) {
+    return nowMillis - startedAtMillis >= LONG_MILLIS;
+  }
+
   public RunningStage withRewind(Rewind rewind) {
     List<Rewind> longer = Stream.concat(rewinds.stream(), Stream.of(rewind)).toList();
     return new RunningStage(

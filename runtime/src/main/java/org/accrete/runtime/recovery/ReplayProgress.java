@@ -34,8 +34,6 @@ public final class ReplayProgress {
     replays.clear();
   }
 
-  
-
   /** Nothing is owed for this epoch, or for any before it. */
   public long redoneEpoch() {
     return replays.isEmpty() ? Long.MAX_VALUE : replays.getFirst().afterEpoch;

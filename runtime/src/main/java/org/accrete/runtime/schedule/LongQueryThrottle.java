@@ -10,7 +10,7 @@ import org.accrete.runtime.port.RuntimeLimits;
  * commit it, so they leave the core to those for part of the time.
  */
 public final class LongQueryThrottle {
-  
+
   private static final int STEP_DIVISOR = 16;
   private static final int MOST_REST_TO_WORK = 3;
 

@@ -97,8 +97,6 @@ final class StageTask implements AutoCloseable {
         && nowNanos - bornNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
   }
 
-  
-
   int step(int budgetRows) {
     long startNanos = context.scheduler().nanos();
     int work =

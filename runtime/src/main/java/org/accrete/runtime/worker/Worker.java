@@ -27,7 +27,6 @@ import org.accrete.runtime.schedule.LongQueryThrottle;
  * has had least goes next. A stage that has been idle gains no claim by it, but it does go first.
  */
 public final class Worker implements Agent {
-  
 
   /** A longer step was probably a pause of the whole process, which is not the stage's doing. */
   private static final long LONGEST_CHARGE_NANOS = 20_000_000;
@@ -137,10 +136,9 @@ public final class Worker implements Agent {
     }
     for (ScheduledTask scheduled : tasks) {
       scheduled.virtualTime = Math.max(scheduled.virtualTime, served);
-      
+
       boolean yields =
           light > 0
-              
               && !scheduled.task.isLight(nowNanos)
               && LongQueryThrottle.helps(scheduled.task.assignment().orders);
       if (yields && throttle.restNanos(nowNanos) > 0) {
@@ -159,8 +157,7 @@ public final class Worker implements Agent {
         // One stage's rows may cost a hundred times another's, so all but lookups pay by time.
         long nanos = scheduled.task.isLight(nowNanos) ? 0 : toNanos - fromNanos;
         long cost = work + Math.min(nanos, LONGEST_CHARGE_NANOS);
-        scheduled.virtualTime +=
-            cost * stagesOfSameAnalyst(scheduled) ;
+        scheduled.virtualTime += cost * stagesOfSameAnalyst(scheduled);
         return work;
       }
     }

@@ -5,7 +5,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.logging.Level;
 import org.accrete.server.process.Logs;
@@ -66,6 +68,19 @@ class LeaderLossTest {
     }
     try (TestCoordinators group = new TestCoordinators(root, size)) {
       assertEquals(List.of("kept"), group.confirmed(group.leader()));
+    }
+  }
+
+  /** As when the followers' fsyncs queue behind an index build. */
+  @Test
+  void slowFollowersDoNotDeposeAHealthyLeader() {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("before");
+      OptionalLong term = group.consensus(group.leader()).leadingTerm();
+      group.writeDelay = Duration.ofMillis(2500);
+      group.commit("x".repeat(2000));
+      group.commit("y".repeat(2000));
+      assertEquals(term, group.consensus(group.leader()).leadingTerm());
     }
   }
 

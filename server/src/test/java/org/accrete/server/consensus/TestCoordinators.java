@@ -68,6 +68,9 @@ final class TestCoordinators implements AutoCloseable {
   /** Runs on a member's own thread whenever it is about to load a snapshot. */
   volatile Runnable beforeRestore = () -> {};
 
+  /** How late frames of a kilobyte or more arrive, as if the disks were slow to write them. */
+  volatile Duration writeDelay = Duration.ZERO;
+
   TestCoordinators(Path root, int size) {
     this.root = root;
     this.size = size;
@@ -200,6 +203,9 @@ final class TestCoordinators implements AutoCloseable {
     }
     if (receiver == null) {
       sender.consensus().unreachable(ids.get(to));
+    } else if (frame.length >= 1024 && writeDelay.isPositive()) {
+      CompletableFuture.delayedExecutor(writeDelay.toMillis(), TimeUnit.MILLISECONDS)
+          .execute(() -> receiver.consensus().receive(ids.get(from), frame));
     } else {
       receiver.consensus().receive(ids.get(from), frame);
     }

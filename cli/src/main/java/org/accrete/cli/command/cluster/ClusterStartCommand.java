@@ -120,6 +120,7 @@ final class ClusterStartCommand extends Subcommand {
             perHost,
             usual.partitions(),
             encrypted,
-            folders));
+            folders,
+            usual.failureTimeoutMillis()));
   }
 }

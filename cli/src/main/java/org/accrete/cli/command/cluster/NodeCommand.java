@@ -12,7 +12,6 @@ import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.cli.local.UserHome;
 import org.accrete.cli.terminal.CommandFailure;
-import org.accrete.cli.terminal.Units;
 import org.accrete.server.MemoryPlan;
 import org.accrete.server.NodeProcess;
 import org.accrete.server.ServerSettings;
@@ -91,14 +90,6 @@ public final class NodeCommand extends Subcommand {
       description = "Let `load --on-nodes` read here.")
   private List<Path> allowed = new ArrayList<>();
 
-  @Option(
-      names = "--failure-timeout",
-      paramLabel = "TIME",
-      description =
-          "The least silence after which a node counts as lost. Default: 1.5s, and more above 200"
-              + " nodes.")
-  private @Nullable String failureTimeout;
-
   @Option(names = "--tls", description = "Use TLS even on loopback.")
   private boolean tls;
 
@@ -164,19 +155,7 @@ public final class NodeCommand extends Subcommand {
         credentials != null ? credentials : usualCredentials(),
         encryption,
         allowed,
-        failureTimeout());
-  }
-
-  private Optional<Duration> failureTimeout() {
-    try {
-      Optional<Duration> timeout = Optional.ofNullable(failureTimeout).map(Units::parseTime);
-      if (timeout.filter(time -> time.toMillis() < 250 || time.toSeconds() > 30).isPresent()) {
-        throw new IllegalArgumentException("it must be from 0.25s to 30s");
-      }
-      return timeout;
-    } catch (IllegalArgumentException e) {
-      throw CommandFailure.badInput("--failure-timeout: " + e.getMessage());
-    }
+        Optional.of(Duration.ofMillis(sized.failureTimeoutMillis())).filter(Duration::isPositive));
   }
 
   private String advertised() throws IOException {

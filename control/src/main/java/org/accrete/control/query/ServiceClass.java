@@ -1,0 +1,44 @@
+package org.accrete.control.query;
+
+import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
+import org.accrete.runtime.port.StageProgress;
+
+/**
+ * The leader's one definition of a small query: its stage handles few rows, and it was let in only
+ * a moment ago. Every other query is heavy.
+ */
+final class ServiceClass {
+  static final long SMALL_MILLIS = 3_000;
+  private static final long SMALL_ROWS = 4_000_000;
+
+  /** About what it takes to join a row and send it on. */
+  private static final long EFFORT_PER_ROW = 4;
+
+  private ServiceClass() {}
+
+  static boolean isHeavy(ActiveQuery run, long nowMillis) {
+    return run.heavy || nowMillis - run.admittedAtMillis >= SMALL_MILLIS;
+  }
+
+  /** Whether the stage is known to be heavy before it starts, by the tables that it scans. */
+  static boolean isHeavy(StagePlan stage) {
+    return stage.inputs().stream()
+            .filter(table -> isScanned(table, stage))
+            .mapToLong(table -> table.statistics().rows())
+            .sum()
+        >= SMALL_ROWS;
+  }
+
+  /** Rows that a stage only makes up, computes and drops weigh less, but they weigh. */
+  static boolean hasProvedHeavy(StageProgress progress) {
+    return Math.max(progress.loadStats().work(), progress.effort() / EFFORT_PER_ROW) >= SMALL_ROWS;
+  }
+
+  private static boolean isScanned(Table table, StagePlan stage) {
+    return stage.pipelines().stream()
+        .flatMap(pipeline -> pipeline.source().underlying().stream())
+        .anyMatch(source -> source instanceof Source.Scan scan && scan.table() == table.id());
+  }
+}
