@@ -53,3 +53,4 @@ started from. They are not in this repository, and figures from them are marked 
 | [simulator](simulator.md) | What it found, and what it took to make it find things |
 | [drills](drills.md) | Aiming it at single cases and at promise 4, and what that showed |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
+| [raw output](raw-output.md) | Reading what simulation codes write, and what the library checks of its data |

@@ -54,7 +54,16 @@ def doomed(tmp_path):
 
 @pytest.fixture
 def trees():
-    found = Path(os.environ.get("ACCRETE_TEST_DATA", "/nonexistent"), "merger-trees")
+    return real_data("merger-trees")
+
+
+@pytest.fixture
+def gadget4():
+    return real_data("gadget4/output")
+
+
+def real_data(name):
+    found = Path(os.environ.get("ACCRETE_TEST_DATA", "/nonexistent"), name)
     if not found.is_dir():
-        pytest.skip("needs merger-trees/ in the folder that ACCRETE_TEST_DATA names")
+        pytest.skip(f"needs {name} in the folder that ACCRETE_TEST_DATA names")
     return found

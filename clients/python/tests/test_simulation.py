@@ -6,7 +6,7 @@ import pytest
 
 import accrete
 
-pytest.importorskip("h5py")
+h5py = pytest.importorskip("h5py")
 from made_up_simulation import SNAPSHOTS, write_simulation
 
 
@@ -62,3 +62,89 @@ def test_an_append_creates_the_data_set_and_errors_speak_python(cluster):
     with pytest.raises(accrete.InputError, match="append=True") as error:
         cluster.load("begun", {"r": [2]})
     assert "--" not in str(error.value)
+
+
+QUESTIONS = "main-branch progenitors forests particle-lineage formation-time mergers ex-situ infall"
+LARGEST = (SNAPSHOTS - 1) * 10**12
+
+
+@pytest.fixture(scope="module")
+def made_up(cluster, allowed):
+    """The descendants of a simulation that is loaded as `toy`."""
+    descendants = write_simulation(allowed / "toy")
+    cluster.load_simulation("toy", allowed / "toy")
+    return descendants
+
+
+def pairs(array, first, second):
+    return dict(zip(array[first].tolist(), array[second].tolist()))
+
+
+def joined(files, dataset):
+    """A dataset's rows in all of the chunks that have it."""
+    values = []
+    for name in sorted(files):
+        with h5py.File(name) as file:
+            values += file[dataset][:].tolist() if dataset in file else []
+    return values
+
+
+@pytest.mark.parametrize("program", ["gadget4-trees", "sublink-trees", "overlap-trees"])
+def test_each_way_of_linking_finds_the_made_up_descendants(cluster, made_up, program):
+    assert pairs(cluster.query(program, "toy")["halo"], "id", "descendant") == made_up
+
+
+def test_the_questions_follow_with_no_glue_one_by_one_or_all_at_once(cluster, made_up):
+    facts = {"galaxy": [LARGEST, LARGEST + 1]}
+    programs = ["gadget4-trees", "merger-tree", "lineage", *QUESTIONS.split()]
+    at_once = cluster.query("\n".join(f'.include "{name}"' for name in programs), "toy", facts)
+
+    cluster.query("gadget4-trees", "toy", save_as="toy")
+    for name in programs[1:]:
+        answer = cluster.query(name, "toy", None if name == "forests" else facts)
+        for output in answer:
+            assert sorted(answer[output].tolist()) == sorted(at_once[output].tolist()), output
+    assert {name for name in at_once if not len(at_once[name])} == {
+        "ex_situ",
+        "star_origin",
+        "infall",
+    }
+
+
+def test_gadget4s_own_descendants_and_main_progenitors(cluster, gadget4):
+    cluster.load_simulation("gadget4", gadget4)
+    answer = cluster.query("gadget4-trees", "gadget4")
+    found = pairs(answer["halo"], "id", "descendant")
+    written = {}
+    for snapshot in range(23):
+        files = gadget4.glob(f"groups_{snapshot:03d}/subhalo_desc_*.hdf5")
+        for number, later in enumerate(joined(files, "Subhalo/DescSubhaloNr")):
+            written[snapshot * 10**12 + number] = (
+                -1 if later < 0 else (snapshot + 1) * 10**12 + later
+            )
+    assert len(written) == 1279 and {halo: found[halo] for halo in written} == written
+
+    trees = list(gadget4.glob("treedata/trees.*.hdf5"))
+    columns = ["SnapNum", "SubhaloNr", "TreeID", "TreeMainProgenitor"]
+    snapshots, numbers, tree, main = (joined(trees, "TreeHalos/" + name) for name in columns)
+    ids = [snapshot * 10**12 + number for snapshot, number in zip(snapshots, numbers)]
+    starts = joined(trees, "TreeTable/StartOffset")
+    written = {ids[row]: ids[starts[tree[row]] + at] for row, at in enumerate(main) if at >= 0}
+    assert pairs(answer["tree_main_progenitor"], "halo", "progenitor") == written
+
+
+def test_a_tree_is_drawn_with_its_main_branch_in_one_column(cluster, made_up):
+    pytest.importorskip("matplotlib").use("agg")
+    program = '.include "gadget4-trees"\n.include "merger-tree"'
+    answer = cluster.query(program, "toy", {"galaxy": [LARGEST, LARGEST + 1]})
+    with pytest.raises(accrete.InputError, match="galaxy="):
+        accrete.plot_tree(answer)
+    links, main, others = accrete.plot_tree(answer, LARGEST).collections
+
+    def reaches(halo):
+        return halo == LARGEST or (halo != -1 and reaches(made_up[halo]))
+
+    points = [tuple(point) for dots in (main, others) for point in dots.get_offsets().tolist()]
+    assert len(set(points)) == sum(map(reaches, made_up)) == len(links.get_segments()) + 1
+    snapshots = sorted(snapshot for _, snapshot in main.get_offsets().tolist())
+    assert snapshots == list(range(SNAPSHOTS - len(snapshots), SNAPSHOTS))

@@ -19,14 +19,14 @@ def test_pip_installs_it_with_no_network(tmp_path, monkeypatch):
     assert printed.startswith(str(tmp_path)) and "forests.dl" in printed
 
 
-def test_the_notebook_on_the_millennium_trees(trees, tmp_path, monkeypatch):
+def test_the_notebook_on_gadget4s_output(gadget4, tmp_path, monkeypatch):
     text = run_notebook(tmp_path, monkeypatch)
-    assert "12920 haloes" in text and "MADE UP" not in text
-    # Counted in the file by following its links directly.
-    assert "195 haloes, 44 on the main branch" in text
+    assert "1360  halo(" in text and "MADE UP" not in text
+    # Counted in GADGET-4's own tree files.
+    assert "131 haloes, 21 on the main branch" in text
 
 
-def test_the_notebook_without_them(tmp_path, monkeypatch):
+def test_the_notebook_without_it(tmp_path, monkeypatch):
     monkeypatch.delenv("ACCRETE_TEST_DATA", raising=False)
     assert "MADE UP" in run_notebook(tmp_path, monkeypatch)
 
@@ -34,7 +34,7 @@ def test_the_notebook_without_them(tmp_path, monkeypatch):
 def run_notebook(folder, monkeypatch):
     """Returns what it printed, having seen that it drew a progress bar and a picture."""
     nbformat, nbclient, *_ = map(
-        pytest.importorskip, ["nbformat", "nbclient", "ipykernel", "pandas", "matplotlib"]
+        pytest.importorskip, ["nbformat", "nbclient", "ipykernel", "pandas", "matplotlib", "h5py"]
     )
     monkeypatch.setenv("PYTHONPATH", os.fspath(CLIENT))
     monkeypatch.setenv("TMPDIR", os.fspath(folder))

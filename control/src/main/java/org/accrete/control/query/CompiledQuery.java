@@ -111,18 +111,23 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
     return tables;
   }
 
-  private static List<Long> tablesOf(Relation input, Optional<DatasetEntry> dataset, String name) {
+  private List<Long> tablesOf(Relation input, Optional<DatasetEntry> dataset, String name) {
+    String derived =
+        program.rules().stream().anyMatch(rule -> rule.head().relation().equals(name))
+            ? ". If its rules give all of its rows, declare it in their file, with no .input"
+            : "";
     DatasetEntry.StoredRelation stored =
         dataset
             .flatMap(found -> found.find(name))
             .orElseThrow(() ->
                 Refusal.badRequest(
-                    "the program reads %s, but %s; load it, or give its rows with -F or --fact"
+                    "the program reads %s, but %s; load it, or give its rows with -F or --fact%s"
                         .formatted(
                             name,
                             dataset
                                 .map(found -> "data set " + found.name() + " has no such relation")
-                                .orElse("no data set was named"))));
+                                .orElse("no data set was named"),
+                            derived)));
     DatasetManager.checkSchema(
         dataset.orElseThrow().name(), stored.heading(), heading(input, input.types()));
     return stored.tables();

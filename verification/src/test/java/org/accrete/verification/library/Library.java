@@ -14,7 +14,11 @@ final class Library {
 
   static List<String> names() throws IOException {
     try (Stream<Path> files = Files.list(FOLDER)) {
-      return files.map(file -> file.getFileName().toString().replace(".dl", "")).sorted().toList();
+      return files
+          .filter(Files::isRegularFile)
+          .map(file -> file.getFileName().toString().replace(".dl", ""))
+          .sorted()
+          .toList();
     }
   }
 

@@ -1,13 +1,10 @@
 package org.accrete.verification.library;
 
-import static org.junit.jupiter.api.Assertions.assertEquals;
-
 import java.io.IOException;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.stream.Collectors;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.verification.reference.Outcome;
@@ -29,16 +26,29 @@ final class LibraryByReferenceTest extends LibraryAnswers {
     return new RelationRows(new HashMap<>(((Outcome.Fixpoint) outcome).relations()));
   }
 
-  /** Each program stands alone, so that it can be copied and edited; they must still agree. */
+  /** Programs that are included together must not use one name for two things. */
   @Test
-  void everyProgramDefinesMainBranchesAlike() throws IOException {
-    Set<String> definitions = new HashSet<>();
-    for (String name : Library.names()) {
-      String text = Library.text(name);
-      if (text.contains("main_progenitor")) {
-        definitions.add(text.substring(text.indexOf(".decl tree(")));
-      }
+  void theQuestionsGiveTheSameAnswersWhenIncludedTogether() throws IOException {
+    List<String> questions =
+        List.of(
+            "main-branch",
+            "merger-tree",
+            "progenitors",
+            "forests",
+            "particle-lineage",
+            "formation-time",
+            "mergers",
+            "ex-situ",
+            "infall",
+            "lineage");
+    String text =
+        questions.stream().map(".include \"%s\"\n"::formatted).collect(Collectors.joining());
+    RelationRows given =
+        RelationRows.parse(Compiler.compile("all.dl", text), worked("haloes.given"));
+    RelationRows together = answer(text, given);
+    for (String name : questions) {
+      RelationRows alone = answer(Library.text(name), given);
+      alone.relations().keySet().forEach(output -> alone.assertSame(output, together));
     }
-    assertEquals(1, definitions.size());
   }
 }

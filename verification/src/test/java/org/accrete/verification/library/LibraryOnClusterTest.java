@@ -25,6 +25,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvFileSource;
 
 /**
  * The library as an analyst uses it: files loaded into three processes, through the command line.
@@ -56,16 +58,33 @@ final class LibraryOnClusterTest extends LibraryAnswers {
     expected.assertSame("progenitor", answer(Library.text("progenitors"), given));
   }
 
-  @Override
-  RelationRows answer(String text, RelationRows given) throws IOException {
+  @ParameterizedTest
+  @CsvFileSource(resources = "/library/broken-assumptions.csv", delimiter = '|')
+  void aBrokenAssumptionFailsTheQueryAndSaysWhy(
+      String names, String input, String facts, String phrase) throws IOException {
+    for (String name : names.split(" ", -1)) {
+      Program program = Compiler.compile(name, Library.text(name));
+      Path folder = write(program, RelationRows.parse(program, worked(input + ".given") + facts));
+      String said = run(1, "query", name, "-F=" + folder, "--cluster=" + cluster);
+      assertTrue(said.contains(phrase), () -> name + ": " + said);
+    }
+  }
+
+  private static Path write(Program program, RelationRows given) throws IOException {
     Path folder = Files.createTempDirectory(scratch, "case");
-    Path file = Files.writeString(folder.resolve("program.dl"), text);
-    Program program = Compiler.compile(file.toString(), text);
     for (Relation input : program.inputs()) {
       Files.write(
           folder.resolve(input.name() + ".facts"),
           given.of(input.name()).stream().map(LibraryOnClusterTest::line).toList());
     }
+    return folder;
+  }
+
+  @Override
+  RelationRows answer(String text, RelationRows given) throws IOException {
+    Program program = Compiler.compile("program.dl", text);
+    Path folder = write(program, given);
+    Path file = Files.writeString(folder.resolve("program.dl"), text);
     String dataset = folder.getFileName().toString();
     accrete("load", dataset, "--schema=" + file, "-F=" + folder, "--cluster=" + cluster);
     accrete(
@@ -93,9 +112,15 @@ final class LibraryOnClusterTest extends LibraryAnswers {
   }
 
   private static void accrete(String... arguments) {
+    run(0, arguments);
+  }
+
+  /** Returns all that the command printed. */
+  private static String run(int exitCode, String... arguments) {
     ByteArrayOutputStream said = new ByteArrayOutputStream();
     PrintStream stream = new PrintStream(said, true, UTF_8);
-    assertEquals(0, Accrete.run(stream, stream, arguments), () -> said.toString(UTF_8));
+    assertEquals(exitCode, Accrete.run(stream, stream, arguments), () -> said.toString(UTF_8));
+    return said.toString(UTF_8);
   }
 
   private static long parse(Type type, String text, SymbolDictionary symbols) {
