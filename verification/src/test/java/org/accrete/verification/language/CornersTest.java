@@ -29,7 +29,7 @@ final class CornersTest {
   void answersAreThoseWorkedByHand(@TempDir Path out) throws IOException {
     ByteArrayOutputStream said = new ByteArrayOutputStream();
     PrintStream stream = new PrintStream(said, true, UTF_8);
-    int exit = Accrete.run(stream, stream, "run", PROGRAM.toString(), "-D=" + out, "-j=2", "-q");
+    int exit = Accrete.run(stream, stream, "run", PROGRAM.toString(), "-D=" + out, "-j=2", "-qw");
     assertEquals(0, exit, said.toString(UTF_8));
     assertEquals(
         comments("# (.*)").stream().map(size -> size.group(1)).toList(),

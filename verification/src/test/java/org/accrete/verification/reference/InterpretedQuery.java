@@ -25,6 +25,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
@@ -79,6 +80,17 @@ final class InterpretedQuery {
     return new PlanningContext(partitions, 1, stored, supplied, sealed, errors, hubs, thresholds);
   }
 
+  /** Or a component's relation, such as {@code reach.joined0}, could be taken for the planner's. */
+  private static void requireNamesThatNoUserCouldWrite(Program program, StagePlan stage) {
+    stage.stores().stream()
+        .flatMap(store -> store.seal().stream())
+        .map(Seal::name)
+        .filter(name -> name.matches("[\\w?.]+") && program.find(name).isEmpty())
+        .forEach(name -> {
+          throw new AssertionError("the planner made up the name " + name);
+        });
+  }
+
   /** Runs the query to its end, losing so many derived tables along the way. */
   NextAction run(Program program, int losses) {
     int lost = 0;
@@ -88,6 +100,7 @@ final class InterpretedQuery {
         return next;
       }
       stages.add(stage);
+      requireNamesThatNoUserCouldWrite(program, stage);
       spent.forEach(sealed::remove);
       interpret(stage);
       if (lost < losses && !sealed.isEmpty() && random.nextBoolean()) {

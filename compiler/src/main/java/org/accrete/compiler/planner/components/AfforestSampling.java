@@ -9,6 +9,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.core.plan.Expression;
@@ -160,7 +161,9 @@ final class AfforestSampling {
   }
 
   private String indexName(RelationStats indexed, String purpose) {
-    return links.isShared() ? indexed.identity() + "." + purpose : problem.name(purpose);
+    return links.isShared()
+        ? RelationNames.helper(indexed.identity(), purpose)
+        : problem.name(purpose);
   }
 
   /** It is kept if the links' other indexes would be. */

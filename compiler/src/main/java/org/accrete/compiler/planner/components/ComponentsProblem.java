@@ -8,6 +8,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.logical.Variables;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.worklist.Worklist;
@@ -62,7 +63,7 @@ record ComponentsProblem(
 
   /** Names a relation that is made up for this problem. */
   String name(String purpose) {
-    return prefix + "." + purpose;
+    return RelationNames.helper(prefix, purpose);
   }
 
   Register vertex(String name) {

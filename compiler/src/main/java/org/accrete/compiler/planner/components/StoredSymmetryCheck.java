@@ -9,6 +9,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.compiler.planner.logical.Variables;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
@@ -42,7 +43,7 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
             new Clause(
                 Clause.NO_RULE,
                 variables,
-                Atom.of(links.identity() + ".sample", ends),
+                Atom.of(RelationNames.helper(links.identity(), "sample"), ends),
                 List.of(
                     new Goal.Match(Atom.of(links.name(), ends)),
                     Goal.oneIn(SAMPLE_ONE_IN, unordered))));
@@ -60,7 +61,7 @@ record StoredSymmetryCheck(Worklist worklist, RelationStats links) {
         new Clause(
             Clause.NO_RULE,
             variables,
-            Atom.of(links.identity() + "." + purpose, found),
+            Atom.of(RelationNames.helper(links.identity(), purpose), found),
             List.of(
                 new Goal.Match(Atom.of(pairs, ends)),
                 new Goal.Absent(Atom.of(pairs, reversed)),

@@ -28,6 +28,14 @@ public final class RelationNames {
     return String.format(Locale.ROOT, label, labels) + SUFFIX + scope + "-" + issued++;
   }
 
+  /**
+   * Names a helper of a relation, shown as {@code relation.purpose}. A component's relation may
+   * have just that name, so a suffix keeps the two apart.
+   */
+  public static String helper(String relation, String purpose) {
+    return relation + (relation.matches("[\\w?.]+") ? SUFFIX + "0" : "") + "." + purpose;
+  }
+
   public static boolean isGenerated(String name) {
     return name.contains(SUFFIX);
   }

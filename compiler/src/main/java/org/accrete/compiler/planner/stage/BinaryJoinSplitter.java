@@ -11,6 +11,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Store.Merge;
 
@@ -121,7 +122,7 @@ final class BinaryJoinSplitter {
   /** Defines a relation of the variables that are bound before a cut and needed after it. */
   private Atom supplement(Clause clause, List<Goal> done, List<Goal> later) {
 
-    String name = clause.head().relation() + ".joined" + relations.size();
+    String name = RelationNames.helper(clause.head().relation(), "joined" + relations.size());
     Atom atom = Atom.of(name, clause.passed(done, later));
     relations.put(
         name, new Definition(name, atom.types(), Merge.SET, new Definition.Free(), List.of()));

@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.UUID;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Table;
@@ -109,14 +110,14 @@ public final class RelationStats {
         kept.add(source);
       }
     }
-    return new RelationStats(name + ".one_way", types, kept, context);
+    return new RelationStats(RelationNames.helper(name, "one_way"), types, kept, context);
   }
 
   /** Of a relation of two columns: the same with those swapped. */
   public RelationStats mirrored() {
     List<RelationSource> swapped =
         rowSources.stream().map(source -> source.select(List.of(1, 0))).toList();
-    return new RelationStats(name + ".mirrored", types, swapped, context);
+    return new RelationStats(RelationNames.helper(name, "mirrored"), types, swapped, context);
   }
 
   /** True if two columns have the same values, and perhaps if they have nearly the same. */
