@@ -135,10 +135,7 @@ public final class TableFile {
 
   /** Scattered values as stored: by group for a key column, and by row for any other. */
   public void gather(int column, int[] positions, int count, long[] out) {
-    VerifiedField field = columns[column];
-    for (int i = 0; i < count; i++) {
-      out[i] = field.get(positions[i]);
-    }
+    columns[column].gather(positions, count, out);
     translate(column, out, 0, count);
   }
 
@@ -157,7 +154,7 @@ public final class TableFile {
     int bits = header.bucketBits();
     int last = header.groups() - 1;
     for (int i = 0; i < count; i++) {
-      groups[i] = Math.min(last, (int) buckets.get(KeyColumns.bucket(hashes[i], bits)));
+      groups[i] = (int) Math.min(last, buckets.peek(KeyColumns.bucket(hashes[i], bits)));
     }
     touch(columns[key[0]], groups, count);
     if (!isSymbol[key[0]]) {

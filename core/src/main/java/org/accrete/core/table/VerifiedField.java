@@ -27,6 +27,16 @@ final class VerifiedField {
     return values.get(index);
   }
 
+  /** Reads scattered values. The reads have a loop to themselves, so that their misses overlap. */
+  void gather(int[] indexes, int count, long[] out) {
+    for (int i = 0; i < count; i++) {
+      out[i] = values.get(indexes[i]);
+    }
+    for (int i = 0; i < count; i++) {
+      verifier.verifyOnce(offset + indexes[i] * stride);
+    }
+  }
+
   /** Reads consecutive values that may well be read again. */
   void read(int from, int length, long[] out, int outStart) {
     values.read(from, length, out, outStart);

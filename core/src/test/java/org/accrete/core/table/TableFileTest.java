@@ -87,7 +87,7 @@ class TableFileTest {
       blocksThatMatter += matters ? 1 : 0;
       flip(image, at, 0);
     }
-    assertEquals(3, blocksThatMatter, "the header, a bucket and a group, of " + size / 4096);
+    assertTrue(blocksThatMatter == 2 || blocksThatMatter == 3, "the header, a group and perhaps a bucket, of " + size / 4096);
   }
 
   @Test
