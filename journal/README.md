@@ -35,6 +35,9 @@ started from. They are not in this repository, and figures from them are marked 
 | [failure detection](failure-detection.md) | Noticing a lost node without blaming a healthy one |
 | [placement](placement.md) | How many partitions, and where their backups go |
 | [storage](storage.md) | Keeping every part on two hosts |
+| [checksums](checksums.md) | Verifying what each query reads, block by block |
+| [disk space](disk-space.md) | Evicting indexes, queueing queries, and full disks without handovers |
+| [repartitioning](repartitioning.md) | A number of partitions that follows the cluster's size |
 | [routing](routing.md) | Direct links or two hops |
 | [one port](one-port.md) | Peers, consensus and HTTP at one address, and TLS |
 | [overload](overload.md) | Where one core goes when the load is too much and nodes keep crashing |

@@ -64,6 +64,8 @@ and 1.7 to 3.4 s without, so it was not kept.
 
 ## One full disk
 
+This is now only for a disk that is smaller than the rest: see [disk space](disk-space.md).
+
 Every table has parts on every node, so one full disk failed nearly every query: 63 in one fault run. Draining the node would
 not do, since its running stages could not be sealed meanwhile. It now loses its seats at once, as a dead node does, but stays
 a member and supplies its old copies. The engine needed no new protocol: a refused part or spill waits a few seconds before it
@@ -92,3 +94,11 @@ Four nodes, one of them on a 200 MB volume: a load and an index that did not fit
 node and the folder, the space came back, and small queries ran before and after. With 48 million edges, every part of a stopped
 node was corrupted, and later every part of a running node deleted. Shortest paths gave the same digest each time, also after
 a further kill, and the 860 MB were copied again within about 15 seconds.
+
+## Counting rows
+
+`datasets` counted a row twice if it had been appended twice. Removing repeats at each load would take an exchange of the whole
+relation, which at 30 billion rows is about 100 s (not our figure: an index build, in the measurements that we were given) for
+each of 900 appends. A counting query in the background would cost the same, and slow whichever query came first. So a listing
+counts small relations exactly, on the node that is asked, and remembers the count. For a large one it leaves out appends whose
+size and digest equal another's, and says "at most". The digest decides only what is shown: no row is ever dropped for it.

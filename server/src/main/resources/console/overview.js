@@ -89,7 +89,7 @@ function datasetTable(datasets) {
       i === 0 && h("a", { href: `#/datasets/${dataset.name}` }, dataset.name),
       i === 0 && dataset.owner,
       h("code", declaration(relation)),
-      exact(relation.rows),
+      relation.exact ? exact(relation.rows) : h("span", "at most ", exact(relation.rows)),
       bytes(relation.bytes),
     ]),
   );

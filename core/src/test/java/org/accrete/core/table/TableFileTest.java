@@ -87,7 +87,9 @@ class TableFileTest {
       blocksThatMatter += matters ? 1 : 0;
       flip(image, at, 0);
     }
-    assertTrue(blocksThatMatter == 2 || blocksThatMatter == 3, "the header, a group and perhaps a bucket, of " + size / 4096);
+    assertTrue(
+        blocksThatMatter == 2 || blocksThatMatter == 3,
+        "the header, a group and perhaps a bucket, of " + size / 4096);
   }
 
   @Test
