@@ -21,6 +21,7 @@ import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.memory.MemoryAdmission;
+import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.RuntimeLimits;
@@ -88,6 +89,7 @@ public final class Engine implements Network.Receiver {
             network,
             memory,
             new MemoryAdmission(memory.pager()),
+            new SealQueue(memory.pager()::capacityBytes),
             parts,
             checkpoints);
     List<Consumer<WaveMessage.Wave>> listeners = new ArrayList<>();
@@ -110,7 +112,7 @@ public final class Engine implements Network.Receiver {
             decisions,
             new SmallResultCollector(parts, memory, limits.fewRows()),
             scheduler::nanos,
-            limits.generationNanos());
+            limits);
     wavesWaker = scheduler.start("waves", waves);
     checkpointReceiver =
         new CheckpointReceiver(

@@ -21,7 +21,7 @@ import org.accrete.core.columns.Hashing;
  */
 public final class BlockChecksums {
   /** Raise it whenever a table file's bytes change their meaning. */
-  public static final int FORMAT_VERSION = 2;
+  public static final int FORMAT_VERSION = 3;
 
   /** A block is one page of memory, so a lookup verifies no more than it makes the system read. */
   static final int BLOCK_BITS = 12;

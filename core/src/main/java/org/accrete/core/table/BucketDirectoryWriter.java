@@ -2,48 +2,49 @@ package org.accrete.core.table;
 
 import java.util.Arrays;
 
-/** Writes each bucket's first group, given the groups' hashes in order, a window at a time. */
+/** Lists each bucket's first group, given the groups' hashes in order, a window at a time. */
 final class BucketDirectoryWriter {
   private static final int WINDOW_BUCKETS = 1024;
 
-  private final PackedField.Accessor field;
+  private final PackedRows firstGroups;
   private final int bucketBits;
-  private final int buckets;
-  private final long[] window;
-  private int windowStart;
+  private final int entries;
+  private final long[][] window;
   private long groupsBefore;
 
-  BucketDirectoryWriter(PackedField.Accessor field, TableHeader header) {
-    this.field = field;
-    bucketBits = header.bucketBits();
-    buckets = header.buckets().count();
-    window = new long[Math.min(WINDOW_BUCKETS, buckets)];
+  /** The list gets one more entry than there are buckets, which says where the last one ends. */
+  BucketDirectoryWriter(PackedRows firstGroups, int bucketBits) {
+    this.firstGroups = firstGroups;
+    this.bucketBits = bucketBits;
+    entries = (1 << bucketBits) + 1;
+    window = new long[1][Math.min(WINDOW_BUCKETS, entries)];
   }
 
   void add(long[] hashes, int count) {
+    long[] sizes = window[0];
     for (int i = 0; i < count; i++) {
       int bucket = KeyColumns.bucket(hashes[i], bucketBits);
-      while (bucket >= windowStart + window.length) {
+      while (bucket >= firstGroups.size() + sizes.length) {
         writeWindow();
       }
-      window[bucket - windowStart]++;
+      sizes[bucket - firstGroups.size()]++;
     }
   }
 
   void finish() {
-    while (windowStart < buckets) {
+    while (firstGroups.size() < entries) {
       writeWindow();
     }
   }
 
   private void writeWindow() {
-    for (int i = 0; i < window.length; i++) {
-      long groups = window[i];
-      window[i] = groupsBefore;
+    long[] sizes = window[0];
+    for (int i = 0; i < sizes.length; i++) {
+      long groups = sizes[i];
+      sizes[i] = groupsBefore;
       groupsBefore += groups;
     }
-    field.write(windowStart, window, Math.min(window.length, buckets - windowStart));
-    windowStart += window.length;
-    Arrays.fill(window, 0);
+    firstGroups.append(window, Math.min(sizes.length, entries - firstGroups.size()));
+    Arrays.fill(sizes, 0);
   }
 }

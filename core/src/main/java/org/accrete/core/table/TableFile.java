@@ -7,6 +7,7 @@ import java.util.List;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads one part of a table where it lies, touching only the columns and keys asked for. See {@link
@@ -25,6 +26,9 @@ public final class TableFile {
   private final TableHeader header;
   private final SymbolDictionary symbols;
   private final VerifiedField[] columns;
+  private final @Nullable RunLengthColumn[] runs;
+  private final OffsetLine bucketLine;
+  private final OffsetLine startLine;
   private final VerifiedField buckets;
   private final VerifiedField starts;
   private final FileSymbolReader listed;
@@ -47,13 +51,23 @@ public final class TableFile {
     header = TableHeader.read(file, verifier);
     int arity = header.types().size();
     columns = new VerifiedField[arity];
+    runs = new RunLengthColumn[arity];
     isKey = new boolean[arity];
     isSymbol = new boolean[arity];
     for (int column = 0; column < arity; column++) {
       columns[column] = new VerifiedField(header.columns().get(column), file.address(), verifier);
+      PackedField runEnds = header.runEnds().get(column);
+      if (runEnds.count() > 0) {
+        VerifiedField ends = new VerifiedField(runEnds, file.address(), verifier);
+        runs[column] = new RunLengthColumn(columns[column], ends, runEnds.count());
+        // Only a scan can read runs, and any other way of reading must fail.
+        columns[column] = new VerifiedField(PackedField.EMPTY, file.address(), verifier);
+      }
       isKey[column] = header.key().contains(column);
       isSymbol[column] = header.types().get(column) == Type.SYMBOL;
     }
+    bucketLine = TableHeader.bucketLine(header.groups(), header.bucketBits());
+    startLine = TableHeader.startLine(header.rows(), header.groups());
     buckets = new VerifiedField(header.buckets(), file.address(), verifier);
     starts = new VerifiedField(header.starts(), file.address(), verifier);
     listed = new FileSymbolReader(file, verifier, header.symbolStarts(), symbols);
@@ -100,7 +114,7 @@ public final class TableFile {
 
   /** A group's first row. The group after the last starts at {@link #rows}. */
   public int start(int group) {
-    return oneRowEach ? group : (int) starts.get(group);
+    return oneRowEach ? group : startLine.at(group) + (int) starts.get(group);
   }
 
   /** Every column of consecutive rows. */
@@ -114,17 +128,19 @@ public final class TableFile {
 
   /** One column of consecutive rows. */
   public void read(int column, int fromRow, int count, long[] out) {
-    if (!isKey[column] || oneRowEach) {
+    RunLengthColumn inRuns = runs[column];
+    if (inRuns != null) {
+      inRuns.scan(fromRow, count, out);
+    } else if (!isKey[column] || oneRowEach) {
       columns[column].scan(fromRow, count, out);
-      translate(column, out, 0, count);
-      return;
+    } else {
+      for (int done = 0, group = groupOf(fromRow); done < count; group++) {
+        int end = Math.min(count, start(group + 1) - fromRow);
+        Arrays.fill(out, done, end, columns[column].get(group));
+        done = end;
+      }
     }
-    for (int done = 0, group = groupOf(fromRow); done < count; group++) {
-      int end = Math.min(count, start(group + 1) - fromRow);
-      Arrays.fill(out, done, end, value(column, group));
-      done = end;
-    }
-    Reference.reachabilityFence(file);
+    translate(column, out, 0, count);
   }
 
   /** Consecutive values as stored: by group for a key column, and by row for any other. */
@@ -154,7 +170,8 @@ public final class TableFile {
     int bits = header.bucketBits();
     int last = header.groups() - 1;
     for (int i = 0; i < count; i++) {
-      groups[i] = (int) Math.min(last, buckets.peek(KeyColumns.bucket(hashes[i], bits)));
+      int bucket = KeyColumns.bucket(hashes[i], bits);
+      groups[i] = Math.clamp(bucketLine.at(bucket) + buckets.peek(bucket), 0, last);
     }
     touch(columns[key[0]], groups, count);
     if (!isSymbol[key[0]]) {
@@ -200,9 +217,13 @@ public final class TableFile {
     return (int) ((difference | -difference) >>> 63) - 1;
   }
 
+  private int firstGroup(int bucket) {
+    return bucketLine.at(bucket) + (int) buckets.get(bucket);
+  }
+
   private int search(int bucket, long[][] keys, int i) {
-    int end = (int) buckets.get(bucket + 1);
-    for (int group = (int) buckets.get(bucket); group < end; group++) {
+    int end = firstGroup(bucket + 1);
+    for (int group = firstGroup(bucket); group < end; group++) {
       if (hasKey(group, keys, i)) {
         return group;
       }

@@ -5,6 +5,7 @@ import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.columns.Type;
@@ -16,7 +17,9 @@ import org.accrete.core.columns.Type;
  * {@code starts} from a group to its rows. A key column has one value for each group, and any other
  * column one for each row. A symbol is stored as its place in the file's own list of them.
  *
- * @param starts unused when every group is one row
+ * @param runEnds for each column, empty unless it is a {@link RunLengthColumn}
+ * @param buckets less their {@link #bucketLine}
+ * @param starts less their {@link #startLine}
  * @param symbolStarts where in the file each symbol's bytes start, and where the last one's end
  */
 record TableHeader(
@@ -26,6 +29,7 @@ record TableHeader(
     List<Type> types,
     List<Integer> key,
     List<PackedField> columns,
+    List<PackedField> runEnds,
     PackedField buckets,
     PackedField starts,
     PackedField symbolStarts) {
@@ -33,7 +37,15 @@ record TableHeader(
   private static final int FIELD_BYTES = 28;
 
   static int bytes(int arity, int keyArity) {
-    return 7 * Integer.BYTES + arity + keyArity * Integer.BYTES + (arity + 3) * FIELD_BYTES;
+    return 7 * Integer.BYTES + arity + keyArity * Integer.BYTES + (2 * arity + 3) * FIELD_BYTES;
+  }
+
+  static OffsetLine bucketLine(int groups, int bucketBits) {
+    return OffsetLine.of(groups, 1 << bucketBits);
+  }
+
+  static OffsetLine startLine(int rows, int groups) {
+    return OffsetLine.of(rows, groups);
   }
 
   void write(MemorySegment file) {
@@ -42,6 +54,7 @@ record TableHeader(
     types.forEach(type -> out.putByte(type.ordinal()));
     key.forEach(out::putInt);
     List<PackedField> fields = new ArrayList<>(columns);
+    fields.addAll(runEnds);
     fields.addAll(List.of(buckets, starts, symbolStarts));
     for (PackedField field : fields) {
       out.putLong(field.offset()).putInt(field.stride()).putInt(field.count());
@@ -69,18 +82,20 @@ record TableHeader(
     while (key.size() < keyArity) {
       key.add(in.getInt());
     }
-    List<PackedField> columns = new ArrayList<>();
-    while (columns.size() < arity) {
-      columns.add(field(in));
-    }
+    List<PackedField> columns = fields(in, arity);
+    List<PackedField> runEnds = fields(in, arity);
     return new TableHeader(
-        rows, groups, bucketBits, types, key, columns, field(in), field(in), field(in));
+        rows, groups, bucketBits, types, key, columns, runEnds, field(in), field(in), field(in));
   }
 
   private static ByteBuffer prefix(MemorySegment file, BlockVerifier verifier, int length) {
     byte[] bytes = file.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE);
     verifier.verifyOnce(0, length);
     return ColumnCodec.reader(bytes);
+  }
+
+  private static List<PackedField> fields(ByteBuffer in, int count) {
+    return Stream.generate(() -> field(in)).limit(count).toList();
   }
 
   private static PackedField field(ByteBuffer in) {

@@ -1,7 +1,9 @@
 package org.accrete.core.table;
 
 import java.lang.foreign.MemorySegment;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
@@ -10,7 +12,6 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.RowList;
-import org.accrete.core.memory.Rows;
 
 /**
  * Lays rows out as {@link TableHeader} describes, each column in as few bytes as its range needs.
@@ -19,6 +20,8 @@ import org.accrete.core.memory.Rows;
  * until it knows where they go.
  */
 public final class TableWriter implements RowList.Sink, AutoCloseable {
+  private static final int GROUPS_PER_BUCKET = 2;
+
   private final List<Type> types;
   private final List<Integer> key;
   private final List<Integer> payload;
@@ -28,10 +31,13 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
   private final StatisticsCollector collector;
   private final List<ValueRange> bounds;
 
-  /** Each group's key, and then its first row. */
-  private final Rows groups;
+  /** For each group, its key and its first row. */
+  private final PackedRows groups;
 
-  private final Rows payloads;
+  private final PackedRows starts;
+  private final PackedRows buckets;
+  private final PackedRows payloads;
+  private final long[] lastKey;
   private final long[][] groupBlock;
   private final long[][] payloadBlock;
   private final int[] groupStarts;
@@ -50,8 +56,11 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
     symbolWriter = new FileSymbolWriter(symbols);
     collector = new StatisticsCollector(types.size(), blockRows);
     bounds = Stream.generate(ValueRange::new).limit(types.size()).toList();
-    groups = new Rows(memory, key.size() + 1);
-    payloads = new Rows(memory, payload.size());
+    groups = new PackedRows(memory, key.size());
+    starts = new PackedRows(memory, 1);
+    buckets = new PackedRows(memory, 1);
+    payloads = new PackedRows(memory, payload.size());
+    lastKey = new long[key.size()];
     groupBlock = new long[groups.width()][blockRows];
     payloadBlock = new long[payload.size()][];
     groupStarts = new int[blockRows];
@@ -60,10 +69,7 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
 
   /** Writes loaded rows as they come, column after column. */
   public static TableImage segment(RowBlock block, Memory memory) {
-    try (Rows rows = new Rows(memory, block.types().size())) {
-      rows.append(block.columns(), block.rows());
-      return write(rows, block.types(), List.of(), block.symbols(), memory);
-    }
+    return new SegmentWriter(block).write(memory);
   }
 
   /** Writes rows that, unless the key is empty, are in the order that {@link RowGrouper} gives. */
@@ -96,8 +102,9 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
       bounds.get(key.get(i)).widen(stored(key.get(i), groupBlock[i], found), 0, found);
     }
     for (int i = 0; i < found; i++) {
-      groupBlock[key.size()][i] = (long) rows + groupStarts[i];
+      numbers[i] = (long) rows + groupStarts[i];
     }
+    starts.append(new long[][] {numbers}, found);
     groups.append(groupBlock, found);
     for (int column : payload) {
       bounds.get(column).widen(stored(column, columns[column], count), 0, count);
@@ -111,7 +118,8 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
     numbers[0] = rows == 0 ? 1 : 0;
     for (int i = 0; i < key.size(); i++) {
       long[] values = columns[key.get(i)];
-      numbers[0] |= rows == 0 ? 1 : values[0] ^ groups.get(groups.size() - 1, i);
+      numbers[0] |= rows == 0 ? 1 : values[0] ^ lastKey[i];
+      lastKey[i] = values[Math.max(0, count - 1)];
       markChanges(values, count);
     }
     return SelectionVectors.nonZero(numbers, count, groupStarts);
@@ -124,49 +132,82 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
   }
 
   private TableImage image(RowList payloadRows) {
-    TableLayout layout = new TableLayout(types, key, bounds, rows, groups.size(), symbolWriter);
+    starts.append(new long[][] {{rows}}, 1);
+    int bucketBits = KeyColumns.bitsFor(groups.size() / GROUPS_PER_BUCKET);
+    listBuckets(bucketBits);
+    TableLayout layout = new TableLayout(types.size(), key.size());
+    TableHeader header = layOut(layout, bucketBits);
     MemorySegment file = memory.allocate(BlockChecksums.fileBytes(layout.bodyBytes()));
-    layout.header.write(file);
-    writeGroups(layout.header, file.address());
-    writePayloads(payloadRows, layout.header, file.address());
-    symbolWriter.write(layout.header.symbolStarts(), file);
+    long address = file.address();
+    header.write(file);
+    TableHeader.bucketLine(groups.size(), bucketBits)
+        .write(buckets, new PackedField.Accessor(header.buckets(), address));
+    TableHeader.startLine(rows, groups.size())
+        .write(starts, new PackedField.Accessor(header.starts(), address));
+    writeColumns(groups, key, header, address);
+    writeColumns(payloadRows, payload, header, address);
+    symbolWriter.write(header.symbolStarts(), file);
     int checksum = BlockChecksums.write(file, layout.bodyBytes());
     return new TableImage(file, checksum, collector.result(), memory);
   }
 
-  private void writeGroups(TableHeader header, long address) {
-    PackedField.Accessor starts = new PackedField.Accessor(header.starts(), address);
-    BucketDirectoryWriter directory =
-        new BucketDirectoryWriter(new PackedField.Accessor(header.buckets(), address), header);
+  private void listBuckets(int bucketBits) {
+    BucketDirectoryWriter directory = new BucketDirectoryWriter(buckets, bucketBits);
     KeyColumns hashed = KeyColumns.leading(key.stream().map(types::get).toList(), key.size());
-    for (int first = 0; first < groups.size(); first += numbers.length) {
-      int count = Math.min(numbers.length, groups.size() - first);
-      groups.read(first, count, groupBlock);
-      hashed.hashAll(groupBlock, count, numbers);
-      directory.add(numbers, count);
-      for (int i = 0; i < key.size(); i++) {
-        writeColumn(header, address, key.get(i), first, groupBlock[i], count);
-      }
-      starts.write(first, groupBlock[key.size()], count);
-    }
-    starts.write(groups.size(), new long[] {rows}, 1);
+    groups.forEachBlock(
+        0,
+        (keys, count) -> {
+          hashed.hashAll(keys, count, numbers);
+          directory.add(numbers, count);
+        });
     directory.finish();
   }
 
-  private void writePayloads(RowList payloadRows, TableHeader header, long address) {
-    for (int first = 0; first < rows; first += numbers.length) {
-      int count = Math.min(numbers.length, rows - first);
-      for (int i = 0; i < payload.size(); i++) {
-        payloadRows.read(i, first, count, numbers);
-        writeColumn(header, address, payload.get(i), first, numbers, count);
-      }
+  /** What a probe reads together is interleaved. Without a key, each column lies by itself. */
+  private TableHeader layOut(TableLayout layout, int bucketBits) {
+    int count = groups.size();
+    PackedField directory =
+        layout.place(buckets.size(), TableHeader.bucketLine(count, bucketBits).range(buckets));
+    List<ValueRange> ofGroup = new ArrayList<>();
+    ofGroup.add(TableHeader.startLine(rows, count).range(starts));
+    key.forEach(column -> ofGroup.add(bounds.get(column)));
+    List<ValueRange> ofRow = payload.stream().map(bounds::get).toList();
+    boolean oneRowEach = count == rows && !key.isEmpty();
+    if (oneRowEach) {
+      ofGroup.addAll(ofRow);
     }
+    List<PackedField> fields = layout.place(count + 1, ofGroup);
+    if (key.isEmpty()) {
+      ofRow.forEach(range -> fields.add(layout.place(rows, range)));
+    } else if (!oneRowEach) {
+      fields.addAll(layout.place(rows, ofRow));
+    }
+    PackedField firstRows = fields.removeFirst();
+    PackedField[] columns = new PackedField[types.size()];
+    key.forEach(column -> columns[column] = fields.removeFirst());
+    payload.forEach(column -> columns[column] = fields.removeFirst());
+    return new TableHeader(
+        rows,
+        count,
+        bucketBits,
+        types,
+        key,
+        List.of(columns),
+        Collections.nCopies(types.size(), PackedField.EMPTY),
+        directory,
+        firstRows,
+        layout.place(symbolWriter));
   }
 
-  private void writeColumn(
-      TableHeader header, long address, int column, int first, long[] values, int count) {
-    new PackedField.Accessor(header.columns().get(column), address)
-        .write(first, stored(column, values, count), count);
+  private void writeColumns(RowList from, List<Integer> columns, TableHeader header, long address) {
+    for (int first = 0; first < from.size(); first += numbers.length) {
+      int count = Math.min(numbers.length, from.size() - first);
+      for (int i = 0; i < columns.size(); i++) {
+        from.read(i, first, count, numbers);
+        new PackedField.Accessor(header.columns().get(columns.get(i)), address)
+            .write(first, stored(columns.get(i), numbers, count), count);
+      }
+    }
   }
 
   /** The values, or for symbols their places in the file. */
@@ -181,6 +222,8 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
   @Override
   public void close() {
     groups.close();
+    starts.close();
+    buckets.close();
     payloads.close();
   }
 }

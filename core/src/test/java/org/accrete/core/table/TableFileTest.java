@@ -169,6 +169,38 @@ class TableFileTest {
   }
 
   /** Groups plain rows if {@code runRows} is 0, and otherwise sorted runs. */
+  @Test
+  void aLoadedColumnOfLongRunsIsSmallAndReadsBackFromAnyRow() {
+    Random random = new Random(1);
+    int rows = 50_000;
+    long[][] columns = new long[2][rows];
+    for (int row = 0; row < rows; row++) {
+      boolean changes = row == 0 || random.nextInt(20) == 0;
+      columns[0][row] = changes ? random.nextLong() : columns[0][row - 1];
+      columns[1][row] = symbols.intern("snapshot " + row / 100);
+    }
+    RowBlock block = new RowBlock(List.of(Type.NUMBER, Type.SYMBOL), columns, rows, symbols);
+    TableImage image = TableWriter.segment(block, memory);
+    assertTrue(image.bytes().byteSize() < rows, image.bytes().byteSize() + " bytes");
+    TableFile file = open(image);
+    List<List<Long>> expected = rowsOf(block);
+    for (int read = 0, from = 0; read < 500; read++) {
+      from = from == rows || read % 50 == 0 ? random.nextInt(rows) : from;
+      int count = Math.min(rows - from, random.nextInt(2000));
+      assertEquals(expected.subList(from, from + count), rowsOf(file.read(from, count)));
+      from += count;
+    }
+  }
+
+  @Test
+  void anIndexWithFewRowsToAKeyAddsLittleToThem() {
+    int rows = 200_000;
+    long[][] columns = {new Random(1).longs(rows).toArray(), new Random(2).longs(rows).toArray()};
+    System.arraycopy(columns[0], 0, columns[0], rows - rows / 20, rows / 20);
+    RowBlock block = new RowBlock(List.of(Type.NUMBER, Type.NUMBER), columns, rows, symbols);
+    assertTrue(image(block, List.of(0), 0).bytes().byteSize() < 19L * rows);
+  }
+
   private TableFile index(RowBlock block, List<Integer> key, int runRows) {
     return open(image(block, key, runRows));
   }

@@ -33,9 +33,7 @@ import org.jspecify.annotations.Nullable;
  * checkpoints, taking its snapshots and sealing it.
  */
 public final class OwnedPartition implements AutoCloseable {
-  /** In generations: how long a stage that is to be recomputed goes without checkpoints. */
-  private static final int RECOMPUTE_GRACE = 200;
-
+  /** In generations. */
   private static final int SEALING_GRACE = 20;
 
   public final Partition partition;
@@ -82,6 +80,7 @@ public final class OwnedPartition implements AutoCloseable {
         new PartPublisher(
             context.parts(),
             context.scheduler()::compute,
+            context.sealQueue(),
             context.limits().fewRows(),
             () -> !closed);
     sealer =
@@ -105,9 +104,7 @@ public final class OwnedPartition implements AutoCloseable {
     } else {
       partition.moveTo(PartitionState.RUNNING);
       originalBackups.addAll(placedBackups());
-      if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE) {
-        postponeCheckpoints(RECOMPUTE_GRACE);
-      }
+      disableCheckpointsIfRecomputed();
     }
     update(assignment);
   }
@@ -202,9 +199,7 @@ public final class OwnedPartition implements AutoCloseable {
     if (restorer != null && !restorer.step()) {
       restorer = null;
       partition.moveTo(PartitionState.RUNNING);
-      if (assignment.fragmentedPlan.isOnePass() && partition.covers() == Rewind.NOTHING) {
-        postponeCheckpoints(RECOMPUTE_GRACE);
-      }
+      disableCheckpointsIfRecomputed();
     }
   }
 
@@ -280,6 +275,14 @@ public final class OwnedPartition implements AutoCloseable {
               .orElse(null);
     }
     return Optional.ofNullable(snapshot);
+  }
+
+  /** Until a wave says that they are worth their cost. */
+  private void disableCheckpointsIfRecomputed() {
+    if (assignment.order.plan().recovery() == StagePlan.Recovery.RECOMPUTE
+        && partition.covers() == Rewind.NOTHING) {
+      checkpointSender.disable();
+    }
   }
 
   private void postponeCheckpoints(int generations) {

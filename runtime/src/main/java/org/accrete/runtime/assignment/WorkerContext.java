@@ -7,6 +7,7 @@ import org.accrete.core.memory.Memory;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.runtime.memory.MemoryAdmission;
+import org.accrete.runtime.output.SealQueue;
 import org.accrete.runtime.port.RuntimeLimits;
 
 /** Everything outside the engine that one node's workers use. */
@@ -18,5 +19,6 @@ public record WorkerContext(
     Network network,
     Memory memory,
     MemoryAdmission admission,
+    SealQueue sealQueue,
     PartStorage parts,
     CheckpointStorage checkpoints) {}

@@ -3,6 +3,7 @@ package org.accrete.runtime.exchange;
 import java.util.BitSet;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -53,7 +54,7 @@ final class FrameWriter {
     int start = FrameCodec.beginBatch(frame, partition, number, generation, count);
     for (int c = 0; c < rows.length; c++) {
       SelectionVectors.gather(rows[c], chosen, count, column);
-      ColumnCodec.write(frame, channel.types().get(c), column, count, symbols);
+      RunLengthCodec.write(frame, channel.types().get(c), column, count, symbols);
     }
     if (symbols.longest() > ColumnCodec.LONG_SYMBOL_BYTES
         && channel.types().contains(Type.SYMBOL)) {

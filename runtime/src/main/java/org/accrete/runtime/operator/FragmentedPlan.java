@@ -27,7 +27,12 @@ import org.accrete.runtime.exchange.Channel;
  */
 public final class FragmentedPlan {
   /** Somewhere that facts fire from, and the fragments that each of them starts. */
-  public record FiringSource(Source source, List<PlanFragment> fragments) {}
+  public record FiringSource(Source source, List<PlanFragment> fragments) {
+    /** See {@link DeferredColumns}. A scan starts exactly one fragment. */
+    public List<Binding> deferred() {
+      return DeferredColumns.in(fragments.getFirst());
+    }
+  }
 
   private final StagePlan plan;
   private final List<Channel> channels = new ArrayList<>();
@@ -215,6 +220,7 @@ public final class FragmentedPlan {
               new PlanFragment(
                   number,
                   pipeline,
+                  at < 0,
                   entry,
                   steps.subList(at + 1, end),
                   live.subList(at + 1, end),
@@ -287,7 +293,7 @@ public final class FragmentedPlan {
     return after;
   }
 
-  private static List<Integer> reads(Step step) {
+  static List<Integer> reads(Step step) {
     return switch (step) {
       case Step.Probe probe -> probe.key();
       case Step.ProbeStore probe -> probe.key();

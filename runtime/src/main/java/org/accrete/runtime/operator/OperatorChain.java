@@ -14,6 +14,7 @@ import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Step;
 import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.expression.ExpressionEvaluator;
+import org.accrete.runtime.state.PendingFacts;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,7 @@ public final class OperatorChain {
   private final RowVector[] outputs;
   private final boolean[] joins;
   private final boolean[] unfinished;
+  private final DeferredColumns deferred;
   private @Nullable PartitionContext partition;
   private int depth = -1;
 
@@ -50,6 +52,7 @@ public final class OperatorChain {
     this.symbols = symbols;
     this.counters = counters;
     int length = fragment.steps().size();
+    deferred = new DeferredColumns(fragment, vectorRows);
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
     operators = new VectorOperator[length];
     outputs = new RowVector[length];
@@ -70,10 +73,17 @@ public final class OperatorChain {
     }
   }
 
+  /** Takes the facts that were last taken from the source, which may have left columns out. */
+  public void start(long[][] columns, int count, PartitionContext where, PendingFacts source) {
+    deferred.begin(source);
+    start(columns, count, where);
+  }
+
   /** Takes a batch. The last one must be done. */
   public void start(long[][] columns, int count, PartitionContext where) {
     for (Binding binding : fragment.entry()) {
-      System.arraycopy(columns[binding.column()], 0, entry.register(binding.register()), 0, count);
+      long[] values = deferred.has(binding) ? deferred.places() : columns[binding.column()];
+      System.arraycopy(values, 0, entry.register(binding.register()), 0, count);
     }
     entry.rows = count;
     partition = where;
@@ -129,6 +139,9 @@ public final class OperatorChain {
         && outbox.hasCredit(fragment.exitLevel())) {
       unfinished[depth] = operators[depth].advance(here, generation);
       int rows = operators[depth].hasOutput() ? outputs[depth].rows : 0;
+      if (rows > 0) {
+        deferred.fillAfter(depth, outputs[depth]);
+      }
       if (joins[depth]) {
         counters.joined[fragment.number()] += rows;
       } else if (fragment.steps().get(depth) instanceof Step.Emit) {

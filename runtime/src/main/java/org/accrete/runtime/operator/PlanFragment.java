@@ -12,6 +12,7 @@ import org.accrete.core.plan.Step;
  * including the next exchange.
  *
  * @param number the pipeline's place in the stage's plan
+ * @param isFirst whether its rows come from the pipeline's source
  * @param entry how arriving columns fill the registers
  * @param liveAfter for each step, the registers that later steps read
  * @param exit the channel that a final exchange sends on
@@ -21,6 +22,7 @@ import org.accrete.core.plan.Step;
 public record PlanFragment(
     int number,
     Pipeline pipeline,
+    boolean isFirst,
     List<Binding> entry,
     List<Step> steps,
     List<NavigableSet<Integer>> liveAfter,
@@ -35,7 +37,7 @@ public record PlanFragment(
 
   PlanFragment with(MaterializationPoint added) {
     return new PlanFragment(
-        number, pipeline, entry, steps, liveAfter, exit, exitLevel, Optional.of(added));
+        number, pipeline, isFirst, entry, steps, liveAfter, exit, exitLevel, Optional.of(added));
   }
 
   /** The steps from this one on, for rows that arrive as {@code arrival} says. */
@@ -44,6 +46,7 @@ public record PlanFragment(
     return new PlanFragment(
         number,
         pipeline,
+        false,
         arrival,
         steps.subList(step, end),
         liveAfter.subList(step, end),

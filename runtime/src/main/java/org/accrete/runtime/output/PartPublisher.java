@@ -22,20 +22,27 @@ import org.accrete.runtime.port.StageDecisions.WrittenTable;
  * @param wanted false once the partition has been given up, after which no more files are begun
  */
 public record PartPublisher(
-    PartStorage parts, Executor compute, int fewRows, BooleanSupplier wanted) {
+    PartStorage parts, Executor compute, SealQueue queue, int fewRows, BooleanSupplier wanted) {
   /** An empty partition has no file. */
   static final CompletableFuture<WrittenTable> NOTHING =
       CompletableFuture.completedFuture(new WrittenTable(List.of(), Statistics.EMPTY));
 
+  /** The file is built from so many rows, which now take so many bytes. */
   CompletableFuture<WrittenTable> publish(
-      long table, int partition, int rows, Supplier<TableImage> build) {
-    return CompletableFuture.supplyAsync(
-            () -> ifWanted(build), rows <= fewRows ? Runnable::run : compute)
-        .thenCompose(image ->
-            parts
-                .publish(image.part(table, partition, 0), image.bytes())
-                .whenComplete((_, _) -> image.close())
-                .thenApply(durable -> new WrittenTable(List.of(durable), image.statistics())));
+      long table, int partition, int rows, long bytes, Supplier<TableImage> build) {
+    // Building holds the rows once more while it measures them, and then the file too.
+    SealQueue.Reservation memory = queue.reserve(2 * bytes);
+    return memory
+        .granted
+        .thenApplyAsync(_ -> ifWanted(build), rows <= fewRows ? Runnable::run : compute)
+        .thenCompose(image -> {
+          memory.resize(image.bytes().byteSize());
+          return parts
+              .publish(image.part(table, partition, 0), image.bytes())
+              .whenComplete((_, _) -> image.close())
+              .thenApply(durable -> new WrittenTable(List.of(durable), image.statistics()));
+        })
+        .whenComplete((_, _) -> memory.resize(0));
   }
 
   private TableImage ifWanted(Supplier<TableImage> build) {

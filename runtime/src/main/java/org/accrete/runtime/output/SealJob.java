@@ -59,7 +59,11 @@ public final class SealJob {
                 facts.size() == 0
                     ? PartPublisher.NOTHING
                     : publisher.publish(
-                        table, number, facts.size(), () -> partBuilder.seal(store, facts, number)));
+                        table,
+                        number,
+                        facts.size(),
+                        facts.bytes(),
+                        () -> partBuilder.seal(store, facts, number)));
       }
     }
     return sealJob;
@@ -93,6 +97,7 @@ public final class SealJob {
                     firstTable + i,
                     from.number(),
                     rows,
+                    copy.bytes(),
                     () -> partBuilder.snapshot(store, copy, before))
                 .whenComplete((_, _) -> copy.close()));
       }

@@ -64,7 +64,9 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
     if (picked.inlineRows().stream().anyMatch(rows -> rows.block().length == 0)) {
       return CompletableFuture.failedFuture(new IllegalArgumentException("the rows are too wide"));
     }
-    PartPublisher publisher = new PartPublisher(parts, Runnable::run, fewRows, () -> true);
+    PartPublisher publisher =
+        new PartPublisher(
+            parts, Runnable::run, new SealQueue(() -> Long.MAX_VALUE), fewRows, () -> true);
     int partition = Math.floorMod(order.id(), partitions);
     Map<Integer, WrittenTable> written = new ConcurrentSkipListMap<>();
     List<CompletableFuture<Void>> results = new ArrayList<>();
@@ -76,7 +78,7 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
           own.isEmpty()
               ? PartPublisher.NOTHING
               : publisher.publish(
-                  order.firstTable() + index, partition, 0, () -> seal(store, own, partition));
+                  order.firstTable() + index, partition, 0, 0, () -> seal(store, own, partition));
       results.add(result.thenAccept(table -> written.put(index, table)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))

@@ -13,6 +13,7 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
+import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Source;
@@ -99,7 +100,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
           firingSource.source() instanceof Source.Fired fired
                   && !fragmentedPlan.isIntermediate(fired.store())
               ? stores.get(fired.store()).pending()
-              : new SequentialPending(feed(firingSource.source(), scratch, symbols)));
+              : new SequentialPending(
+                  feed(firingSource.source(), firingSource.deferred(), scratch, symbols)));
     }
   }
 
@@ -108,15 +110,18 @@ public final class Partition implements PartitionContext, AutoCloseable {
         .map(file -> new DenseOption(file, probe.storeColumns(), probe.table().key()));
   }
 
-  private FactSource feed(Source source, ScratchBuffers scratch, SymbolDictionary symbols) {
+  private FactSource feed(
+      Source source, List<Binding> deferred, ScratchBuffers scratch, SymbolDictionary symbols) {
     return switch (source) {
-      case Source.Scan scan -> new TableScan(scan, parts(scan.table()));
+      case Source.Scan scan -> new TableScan(scan, deferred, parts(scan.table()));
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));
       case Source.LocalComponents localComponents -> {
         List<FactSource> links =
-            localComponents.links().stream().map(each -> feed(each, scratch, symbols)).toList();
+            localComponents.links().stream()
+                .map(each -> feed(each, List.of(), scratch, symbols))
+                .toList();
         forests.add(new SpanningForestSource(localComponents, links, scratch));
         yield forests.getLast();
       }

@@ -14,11 +14,19 @@ final class TableScan implements FactSource {
   private final long size;
   private int file;
   private long fileStart;
+  private int first;
+  private int count;
 
-  TableScan(Source.Scan source, List<TableFile> files) {
+  /** The {@code deferred} columns are left to {@link #readDeferred}. */
+  TableScan(Source.Scan source, List<Binding> deferred, List<TableFile> files) {
     this.files = files;
     keysOnly = source.keysOnly();
-    bound = source.bindings().stream().mapToInt(Binding::column).distinct().toArray();
+    bound =
+        source.bindings().stream()
+            .filter(binding -> !deferred.contains(binding))
+            .mapToInt(Binding::column)
+            .distinct()
+            .toArray();
     size = files.stream().mapToLong(this::length).sum();
   }
 
@@ -36,17 +44,22 @@ final class TableScan implements FactSource {
     while (from >= fileStart + length(files.get(file))) {
       fileStart += length(files.get(file++));
     }
-    TableFile current = files.get(file);
-    int first = (int) (from - fileStart);
-    int count = Math.min(limit, length(current) - first);
+
+    first = (int) (from - fileStart);
+    count = Math.min(limit, length(files.get(file)) - first);
     for (int column : bound) {
-      if (keysOnly) {
-        current.readStored(column, first, count, columns[column], 0);
-      } else {
-        current.read(column, first, count, columns[column]);
-      }
+      readDeferred(column, columns[column]);
     }
     return count;
+  }
+
+  @Override
+  public void readDeferred(int column, long[] values) {
+    if (keysOnly) {
+      files.get(file).readStored(column, first, count, values, 0);
+    } else {
+      files.get(file).read(column, first, count, values);
+    }
   }
 
   private int length(TableFile part) {

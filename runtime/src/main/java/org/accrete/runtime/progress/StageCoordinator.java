@@ -11,6 +11,7 @@ import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageOrder;
@@ -52,6 +53,7 @@ final class StageCoordinator {
   private final Consumer<StageProgress> publish;
   private final TerminationDetector termination = new TerminationDetector();
   private final WavePacer pacer;
+  private final CheckpointPolicy checkpointPolicy;
   private final DeltaSteppingWindow window;
   private StageOrder order;
   private Phase phase = Phase.RECOVERING;
@@ -69,7 +71,7 @@ final class StageCoordinator {
   StageCoordinator(
       ClusterOrders orders,
       StageOrder order,
-      long generationNanos,
+      RuntimeLimits limits,
       StageDecisions decisions,
       SmallResultCollector collector,
       StageMetrics metrics,
@@ -79,7 +81,8 @@ final class StageCoordinator {
     this.epoch = orders.epoch();
     this.partitions = orders.placement().size();
     this.order = order;
-    this.generationNanos = generationNanos;
+    generationNanos = limits.generationNanos();
+    checkpointPolicy = new CheckpointPolicy(orders, order.plan(), limits, nowNanos);
     this.usageGapNanos =
         2 * generationNanos * Math.ceilDiv(orders.members().size(), NODES_PER_USAGE_GAP);
     this.decisions = decisions;
@@ -132,6 +135,7 @@ final class StageCoordinator {
         generations.current(),
         generations.drained(),
         checkpointed,
+        checkpointPolicy.checkpoints(),
         window.horizon(),
         snapshot,
         gather,
@@ -160,6 +164,7 @@ final class StageCoordinator {
       pacer.delay(nowNanos, SECOND_NANOS);
     } else if (complete) {
       settleSnapshot(wave, report, nowNanos);
+      checkpointPolicy.observe(order, report.workload(), nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);
         case RUNNING -> watch(wave, report, nowNanos);

@@ -14,6 +14,7 @@ import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.port.ClusterOrders;
+import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.port.StageDecisions;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress;
@@ -46,7 +47,7 @@ public final class WaveAgent implements Agent {
   private final StageDecisions decisions;
   private final SmallResultCollector collector;
   private final LongSupplier clock;
-  private final long generationNanos;
+  private final RuntimeLimits limits;
   private final Queue<WaveMessage> mailbox = new ConcurrentLinkedQueue<>();
   private final Map<Long, OpenWave> openWaves = new LinkedHashMap<>();
   private final Map<Long, StageCoordinator> coordinators = new LinkedHashMap<>();
@@ -67,14 +68,14 @@ public final class WaveAgent implements Agent {
       StageDecisions decisions,
       SmallResultCollector collector,
       LongSupplier clock,
-      long generationNanos) {
+      RuntimeLimits limits) {
     this.self = self;
     this.workers = workers;
     this.post = post;
     this.decisions = decisions;
     this.collector = collector;
     this.clock = clock;
-    this.generationNanos = generationNanos;
+    this.limits = limits;
   }
 
   public void update(ClusterOrders committed) {
@@ -161,7 +162,7 @@ public final class WaveAgent implements Agent {
     coordinators.put(
         stage.id(),
         new StageCoordinator(
-            current, stage, generationNanos, decisions, collector, metrics, publish, nowNanos));
+            current, stage, limits, decisions, collector, metrics, publish, nowNanos));
   }
 
   private void broadcast(Wave wave) {

@@ -28,6 +28,8 @@ public sealed interface WaveMessage {
    * @param generation to fire in from now on
    * @param drained the latest generation of which, with all before it, every batch is merged
    * @param checkpointed every partition's backups hold a checkpoint that covers this generation
+   * @param wantsCheckpoints whether even a stage that could be recomputed must be checkpointed: see
+   *     {@link CheckpointPolicy}
    * @param horizon the highest rank that may fire, in the stores that have a {@link
    *     DeltaSteppingWindow}
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
@@ -40,6 +42,7 @@ public sealed interface WaveMessage {
       int generation,
       int drained,
       int checkpointed,
+      boolean wantsCheckpoints,
       long horizon,
       long snapshot,
       Gather gather,

@@ -102,7 +102,8 @@ public record WaveReport(
       long pending,
       long memoryBytes,
       List<Long> rowsByStore,
-      FrontierStats frontier) {
+      FrontierStats frontier,
+      PassProgress pass) {
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
@@ -112,7 +113,8 @@ public record WaveReport(
           pending + other.pending,
           memoryBytes + other.memoryBytes,
           add(rowsByStore, other.rowsByStore, Long::sum),
-          frontier.plus(other.frontier));
+          frontier.plus(other.frontier),
+          pass.plus(other.pass));
     }
   }
 
@@ -171,7 +173,15 @@ public record WaveReport(
       Optional<String> refusal) {
     Workload nothing =
         new Workload(
-            0, false, Generation.EVERYTHING, Long.MAX_VALUE, 0, 0, List.of(), FrontierStats.NONE);
+            0,
+            false,
+            Generation.EVERYTHING,
+            Long.MAX_VALUE,
+            0,
+            0,
+            List.of(),
+            FrontierStats.NONE,
+            PassProgress.NONE);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 

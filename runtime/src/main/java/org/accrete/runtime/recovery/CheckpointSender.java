@@ -52,6 +52,7 @@ public final class CheckpointSender {
 
   private int checkpointsCompleted;
   private boolean replacesBackup;
+  private boolean enabled = true;
   private boolean skipsFullCheckpoints;
   private int checkpointCovers;
   private int confirmedCovers = Rewind.NOTHING;
@@ -131,6 +132,15 @@ public final class CheckpointSender {
     checkpointedEverywhere = Math.max(checkpointedEverywhere, generation);
   }
 
+  /** Sends nothing until {@link #enable}, for a partition that is cheaper to recompute. */
+  public void disable() {
+    enabled = false;
+  }
+
+  public void enable() {
+    enabled = true;
+  }
+
   /** From now on it only adds to a checkpoint that the backups have already. */
   public void skipFullCheckpoints() {
     skipsFullCheckpoints = true;
@@ -192,7 +202,7 @@ public final class CheckpointSender {
   }
 
   private boolean checkpointIsDue(long nowNanos) {
-    if (stream == null && skipsFullCheckpoints) {
+    if (!enabled || (stream == null && skipsFullCheckpoints)) {
       return false;
     }
     int saved = stream == null ? Rewind.NOTHING : checkpointCovers;

@@ -235,7 +235,9 @@ public final class DeltaScheduler {
       }
       return work;
     } else if (current.started < chains.size() && current.facts > 0) {
-      chains.get(current.started++).start(current.origin.facts, current.facts, current.partition);
+      chains
+          .get(current.started++)
+          .start(current.origin.facts, current.facts, current.partition, current.pending());
       return 1;
     }
     current.pending().fired(outbox.generation());

@@ -6,12 +6,14 @@ import static java.util.Objects.requireNonNull;
 
 import java.lang.foreign.MemorySegment;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.function.ObjIntConsumer;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.jspecify.annotations.Nullable;
@@ -232,7 +234,8 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   private byte[] pack(long[][] columns, int count) {
     ByteSink packed = new ByteSink();
     for (int column = 0; column < types.size(); column++) {
-      ColumnCodec.write(packed, types.get(column), columns[column], count, scratch.symbols);
+      RunLengthCodec.write(
+          packed, types.get(column), Arrays.copyOf(columns[column], count), count, scratch.symbols);
     }
     return packed.take();
   }

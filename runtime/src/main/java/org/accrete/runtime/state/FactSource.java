@@ -40,4 +40,9 @@ public interface FactSource {
   default long discarded() {
     return 0;
   }
+
+  /** Copies one more column of the rows last read. Only a scan leaves any out. */
+  default void readDeferred(int column, long[] values) {
+    throw new IllegalStateException("no column was deferred");
+  }
 }

@@ -44,4 +44,9 @@ public interface PendingFacts {
   default boolean takenOnlyForRestored() {
     return false;
   }
+
+  /** As {@link FactSource#readDeferred}, for the facts that were last taken. */
+  default void readDeferred(int column, long[] values) {
+    throw new IllegalStateException("no column was deferred");
+  }
 }

@@ -3,7 +3,7 @@ package org.accrete.runtime.state;
 import java.nio.ByteBuffer;
 import java.util.List;
 import org.accrete.core.columns.ByteSink;
-import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.RunLengthCodec;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
@@ -62,13 +62,13 @@ public final class ScratchBuffers {
   public long[][] unpack(ByteBuffer in, List<Type> types, int count) {
     long[][] into = columns(types.size());
     for (int column = 0; column < types.size(); column++) {
-      ColumnCodec.read(in, types.get(column), into[column], count, symbols);
+      RunLengthCodec.read(in, types.get(column), into[column], count, symbols);
     }
     return into;
   }
 
   /** Appends {@link #values} as one packed column. */
   void packValues(ByteSink out, Type type, int count) {
-    ColumnCodec.write(out, type, values, count, symbols);
+    RunLengthCodec.write(out, type, values, count, symbols);
   }
 }

@@ -52,6 +52,11 @@ public final class SequentialPending implements PendingFacts {
   }
 
   @Override
+  public void readDeferred(int column, long[] values) {
+    source.readDeferred(column, values);
+  }
+
+  @Override
   public void fired(int generation) {
     position = source.after(position, taken);
     if (!marks.isEmpty() && marks.getLast().generation() == generation) {

@@ -5,6 +5,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.LongSupplier;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
@@ -27,6 +28,7 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.runtime.progress.PassProgress;
 import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.recovery.ReplayProgress;
@@ -78,6 +80,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
+  private final LongSupplier clock;
   private final int stepRows;
   private final long budgetPerFlush;
   private final ReplayProgress replay;
@@ -86,6 +89,12 @@ final class EpochEvaluation implements AutoCloseable {
   private long drainingSinceNanos;
   private boolean overdue;
   private long budgetSinceFlush;
+
+  /** The time from one step to the next counts as firing, in proportion to the step's work. */
+  private long firingNanos;
+
+  private double firingFraction;
+  private long lastStepNanos;
   private final HeapBudget.Account heap;
   private long heapBytes;
   private long firedAndReported;
@@ -101,6 +110,7 @@ final class EpochEvaluation implements AutoCloseable {
       ScratchBuffers scratch,
       WorkCounters counters) {
     this.scratch = scratch;
+    clock = context.scheduler()::nanos;
     this.counters = counters;
     heap = assignment.heap;
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
@@ -189,6 +199,9 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
   int step(int budgetRows, boolean mayFire) {
+    long nowNanos = clock.getAsLong();
+    firingNanos += (long) (firingFraction * (nowNanos - lastStepNanos));
+    lastStepNanos = nowNanos;
     outbox.collectCredit(inbox);
     int paging = spillScheduler.step(mayFire);
     int work = merge(budgetRows);
@@ -197,7 +210,9 @@ final class EpochEvaluation implements AutoCloseable {
     }
     work += relay(budgetRows - work);
     work += runExchanges(budgetRows - work);
-    work += mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
+    int firing = mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
+    work += firing;
+    firingFraction = firing / (work + 1.0);
     budgetSinceFlush += budgetRows;
     if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
       budgetSinceFlush = 0;
@@ -345,6 +360,10 @@ final class EpochEvaluation implements AutoCloseable {
       replay.finish();
     }
     return replay.redoneEpoch();
+  }
+
+  PassProgress passProgress() {
+    return PassProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingNanos);
   }
 
   private void updateReplayProgress() {

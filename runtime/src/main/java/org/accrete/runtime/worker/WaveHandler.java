@@ -26,6 +26,7 @@ import org.accrete.runtime.partition.Generation;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress.Phase;
+import org.accrete.runtime.progress.PassProgress;
 import org.accrete.runtime.progress.WaveMessage.Gather;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
@@ -85,7 +86,8 @@ final class WaveHandler {
             pending,
             memory.bytes(),
             rowsByStore(assignment),
-            evaluation == null ? FrontierStats.NONE : evaluation.setHorizon(wave.horizon()));
+            evaluation == null ? FrontierStats.NONE : evaluation.setHorizon(wave.horizon()),
+            evaluation == null ? PassProgress.NONE : evaluation.passProgress());
     WaveReport report =
         new WaveReport(
             PartitionCounts.NONE,
@@ -130,6 +132,9 @@ final class WaveHandler {
     }
     owned.partition.drained(wave.drained());
     owned.checkpointSender.allHaveCheckpointed(wave.checkpointed());
+    if (wave.wantsCheckpoints()) {
+      owned.checkpointSender.enable();
+    }
     StageOutput rows =
         wave.gather() == Gather.ROWS
             ? SmallResultCollector.collectRows(

@@ -202,6 +202,15 @@ public final class AccessPathEnumerator {
     for (Index index : indexes.candidates(stats, atom.columns(), bound, located)) {
       partials.add(probeUnbuilt(partial, goal, atom, index));
     }
+    // Only the size of a scan is known well enough to be staked against the copies.
+    if (partial.joinsDone() == 1
+        && relations.keySet().containsAll(partial.clause().relationsRead())) {
+      indexes
+          .broadcast(stats, atom.columns(), bound, partial.estimate().rows())
+          .ifPresent(index ->
+              partials.add(
+                  probe(partial, goal, atom, index, stats.rows() * BUILD * partitions + STAGE)));
+    }
     return partials;
   }
 

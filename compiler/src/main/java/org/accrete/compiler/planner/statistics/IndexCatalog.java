@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
@@ -15,6 +16,8 @@ import org.accrete.core.plan.Table;
 
 /** The indexes that exist, those that the stage being planned will build, and those it could. */
 public final class IndexCatalog {
+  private static final int PROBES_PER_COPY = 16;
+
   private final PlanningContext context;
   private final long derivedRows;
   private final Map<String, List<Index>> existing = new HashMap<>();
@@ -99,6 +102,18 @@ public final class IndexCatalog {
   public static Index hashed(
       RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> route) {
     return Index.unbuilt(stats, columns, key, in -> new Route.Hashed(in.apply(route)));
+  }
+
+  /**
+   * A copy of the relation in every partition, if all the copies are few beside the rows that probe
+   * them. Those then need no exchange.
+   */
+  public Optional<Index> broadcast(
+      RelationStats stats, List<Integer> columns, List<Integer> key, double probingRows) {
+    double copies = stats.rows() * (double) context.partitions();
+    return copies > context.thresholds().broadcastRows() && copies * PROBES_PER_COPY <= probingRows
+        ? Optional.of(Index.unbuilt(stats, columns, key, _ -> new Route.Everywhere()))
+        : Optional.empty();
   }
 
   /** Routing by one column of a key lets more joins find their rows in the same partition. */

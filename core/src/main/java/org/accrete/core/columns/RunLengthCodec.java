@@ -1,0 +1,81 @@
+package org.accrete.core.columns;
+
+import java.nio.ByteBuffer;
+
+/**
+ * A column as bytes between nodes, with each run of equal values written once if that is shorter.
+ *
+ * <p>Such a column is a marker, a bit for each row that begins a run, and the runs' values in the
+ * form of {@link ColumnCodec}. Any other is a different marker and all its values in that form.
+ */
+public final class RunLengthCodec {
+  private static final int PLAIN = 0;
+  private static final int RUNS = 1;
+  private static final int FEWEST_ROWS = 16;
+  private static final int PAIRS_SAMPLED = 16;
+
+  private RunLengthCodec() {}
+
+  /** Appends {@code values[0..rows)}, which it may overwrite. */
+  public static void write(
+      ByteSink out, Type type, long[] values, int rows, SymbolDictionary symbols) {
+    if (!hasRuns(values, rows)) {
+      ColumnCodec.write(out.putByte(PLAIN), type, values, rows, symbols);
+      return;
+    }
+    out.putByte(RUNS);
+    int runs = 0;
+    long last = ~values[0];
+    for (int first = 0; first < rows; first += Byte.SIZE) {
+      int starts = 0;
+      for (int row = first; row < Math.min(rows, first + Byte.SIZE); row++) {
+        long change = values[row] ^ last;
+        int begins = (int) ((change | -change) >>> 63);
+        last = values[row];
+        values[runs] = last;
+        runs += begins;
+        starts |= begins << (row - first);
+      }
+      out.putByte(starts);
+    }
+    ColumnCodec.write(out, type, values, runs, symbols);
+  }
+
+  /** Reads into {@code values[0..rows)}, from a buffer that {@link ColumnCodec#read} accepts. */
+  public static void read(
+      ByteBuffer in, Type type, long[] values, int rows, SymbolDictionary symbols) {
+    if (in.get() == PLAIN) {
+      ColumnCodec.read(in, type, values, rows, symbols);
+      return;
+    }
+    byte[] bytes = in.array();
+    int bitmap = in.position();
+    int runs = 0;
+    for (int i = 0; i < Math.ceilDiv(rows, Byte.SIZE); i++) {
+      runs += Integer.bitCount(in.get() & 0xFF);
+    }
+    ColumnCodec.read(in, type, values, runs, symbols);
+    for (int row = rows - 1, run = runs - 1; row >= 0; row--) {
+      values[row] = values[run];
+      run -= bytes[bitmap + row / Byte.SIZE] >> (row % Byte.SIZE) & 1;
+    }
+  }
+
+  /** A guess from a few pairs of neighbours. A constant column is left alone: it takes no bytes. */
+  private static boolean hasRuns(long[] values, int rows) {
+    int alike = 0;
+    for (int pair = 0; pair < PAIRS_SAMPLED && rows >= FEWEST_ROWS; pair++) {
+      int row = pair * (rows - 1) / PAIRS_SAMPLED;
+      alike += values[row] == values[row + 1] ? 1 : 0;
+    }
+    return alike >= PAIRS_SAMPLED / 8 && !(alike == PAIRS_SAMPLED && isConstant(values, rows));
+  }
+
+  private static boolean isConstant(long[] values, int rows) {
+    long differences = 0;
+    for (int row = 1; row < rows; row++) {
+      differences |= values[row] ^ values[0];
+    }
+    return differences == 0;
+  }
+}
