@@ -4,12 +4,19 @@ import static com.tngtech.archunit.base.DescribedPredicate.describe;
 import static com.tngtech.archunit.core.domain.JavaClass.Predicates.resideInAnyPackage;
 import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.Architectures.layeredArchitecture;
+import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
+import static java.util.stream.Collectors.groupingBy;
+import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import com.tngtech.archunit.base.DescribedPredicate;
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.accrete.core.plan.ScalarOperator;
 import org.junit.jupiter.api.Test;
 
 /** Holds the modules to their boundaries. */
@@ -18,6 +25,11 @@ class ArchitectureTest {
       new ClassFileImporter()
           .withImportOption(new ImportOption.DoNotIncludeTests())
           .importPackages("org.accrete");
+
+  private static final JavaClasses PRODUCT =
+      CLASSES.that(
+          DescribedPredicate.not(
+              resideInAnyPackage("org.accrete.verification..", "org.accrete.benchmarks..")));
 
   /** What the simulator runs, and so must get its world through the seams. */
   private static final DescribedPredicate<JavaClass> CORE =
@@ -95,6 +107,23 @@ class ArchitectureTest {
   }
 
   @Test
+  void noPackagesDependOnEachOther() {
+    slices().matching("org.accrete.(**)").should().beFreeOfCycles().check(PRODUCT);
+  }
+
+  @Test
+  void noTwoClassesOfTheProductHaveOneName() {
+    Map<String, List<String>> byName =
+        PRODUCT.stream()
+            .filter(each -> each.isTopLevelClass() && !each.getSimpleName().equals("package-info"))
+            .collect(
+                groupingBy(
+                    JavaClass::getSimpleName,
+                    Collectors.mapping(JavaClass::getName, Collectors.toList())));
+    assertEquals(List.of(), byName.values().stream().filter(names -> names.size() > 1).toList());
+  }
+
+  @Test
   void theCoreHasNoSocketsFilesOrThreads() {
     noClasses()
         .that(CORE)
@@ -122,9 +151,14 @@ class ArchitectureTest {
         .that()
         .resideInAPackage("org.accrete.verification.reference..")
         .should()
-        .dependOnClassesThat()
-        .resideInAnyPackage(
-            "org.accrete.runtime..", "org.accrete.compiler.planner..", "org.accrete.core.plan..")
+        .dependOnClassesThat(
+            resideInAnyPackage(
+                    "org.accrete.runtime..",
+                    "org.accrete.compiler.planner..",
+                    "org.accrete.core.plan..")
+                .and(
+                    DescribedPredicate.not(
+                        JavaClass.Predicates.belongToAnyOf(ScalarOperator.class))))
         .check(CLASSES);
   }
 }

@@ -131,6 +131,13 @@ final class StagePrinter {
                       stride == Step.Range.TOWARDS
                           ? List.of(from, to)
                           : List.of(from, to, stride)));
+      case Step.Aggregate(var function, var steps, int row, int value, int register) ->
+          "%s = %s%s of:"
+                  .formatted(
+                      names.get(register),
+                      lowerCase(function),
+                      value == row ? "" : " " + names.get(value))
+              + steps.stream().map(inner -> "\n      " + describe(inner)).collect(joining());
       case Step.Exchange(Route route) -> "exchange " + describe(route, names::get);
       case Step.Emit(int store, var registers) ->
           "emit " + storeName(store) + "(" + named(registers) + ")";

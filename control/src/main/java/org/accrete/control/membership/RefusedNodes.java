@@ -8,8 +8,8 @@ import java.util.TreeMap;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.Timings;
-import org.accrete.control.state.HistoryPosition;
 import org.accrete.core.env.NodeId;
 
 /** The nodes that this leader keeps out, because their folders are not of its history. */

@@ -1,8 +1,8 @@
 package org.accrete.control.message;
 
 import java.util.List;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Edits;
-import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
 

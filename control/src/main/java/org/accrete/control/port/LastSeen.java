@@ -1,7 +1,6 @@
 package org.accrete.control.port;
 
 import java.util.List;
-import org.accrete.control.state.HistoryPosition;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
 

@@ -3,6 +3,7 @@ package org.accrete.control.state;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Tag;
 

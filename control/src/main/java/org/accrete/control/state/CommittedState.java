@@ -2,6 +2,7 @@ package org.accrete.control.state;
 
 import java.util.Optional;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
 import org.accrete.core.wire.StoredCodec;

@@ -7,8 +7,8 @@ import java.util.List;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
-import org.accrete.control.state.HistoryPosition;
 
 /**
  * A node's copy of the shared state. It only ever holds a committed version, and only moves to

@@ -4,9 +4,9 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.ClusterHistory;
 import org.accrete.control.state.Edits;
-import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.IdCounters;
 import org.junit.jupiter.api.Test;
 

@@ -45,6 +45,25 @@ public sealed interface Step {
     public static final int TOWARDS = -1;
   }
 
+  /**
+   * Takes each row through the inner steps, which neither exchange nor emit, and sets the register
+   * to a function of the rows that come out. If none does, a count or a sum is 0, and otherwise the
+   * row is dropped. Errors are treated as by {@link Compute}.
+   *
+   * @param row a spare number register, by which inner rows are traced to their outer one
+   * @param value the register that is aggregated; any at all for a count
+   */
+  record Aggregate(Function function, List<Step> steps, int row, int value, int register)
+      implements Step {
+    public enum Function {
+      COUNT,
+      SUM,
+      MIN,
+      MAX,
+      MEAN
+    }
+  }
+
   /** Moves the row, with the registers that later steps read, to other partitions. */
   record Exchange(Route route) implements Step {}
 

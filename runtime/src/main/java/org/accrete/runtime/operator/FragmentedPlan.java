@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -119,6 +120,8 @@ public final class FragmentedPlan {
   public boolean probes(long table) {
     return plan.pipelines().stream()
         .flatMap(pipeline -> pipeline.steps().stream())
+        .flatMap(step ->
+            step instanceof Step.Aggregate aggregate ? aggregate.steps().stream() : Stream.of(step))
         .anyMatch(step ->
             switch (step) {
               case Step.Probe probe -> probe.table() == table;
@@ -205,7 +208,7 @@ public final class FragmentedPlan {
   /** Works from the last step back, and returns the first fragment. */
   private PlanFragment splitAtExchanges(int number, Pipeline pipeline, boolean hubsOnly) {
     List<Step> steps = pipeline.steps();
-    List<NavigableSet<Integer>> live = liveness(steps);
+    List<NavigableSet<Integer>> live = liveness(steps, List.of());
     int end = steps.size();
     int exit = -1;
     int level = 0;
@@ -279,9 +282,9 @@ public final class FragmentedPlan {
   }
 
   /** For each step, the registers needed after it. An exchange also carries its key. */
-  private static List<NavigableSet<Integer>> liveness(List<Step> steps) {
+  static List<NavigableSet<Integer>> liveness(List<Step> steps, List<Integer> atEnd) {
     List<NavigableSet<Integer>> after = new ArrayList<>();
-    NavigableSet<Integer> live = new TreeSet<>();
+    NavigableSet<Integer> live = new TreeSet<>(atEnd);
     for (Step step : steps.reversed()) {
       if (step instanceof Step.Exchange) {
         live.addAll(reads(step));
@@ -295,6 +298,13 @@ public final class FragmentedPlan {
 
   static List<Integer> reads(Step step) {
     return switch (step) {
+      case Step.Aggregate aggregate -> {
+        Set<Integer> read = new TreeSet<>(List.of(aggregate.value()));
+        aggregate.steps().forEach(inner -> read.addAll(reads(inner)));
+        aggregate.steps().forEach(inner -> writes(inner).forEach(read::remove));
+        read.remove(aggregate.row());
+        yield List.copyOf(read);
+      }
       case Step.Probe probe -> probe.key();
       case Step.ProbeStore probe -> probe.key();
       case Step.Seek seek -> with(seek.key(), seek.equal());
@@ -326,6 +336,7 @@ public final class FragmentedPlan {
       case Step.Compute compute -> List.of(compute.register());
       case Step.PartitionNumber partitionNumber -> List.of(partitionNumber.register());
       case Step.Range range -> List.of(range.register());
+      case Step.Aggregate aggregate -> List.of(aggregate.register());
       case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
     };
   }

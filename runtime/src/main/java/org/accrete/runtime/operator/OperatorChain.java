@@ -2,10 +2,12 @@ package org.accrete.runtime.operator;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.NavigableSet;
 import java.util.TreeSet;
+import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
@@ -27,6 +29,7 @@ public final class OperatorChain {
   private final Outbox outbox;
   private final SymbolDictionary symbols;
   private final PipelineCounters counters;
+  private final LongConsumer beforeGrowth;
   private final RowVector entry;
   private final VectorOperator[] operators;
   private final RowVector[] outputs;
@@ -51,6 +54,7 @@ public final class OperatorChain {
     this.outbox = outbox;
     this.symbols = symbols;
     this.counters = counters;
+    this.beforeGrowth = beforeGrowth;
     int length = fragment.steps().size();
     deferred = new DeferredColumns(fragment, vectorRows);
     entry = new RowVector(fragment.pipeline().registers().size(), vectorRows);
@@ -61,11 +65,8 @@ public final class OperatorChain {
     for (int at = 0; at < length; at++) {
       Step step = fragment.steps().get(at);
       RowVector input = at == 0 ? entry : outputs[at - 1];
-      joins[at] =
-          step instanceof Step.Probe
-              || step instanceof Step.ProbeStore
-              || step instanceof Step.Seek;
-      boolean expands = joins[at] || step instanceof Step.Range || step instanceof Step.AntiSeek;
+      joins[at] = isJoin(step);
+      boolean expands = expands(step);
       int arrays = 2 + (expands || at == 0 ? fragment.liveAfter().get(at).size() : 0);
       beforeGrowth.accept((long) arrays * vectorRows * Long.BYTES);
       outputs[at] = expands ? input.sibling() : input;
@@ -208,6 +209,7 @@ public final class OperatorChain {
           exists(new IndexLookup(exists.table(), exists.key(), types, input), input, exists);
       case Step.Compute compute ->
           calculation(input, compute.value(), input.register(compute.register()), false, liveAfter);
+      case Step.Aggregate aggregate -> aggregation(aggregate, input, liveAfter);
       case Step.PartitionNumber partitionNumber ->
           here(input, input.register(partitionNumber.register()));
       case Step.Filter filter ->
@@ -215,6 +217,40 @@ public final class OperatorChain {
       case Step.Exchange _ -> send(fragment.exit(), input, input.select(liveAfter));
       case Step.Emit emit -> send(emit.store(), input, input.select(emit.registers()));
     };
+  }
+
+  private static boolean isJoin(Step step) {
+    return step instanceof Step.Probe
+        || step instanceof Step.ProbeStore
+        || step instanceof Step.Seek;
+  }
+
+  /** Whether the step needs a vector of its own for its output. */
+  private static boolean expands(Step step) {
+    return isJoin(step) || step instanceof Step.Range || step instanceof Step.AntiSeek;
+  }
+
+  private VectorOperator aggregation(
+      Step.Aggregate step, RowVector vector, NavigableSet<Integer> liveAfter) {
+    List<NavigableSet<Integer>> live =
+        FragmentedPlan.liveness(step.steps(), List.of(step.row(), step.value()));
+    List<RowVector> vectors = new ArrayList<>(List.of(vector.sibling()));
+    List<VectorOperator> inner = new ArrayList<>();
+    for (Step each : step.steps()) {
+      NavigableSet<Integer> after = live.get(inner.size());
+      beforeGrowth.accept((2L + after.size()) * vector.capacity * Long.BYTES);
+      RowVector input = vectors.getLast();
+      vectors.add(expands(each) ? input.sibling() : input);
+      inner.add(operator(each, input, vectors.getLast(), after));
+    }
+    BiConsumer<Step, Integer> counting = (each, rows) -> countJoined(isJoin(each) ? rows : 0);
+    return new AggregateOperator(
+        step,
+        vector,
+        liveAfter,
+        new AggregateOperator.Inner(FragmentedPlan.reads(step), vectors, inner, counting),
+        fragment.pipeline(),
+        symbols);
   }
 
   private static List<Binding> live(List<Binding> bindings, NavigableSet<Integer> registers) {

@@ -1,11 +1,9 @@
 package org.accrete.runtime.output;
 
-import java.math.BigInteger;
-import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
-import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Reduction;
+import org.accrete.runtime.expression.ExactSum;
 
 /** Applies a {@link Reduction} to distinct rows that are grouped by their leading columns. */
 final class GroupAggregator implements RowList.Sink {
@@ -95,22 +93,8 @@ final class GroupAggregator implements RowList.Sink {
   }
 
   private void putResult() {
-    boolean isMean = reduction.function() == Reduction.Function.MEAN;
-    if (reduction.function() == Reduction.Function.COUNT) {
-      put(sum.count(), 0);
-    } else if (isMean || reduction.type() == Type.FLOAT) {
-      double value = sum.dividedBy(isMean ? sum.count() : 1);
-      putUnless(
-          Double.isNaN(value), EvaluationError.Kind.NOT_A_NUMBER, Double.doubleToLongBits(value));
-    } else {
-      BigInteger value = sum.integer();
-      int room = reduction.type() == Type.UNSIGNED ? Long.SIZE : Long.SIZE - 1;
-      putUnless(value.bitLength() > room, EvaluationError.Kind.OVERFLOW, value.longValue());
-    }
-  }
-
-  private void putUnless(boolean faulted, EvaluationError.Kind fault, long value) {
-    put(faulted ? 0 : value, faulted ? fault.code() : 0);
+    ExactSum.Result result = sum.result(reduction.function());
+    put(result.value(), result.errorCode());
   }
 
   private void put(long... values) {

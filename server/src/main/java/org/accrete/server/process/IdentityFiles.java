@@ -22,8 +22,8 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.port.LastSeen;
-import org.accrete.control.state.HistoryPosition;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.core.wire.StoredCodec;
 

@@ -13,9 +13,39 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A recursion that must tell an aggregate its groups is evaluated in rounds. */
+/** A recursion that must tell an aggregate its groups computes it in place, or else in rounds. */
 final class PlannedRoundsTest {
+  private static final PlannerThresholds NOTHING_IS_SMALL =
+      new PlannerThresholds(0, 2_000, 0, 0, 1 << 20, Long.MAX_VALUE);
+
+  @ParameterizedTest
+  @ValueSource(
+      strings = {
+        "n = count : { w(j), j > k }, n < 100",
+        "n = sum j : { w(j), !e(j, k), j < k }, n >= 0",
+        "n = max v : { e(x, v), v > k - 3 }, n > 0",
+        "n = mean to_float(j * k) : { w(j), e(j, _) }, n >= 0"
+      })
+  void anAggregateOverWhatOnePartitionCanHoldTakesNoRounds(String aggregate) {
+    Example example =
+        Example.of(
+            """
+            .decl e(x: number, y: number) e(x, x + 1) :- x = range(0, 60).
+            .decl w(x: number) w(range(0, 10)).
+            .decl r(x: number, k: number) .output r
+            r(0, 0).
+            r(y, k + 1) :- r(x, k), e(x, y), %s.
+            """
+                .formatted(aggregate),
+            Map.of());
+    InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
+    PlansAgreeTest.compare(example.expected(), query.run(example.program(), 0), query);
+    assertEquals(1, query.stages.stream().filter(StagePlan::recursive).count());
+  }
+
   @Test
   void eachRoundStartsFromTheLastOnesRows() {
     Example example =
@@ -27,7 +57,7 @@ final class PlannedRoundsTest {
             r(x + 1) :- r(x), count : { a(y), y < x } < 3.
             """,
             Map.of());
-    InterpretedQuery query = new InterpretedQuery(2, PlannerThresholds.DEFAULT, new Random(1));
+    InterpretedQuery query = new InterpretedQuery(2, NOTHING_IS_SMALL, new Random(1));
     NextAction.Done done = assertInstanceOf(NextAction.Done.class, query.run(example.program(), 0));
 
     assertEquals(example.expected(), new Outcome.Fixpoint(query.rows(done)));

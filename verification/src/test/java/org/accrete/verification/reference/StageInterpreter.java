@@ -15,6 +15,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.compiler.program.Literal;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -114,13 +115,19 @@ final class StageInterpreter {
       }
       return;
     }
-    List<List<Value>> next = List.of();
+    attempt(pipeline, pipeline.steps().get(at), partition, row)
+        .forEach(each -> proceed(pipeline, at + 1, partition, each));
+  }
+
+  private List<List<Value>> attempt(Pipeline pipeline, Step step, int partition, List<Value> row) {
     try {
-      next = apply(pipeline.steps().get(at), partition, row);
+      return step instanceof Step.Aggregate aggregate
+          ? aggregate(pipeline, aggregate, partition, row)
+          : apply(step, partition, row);
     } catch (UndefinedValue _) {
       errors.add(new EvaluationError(pipeline.rule(), EvaluationError.Kind.OVERFLOW));
+      return List.of();
     }
-    next.forEach(each -> proceed(pipeline, at + 1, partition, each));
   }
 
   private static List<List<Value>> seek(
@@ -171,8 +178,25 @@ final class StageInterpreter {
         }
         yield List.of(row);
       }
-      case Step.Exchange _ -> List.of(row);
+      case Step.Exchange _, Step.Aggregate _ ->
+          throw new IllegalArgumentException("not a simple step");
     };
+  }
+
+  private List<List<Value>> aggregate(
+      Pipeline pipeline, Step.Aggregate step, int partition, List<Value> outer) {
+    List<List<Value>> rows = List.of(outer);
+    for (Step inner : step.steps()) {
+      rows =
+          rows.stream().flatMap(row -> attempt(pipeline, inner, partition, row).stream()).toList();
+    }
+    return Aggregates.of(
+            Literal.Aggregate.Function.valueOf(step.function().name()),
+            pipeline.registers().get(step.value()),
+            rows.stream().map(row -> row.get(step.value())).toList())
+        .map(result -> with(outer, step.register(), result))
+        .stream()
+        .toList();
   }
 
   private List<List<Value>> join(List<Value> row, List<Binding> bindings, List<List<Value>> found) {

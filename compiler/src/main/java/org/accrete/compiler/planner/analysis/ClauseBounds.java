@@ -13,6 +13,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.plan.Step;
 
 /**
  * Interval arithmetic over one clause's body: bounds on its variables, and whether any binding that
@@ -131,6 +132,11 @@ public final class ClauseBounds {
       case Goal.Range(var variable, var bounds) ->
           computed.putIfAbsent(variable, of(bounds.get(0)).union(of(bounds.get(1))));
       case Goal.Test(Expression condition) -> evaluate(condition);
+      case Goal.Subquery subquery -> {
+        boolean counts = subquery.function() == Step.Aggregate.Function.COUNT;
+        Interval any = unknown(subquery.result().type(), goal.canFail());
+        computed.putIfAbsent(subquery.result(), counts ? RelationBounds.COUNTS : any);
+      }
       case Goal.Match _, Goal.Absent _ -> {}
     }
   }

@@ -73,9 +73,10 @@ public final class ExpensiveShapes {
       add(
           clause,
           "evaluated in rounds",
-          "its aggregate's groups come only from the recursion, which must stop and start again"
-              + " whenever it finds new ones. Bind the aggregate's outer variables by an atom that"
-              + " is not recursive, or derive the aggregate in a rule of its own.");
+          "its aggregate is nested, or reads too much to copy to each partition, and only the"
+              + " recursion knows its groups. That must stop and start again whenever it finds new"
+              + " ones. Bind the aggregate's outer variables by an atom that is not recursive, or"
+              + " derive the aggregate in a rule of its own.");
     } else if (clause.joins() > 1) {
       examineJoin(clause, stratum);
     }

@@ -67,8 +67,8 @@ public final class JoinEstimate {
         atom.columns()
             .forEach(at -> distinct.merge(atom.at(at), relation.distinct().get(at), Math::min));
       }
-      case Goal.Define(Register variable, _) ->
-          distinct.merge(variable, combinations(goal.reads()), Math::min);
+      case Goal.Define _, Goal.Subquery _ ->
+          distinct.merge(goal.binds().getFirst(), combinations(goal.reads()), Math::min);
       case Goal.Range(Register variable, _) -> distinct.merge(variable, fanOut, Math::min);
       case Goal.Absent _, Goal.Test _ -> {}
     }
@@ -93,6 +93,7 @@ public final class JoinEstimate {
       case Goal.Test(Expression condition) ->
           SampledSelectivity.of(condition, body, statistics::input).orElse(DEFAULT_SELECTIVITY);
       case Goal.Absent _ -> DEFAULT_SELECTIVITY;
+      case Goal.Subquery _ -> 1;
     };
   }
 }

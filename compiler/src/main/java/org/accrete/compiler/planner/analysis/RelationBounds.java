@@ -20,7 +20,7 @@ import org.accrete.core.plan.Store.Merge;
  */
 final class RelationBounds {
   /** No table holds this many rows, so no count is larger. */
-  private static final Interval COUNTS = Interval.between(0, 0x1p52);
+  static final Interval COUNTS = Interval.between(0, 0x1p52);
 
   private final Map<String, RelationStats> inputs;
   private final Map<String, List<Interval>> derived = new HashMap<>();

@@ -46,6 +46,9 @@ public final class CanonicalForm {
               ? waiting.getFirst()
               : Collections.min(waiting, Comparator.comparing(this::text));
       number(next.variables());
+      if (next instanceof Goal.Subquery subquery) {
+        subquery.body().forEach(goal -> number(goal.variables()));
+      }
       waiting.remove(next);
     }
     return texts(clause.head().variables())
@@ -64,6 +67,11 @@ public final class CanonicalForm {
       case Goal.Absent(Atom atom) -> "not " + text(atom);
       case Goal.Define(var variable, var value) -> "let " + text(variable) + "=" + text(value);
       case Goal.Range(var variable, var bounds) -> "range " + text(variable) + texts(bounds);
+      case Goal.Subquery(var function, var result, var value, var body, _) ->
+          "subquery "
+              + function
+              + texts(Lists.plus(value.stream().toList(), result))
+              + body.stream().map(this::text).toList();
       case Goal.Test(Expression condition) -> "test " + text(condition);
     };
   }

@@ -120,13 +120,11 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
 
   /** Whether it only tests, and computes from, the rows of one atom. */
   public boolean isFilter() {
-    return joins() == 1
-        && atoms().size() == 1
-        && body.stream().noneMatch(Goal.Absent.class::isInstance);
+    return joins() == 1 && atoms().size() == 1 && body.stream().filter(Goal::isMove).count() == 1;
   }
 
   public List<String> relationsRead() {
-    return body.stream().flatMap(goal -> goal.relation().stream()).distinct().toList();
+    return body.stream().flatMap(Goal::relationsRead).distinct().toList();
   }
 
   public List<Atom> atoms() {

@@ -8,9 +8,11 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.plan.Step;
 
 /** One condition of a {@link Clause}. A goal that would bind a bound variable tests it instead. */
 public sealed interface Goal {
@@ -24,6 +26,31 @@ public sealed interface Goal {
 
   /** The bounds are from, to and perhaps a step. */
   record Range(Register variable, List<Register> bounds) implements Goal {}
+
+  /**
+   * An aggregate that is computed afresh for each binding of its group, for a recursion that alone
+   * can tell what the groups are. Every other aggregate becomes a relation.
+   *
+   * @param value absent for a count
+   * @param body reads only earlier strata, and has one solution for each that is to be counted. Its
+   *     variables are its own, but for the group's
+   */
+  record Subquery(
+      Step.Aggregate.Function function,
+      Register result,
+      Optional<Register> value,
+      List<Goal> body,
+      List<Register> group)
+      implements Goal {
+    public Subquery with(List<Goal> newBody) {
+      return new Subquery(function, result, value, newBody, group);
+    }
+
+    /** Whether it holds, as zero, if its body has no solution. */
+    public boolean hasDefault() {
+      return function == Step.Aggregate.Function.COUNT || function == Step.Aggregate.Function.SUM;
+    }
+  }
 
   static Goal match(String relation, Register... variables) {
     return new Match(Atom.of(relation, variables));
@@ -48,6 +75,7 @@ public sealed interface Goal {
       case Define(_, Expression value) -> Expressions.variables(value);
       case Test(Expression condition) -> Expressions.variables(condition);
       case Range(_, List<Register> bounds) -> bounds;
+      case Subquery subquery -> subquery.group();
     };
   }
 
@@ -56,6 +84,7 @@ public sealed interface Goal {
       case Match(Atom atom) -> atom.variables();
       case Define(Register variable, _) -> List.of(variable);
       case Range(Register variable, _) -> List.of(variable);
+      case Subquery subquery -> List.of(subquery.result());
       case Absent _, Test _ -> List.of();
     };
   }
@@ -73,8 +102,20 @@ public sealed interface Goal {
     return switch (this) {
       case Match(Atom atom) -> Optional.of(atom);
       case Absent(Atom atom) -> Optional.of(atom);
-      case Define _, Test _, Range _ -> Optional.empty();
+      case Define _, Test _, Range _, Subquery _ -> Optional.empty();
     };
+  }
+
+  /** Its relation, or all those of its subquery. */
+  default Stream<String> relationsRead() {
+    return this instanceof Subquery subquery
+        ? subquery.body().stream().flatMap(Goal::relationsRead)
+        : relation().stream();
+  }
+
+  /** Whether the join order must place it. The others are evaluated as soon as they can be. */
+  default boolean isMove() {
+    return !(this instanceof Define || this instanceof Test);
   }
 
   /** Whether it can make many rows of one. */
@@ -86,6 +127,10 @@ public sealed interface Goal {
     return switch (this) {
       case Define(_, Expression value) -> Expressions.canFail(value);
       case Test(Expression condition) -> Expressions.canFail(condition);
+      case Subquery subquery ->
+          subquery.function() == Step.Aggregate.Function.SUM
+              || subquery.function() == Step.Aggregate.Function.MEAN
+              || subquery.body().stream().anyMatch(Goal::canFail);
       case Match _, Absent _, Range _ -> false;
     };
   }
@@ -99,6 +144,13 @@ public sealed interface Goal {
       case Test(Expression condition) -> new Test(Expressions.rename(condition, renaming));
       case Range(Register variable, List<Register> bounds) ->
           new Range(renaming.apply(variable), bounds.stream().map(renaming).toList());
+      case Subquery(var function, Register result, var value, var body, var group) ->
+          new Subquery(
+              function,
+              renaming.apply(result),
+              value.map(renaming),
+              body.stream().map(goal -> goal.rename(renaming)).toList(),
+              group.stream().map(renaming).toList());
     };
   }
 
@@ -109,6 +161,8 @@ public sealed interface Goal {
     return switch (this) {
       case Match(Atom atom) -> new Match(renamed.apply(atom));
       case Absent(Atom atom) -> new Absent(renamed.apply(atom));
+      case Subquery subquery ->
+          subquery.with(subquery.body().stream().map(goal -> goal.onRelation(renaming)).toList());
       case Define _, Test _, Range _ -> this;
     };
   }

@@ -78,6 +78,13 @@ public record ProgramPrinter(ToIntFunction<String> arities) {
       case Goal.Define(var variable, var value) ->
           expressions.print(variable) + " = " + expressions.print(value);
       case Goal.Test(Expression condition) -> expressions.print(condition);
+      case Goal.Subquery(var function, var result, var value, var body, _) ->
+          "%s = %s%s : { %s }"
+              .formatted(
+                  expressions.print(result),
+                  lowerCase(function),
+                  value.map(each -> " " + expressions.print(each)).orElse(""),
+                  body.stream().map(each -> print(each, expressions)).collect(joining(", ")));
       case Goal.Range(var variable, var bounds) ->
           expressions.print(variable) + " = " + expressions.call("range", bounds);
     };

@@ -1,6 +1,7 @@
 package org.accrete.compiler.planner.lowering;
 
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
+import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store.Merge;
 import org.jspecify.annotations.Nullable;
 
@@ -61,6 +63,9 @@ final class AggregateLowering {
       if (bindsItsGroup(aggregate)) {
         return casesOf(aggregate, branch, resultsForAll(aggregate), List.of());
       }
+      if (fitsOnePartition(aggregate)) {
+        return List.of(new Case(branch.and(subquery(aggregate)), List.of()));
+      }
       Clause asking = lowering.clause(Atom.of(name("groups", aggregate), group), branch.goals());
       String asked =
           scope.define(
@@ -78,6 +83,56 @@ final class AggregateLowering {
     return fill
         ? casesOf(aggregate, branch, filled(aggregate, groups, results), null)
         : casesOf(aggregate, branch, results, List.of());
+  }
+
+  /**
+   * Whether all that one group needs can be brought together: every relation is small enough to
+   * copy to each partition, but for those that one variable of the group leads into.
+   */
+  private boolean fitsOnePartition(Body.Aggregate aggregate) {
+    ProgramStatistics statistics = scope.statistics();
+    List<Atom> large =
+        Lists.without(aggregate.body().goals(), conditions(aggregate)).stream()
+            .flatMap(goal -> goal.tableAtom().stream())
+            .filter(
+                atom -> statistics.rows(atom.relation()) > statistics.thresholds().broadcastRows())
+            .toList();
+    return aggregate.body().aggregates().isEmpty()
+        && aggregate.group().stream()
+            .anyMatch(
+                variable -> large.stream().allMatch(atom -> atom.variables().contains(variable)));
+  }
+
+  /** The parts of the body that hold, or do not, for all groups and solutions alike. */
+  private List<Goal> conditions(Body.Aggregate aggregate) {
+    return Goal.connectedParts(aggregate.body().goals()).stream()
+        .filter(part ->
+            part.stream()
+                .allMatch(
+                    goal -> Collections.disjoint(goal.variables(), aggregate.namedVariables())))
+        .filter(part -> !scope.statistics().bounds(part).mayFail())
+        .flatMap(List::stream)
+        .toList();
+  }
+
+  /** Leaves out the columns that do not tell one solution from another. */
+  private Goal subquery(Body.Aggregate aggregate) {
+    List<Goal> conditions = conditions(aggregate);
+    List<Goal> body = Lists.without(aggregate.body().goals(), conditions);
+    if (!conditions.isEmpty()) {
+      Atom holds = Atom.of(name("condition", aggregate));
+      scope.define(Definition.of(Merge.SET, List.of(lowering.clause(holds, conditions))));
+      body = Lists.plus(body, new Goal.Match(holds));
+    }
+    return new Goal.Subquery(
+        Step.Aggregate.Function.valueOf(aggregate.function().name()),
+        aggregate.result(),
+        aggregate.value(),
+        lowering
+            .clause(Atom.of("", aggregate.namedVariables()), body)
+            .withoutUnusedColumns()
+            .body(),
+        aggregate.group());
   }
 
   /** A missing group is empty if it meets the given goals; with null, no group is missing. */

@@ -19,6 +19,11 @@ public record Body(List<Goal> goals, List<Aggregate> aggregates) {
       List<Register> group,
       List<Register> locals) {
 
+    /** The variables that tell its groups and their solutions apart. */
+    List<Register> namedVariables() {
+      return Lists.concat(group, Lists.concat(locals, value.stream().toList()));
+    }
+
     /** Whether its result can overflow, or be NaN. */
     boolean addsUp() {
       return function == Literal.Aggregate.Function.SUM

@@ -53,6 +53,6 @@ final class LoweringScope {
 
   /** Whether the statistics cover all that the goal reads. */
   boolean isAnalysed(Goal goal) {
-    return !isRecursive(goal) && goal.relation().filter(RelationNames::isGenerated).isEmpty();
+    return !isRecursive(goal) && goal.relationsRead().noneMatch(RelationNames::isGenerated);
   }
 }

@@ -86,7 +86,7 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
               case Goal.Match(Atom atom) ->
                   !read.contains(atom.relation())
                       && (mayJoinRecursion || !use.stratum().contains(atom.relation()));
-              case Goal.Absent _ -> false;
+              case Goal.Absent _, Goal.Subquery _ -> false;
               case Goal.Define _, Goal.Test _, Goal.Range _ -> !(mayFail && goal.canFail());
             })
         .toList();

@@ -67,7 +67,7 @@ final class InlineRelations implements Pass {
       for (Definition definition : program.needed()) {
         definition.clauses().stream()
             .flatMap(clause -> clause.body().stream())
-            .flatMap(goal -> goal.relation().stream())
+            .flatMap(Goal::relationsRead)
             .forEach(name -> uses.merge(name, 1, Integer::sum));
       }
     }

@@ -5,6 +5,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
@@ -128,14 +129,18 @@ final class MagicSets implements Pass {
       return goal.tableAtom().orElseThrow();
     }
 
-    /** By the relation read. An operator's operands count as read with nothing bound. */
+    /** By the relation read. What an operator or a subquery reads counts as read whole. */
     static Map<String, List<Use>> allIn(LogicalProgram program) {
       Map<String, List<Use>> uses = new HashMap<>();
       for (LogicalProgram.Stratum stratum : program.strata()) {
         for (Definition reader : stratum.definitions()) {
           for (Clause clause : reader.clauses()) {
-            for (Goal goal :
-                Lists.concat(clause.body(), reader.operands().stream().map(Goal::match).toList())) {
+            Stream<String> whole =
+                Stream.concat(
+                    reader.operands().stream(),
+                    Lists.ofKind(Goal.Subquery.class, clause.body()).stream()
+                        .flatMap(Goal::relationsRead));
+            for (Goal goal : Lists.concat(clause.body(), whole.map(Goal::match).toList())) {
               goal.relation()
                   .ifPresent(name ->
                       uses.computeIfAbsent(name, _ -> new ArrayList<>())

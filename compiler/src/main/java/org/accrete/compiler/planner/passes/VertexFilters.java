@@ -122,7 +122,8 @@ record VertexFilters(List<Clause> links, List<Goal> exit, List<Goal> entry) {
       case Goal.Absent(Atom atom) -> new Goal.Match(atom);
       case Goal.Test(Expression test) ->
           new Goal.Test(Expressions.numeric(ScalarOperator.EQUAL, test, 0));
-      case Goal.Define _, Goal.Range _ -> throw new IllegalArgumentException("not a condition");
+      case Goal.Define _, Goal.Range _, Goal.Subquery _ ->
+          throw new IllegalArgumentException("not a condition");
     };
   }
 }

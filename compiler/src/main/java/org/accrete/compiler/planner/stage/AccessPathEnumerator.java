@@ -116,6 +116,8 @@ public final class AccessPathEnumerator {
         case Goal.Absent(Atom atom) when partial.isReady(goal) ->
             next.addAll(probes(partial, goal, atom));
         case Goal.Range range when partial.isReady(goal) -> next.add(enumeration(partial, range));
+        case Goal.Subquery subquery when partial.isReady(goal) ->
+            next.add(new SubqueryPlanner(relations, indexes, partitions).extend(partial, subquery));
         default -> {}
       }
     }

@@ -51,10 +51,7 @@ final class BinaryJoinSplitter {
       if (relation.merge() == Merge.SET || clause.joins() < 2) {
         continue;
       }
-      List<Goal> simple =
-          rest.body().stream()
-              .filter(goal -> !goal.multiplies() && goal.relation().isEmpty())
-              .toList();
+      List<Goal> simple = rest.body().stream().filter(goal -> !goal.isMove()).toList();
       List<Goal> done = Goal.evaluable(Lists.concat(List.of(match), simple));
       List<Goal> later = Lists.without(Lists.minus(rest.body(), match), Lists.minus(done, match));
       if (Collections.disjoint(improving(match.atom(), relation, done), rest.passed(done, later))) {
@@ -113,7 +110,7 @@ final class BinaryJoinSplitter {
   /** Whether the first atom can be stored as it is, with the tests on it made at each firing. */
   private static boolean joinsDirectly(Goal.Match left, List<Goal> done, Goal.Match right) {
     List<Goal> between = Lists.minus(done, left);
-    return between.stream().noneMatch(goal -> goal.multiplies() || goal instanceof Goal.Absent)
+    return between.stream().noneMatch(Goal::isMove)
         && between.stream()
             .filter(goal -> !goal.reads().isEmpty())
             .allMatch(goal -> Collections.disjoint(goal.binds(), right.binds()));

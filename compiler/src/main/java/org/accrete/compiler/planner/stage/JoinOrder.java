@@ -55,8 +55,6 @@ final class JoinOrder {
   }
 
   private static long movesLeft(PartialPlan partial) {
-    return partial.remaining().stream()
-        .filter(goal -> goal.relation().isPresent() || goal instanceof Goal.Range)
-        .count();
+    return partial.remaining().stream().filter(Goal::isMove).count();
   }
 }

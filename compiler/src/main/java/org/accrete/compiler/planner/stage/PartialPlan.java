@@ -213,11 +213,46 @@ final class PartialPlan {
     evaluateReadyGoals();
   }
 
-  /** Computes what was put off, and adds the pipelines, which end by emitting the head. */
-  void finish(StageBuilder stage, int store) {
+  /** A plan for the subquery's body, in which its group is bound. */
+  PartialPlan enter(Goal.Subquery subquery) {
+    PartialPlan inner =
+        new PartialPlan(
+            clause.with(Atom.of("", subquery.value().stream().toList()), subquery.body()),
+            CostEstimate.of(1));
+    subquery.group().forEach(variable -> inner.registers.put(variable, registerOf(variable)));
+    inner.contents.addAll(contents);
+
+    inner.evaluateReadyGoals();
+    return inner;
+  }
+
+  /** Aggregates the rows of the inner plan, whose moves must all have been made. */
+  void leave(Goal.Subquery subquery, PartialPlan inner) {
+    inner.evaluateRemainingGoals();
+    contents.clear();
+    contents.addAll(inner.contents);
+    int row = allocate(Variables.FOUND).index();
+    int value = subquery.value().map(variable -> inner.registerOf(variable).index()).orElse(row);
+    Register result = allocate(subquery.result());
+    List<Step> body =
+        inner.steps.isEmpty()
+            ? List.of(new Step.Filter(Expressions.number(1)))
+            : List.copyOf(inner.steps);
+    steps.add(new Step.Aggregate(subquery.function(), body, row, value, result.index()));
+    assign(subquery.result(), result);
+    remaining.remove(subquery);
+    evaluateReadyGoals();
+  }
+
+  private void evaluateRemainingGoals() {
     while (!remaining.isEmpty()) {
       evaluate(remaining.stream().filter(this::isReady).findFirst().orElseThrow());
     }
+  }
+
+  /** Computes what was put off, and adds the pipelines, which end by emitting the head. */
+  void finish(StageBuilder stage, int store) {
+    evaluateRemainingGoals();
     steps.add(new Step.Emit(store, registersOf(clause.head().variables())));
     indexes.forEach(index -> stage.read(index.table(), index.stats().name()));
     List<Type> types = contents.stream().map(Register::type).toList();
@@ -316,7 +351,7 @@ final class PartialPlan {
               && (isBound(variable)
                   || remaining.stream().filter(each -> each.variables().contains(variable)).count()
                       > 1);
-      case Goal.Match _, Goal.Absent _, Goal.Range _ -> false;
+      case Goal.Match _, Goal.Absent _, Goal.Range _, Goal.Subquery _ -> false;
     };
   }
 

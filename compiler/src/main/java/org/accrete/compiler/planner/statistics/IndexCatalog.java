@@ -99,6 +99,24 @@ public final class IndexCatalog {
     return options;
   }
 
+  /**
+   * The index of just these columns, built or not: hashed by the route if there is one, or copied.
+   */
+  public Index exactly(
+      RelationStats stats,
+      List<Integer> columns,
+      List<Integer> key,
+      Optional<List<Integer>> route) {
+    Index wanted =
+        route
+            .map(some -> hashed(stats, columns, key, some))
+            .orElseGet(() -> Index.unbuilt(stats, columns, key, _ -> new Route.Everywhere()));
+    return available(stats).stream()
+        .filter(index -> index.columns().equals(columns) && index.name().equals(wanted.name()))
+        .findFirst()
+        .orElse(wanted);
+  }
+
   public static Index hashed(
       RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> route) {
     return Index.unbuilt(stats, columns, key, in -> new Route.Hashed(in.apply(route)));

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -18,16 +19,30 @@ public final class Simplifier {
   /** Empty if the clause can derive nothing. Recursive relations have no extent. */
   public static Optional<Clause> simplify(Clause clause, Map<String, RelationStats> relations) {
     Clause narrowed = clause.unified().withoutUnusedColumns();
+    return simplify(narrowed.body(), relations, narrowed.projected().isEmpty())
+        .map(body -> clause.with(narrowed.head(), body));
+  }
+
+  private static Optional<List<Goal>> simplify(
+      List<Goal> goals, Map<String, RelationStats> relations, boolean makesConstants) {
     List<Goal> body = new ArrayList<>();
-    for (Goal goal : narrowed.body()) {
+    for (Goal goal : goals) {
       RelationStats stats = goal.relation().map(relations::get).orElse(null);
-      if (stats != null && (stats.rows() == 0 || goal.variables().isEmpty())) {
+      if (goal instanceof Goal.Subquery subquery) {
+        Optional<Goal> inner = simplify(subquery.body(), relations, true).map(subquery::with);
+        if (inner.isEmpty() && !subquery.hasDefault()) {
+          return Optional.empty();
+        }
+        body.add(
+            inner.orElse(
+                new Goal.Define(subquery.result(), Expressions.zero(subquery.result().type()))));
+      } else if (stats != null && (stats.rows() == 0 || goal.variables().isEmpty())) {
         if ((stats.rows() == 0) == (goal instanceof Goal.Match)) {
           return Optional.empty();
         }
       } else if (stats != null
           && stats.rows() == 1
-          && narrowed.projected().isEmpty()
+          && makesConstants
           && goal instanceof Goal.Match(Atom atom)) {
         body.addAll(constants(atom, stats.rowSources().getFirst()).orElse(List.of(goal)));
       } else {
@@ -36,7 +51,7 @@ public final class Simplifier {
     }
     // Ties between plans go to the earlier goal, which must not depend on how the rule is written.
     body.sort(Comparator.comparing(Simplifier::canonicalOrder));
-    return Optional.of(clause.with(narrowed.head(), body.stream().distinct().toList()));
+    return Optional.of(body.stream().distinct().toList());
   }
 
   private static String canonicalOrder(Goal goal) {

@@ -16,8 +16,7 @@ final class DrillsTest {
   private static final int SEEDS = 4;
 
   @ParameterizedTest
-  // These reproduce open defects, and leave this list as they are mended.
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "ROUNDS_WITH_A_HUB")
+  @EnumSource
   @Execution(ExecutionMode.CONCURRENT)
   void passes(Drill drill) {
     ScenarioBatch.silenceNodes();

@@ -1,15 +1,17 @@
-package org.accrete.runtime.output;
+package org.accrete.runtime.expression;
 
 import java.math.BigInteger;
 import java.util.Arrays;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.EvaluationError;
+import org.accrete.core.plan.Reduction;
 
 /**
  * A sum that loses nothing, so that it is the same in any order and any grouping. It is a row of
  * limbs: three that count, and then the digits of one long integer, 32 bits apart. A float is an
  * integer number of 2^-1074. Fewer than 2^30 additions cannot overflow a limb.
  */
-final class ExactSum {
+public final class ExactSum {
   private static final int COUNT = 0;
   private static final int POSITIVE_INFINITIES = 1;
   private static final int NEGATIVE_INFINITIES = 2;
@@ -22,25 +24,45 @@ final class ExactSum {
   private final Type type;
   private final long[] limbs;
 
-  ExactSum(Type type) {
+  public ExactSum(Type type) {
     this.type = type;
     limbs = new long[FIRST_DIGIT + (type == Type.FLOAT ? 68 : 3)];
   }
 
-  void clear() {
+  /** A value, or if {@code errorCode} is not 0, the reason why there is none. */
+  public record Result(long value, int errorCode) {}
+
+  /** A mean needs at least one row. */
+  public Result result(Reduction.Function function) {
+    if (function == Reduction.Function.COUNT) {
+      return new Result(count(), 0);
+    } else if (function == Reduction.Function.MEAN || type == Type.FLOAT) {
+      double value = dividedBy(function == Reduction.Function.MEAN ? count() : 1);
+      return Double.isNaN(value)
+          ? new Result(0, EvaluationError.Kind.NOT_A_NUMBER.code())
+          : new Result(Double.doubleToLongBits(value), 0);
+    }
+    BigInteger value = integer();
+    int room = type == Type.UNSIGNED ? Long.SIZE : Long.SIZE - 1;
+    return value.bitLength() > room
+        ? new Result(0, EvaluationError.Kind.OVERFLOW.code())
+        : new Result(value.longValue(), 0);
+  }
+
+  public void clear() {
     Arrays.fill(limbs, 0);
   }
 
   /** Counts rows without adding values. */
-  void count(long rows) {
+  public void count(long rows) {
     limbs[COUNT] += rows;
   }
 
-  long count() {
+  public long count() {
     return limbs[COUNT];
   }
 
-  void add(long value) {
+  public void add(long value) {
     switch (type) {
       case FLOAT -> addFloat(value);
       case UNSIGNED -> {
@@ -51,16 +73,16 @@ final class ExactSum {
     }
   }
 
-  int limbs() {
+  public int limbs() {
     return limbs.length;
   }
 
-  long limb(int limb) {
+  public long limb(int limb) {
     return limbs[limb];
   }
 
   /** Adds one limb of another sum. */
-  void addLimb(int limb, long amount) {
+  public void addLimb(int limb, long amount) {
     if (limb < FIRST_DIGIT) {
       limbs[limb] += amount;
     } else {
@@ -85,7 +107,7 @@ final class ExactSum {
   }
 
   /** The sum of the finite values: in ones, or for floats in units of 2^-1074. */
-  BigInteger integer() {
+  public BigInteger integer() {
     BigInteger total = BigInteger.ZERO;
     for (int limb = FIRST_DIGIT; limb < limbs.length; limb++) {
       if (limbs[limb] != 0) {
@@ -97,7 +119,7 @@ final class ExactSum {
   }
 
   /** The sum over the divisor, rounded once, to nearest and then to even. */
-  double dividedBy(long divisor) {
+  public double dividedBy(long divisor) {
     if (limbs[POSITIVE_INFINITIES] + limbs[NEGATIVE_INFINITIES] > 0) {
       return (limbs[POSITIVE_INFINITIES] > 0 ? Double.POSITIVE_INFINITY : 0)
           + (limbs[NEGATIVE_INFINITIES] > 0 ? Double.NEGATIVE_INFINITY : 0);

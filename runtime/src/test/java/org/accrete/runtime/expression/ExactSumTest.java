@@ -1,4 +1,4 @@
-package org.accrete.runtime.output;
+package org.accrete.runtime.expression;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 

@@ -1,4 +1,4 @@
-package org.accrete.control.state;
+package org.accrete.control.port;
 
 import java.util.HexFormat;
 import org.accrete.core.wire.Tag;
@@ -7,7 +7,7 @@ import org.accrete.core.wire.Tag;
  * One committed version of one cluster's state.
  *
  * @param cluster the cluster's id, or 0 for a node that has never joined one
- * @param term the {@link LogEntry#author} of the leader that committed the version
+ * @param term the number of the leader that committed the version
  */
 public record HistoryPosition(@Tag(1) long cluster, @Tag(2) long term, @Tag(3) long version) {
   public static final HistoryPosition NONE = new HistoryPosition(0, 0, 0);
