@@ -10,6 +10,7 @@ import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Stratum;
 import org.accrete.compiler.program.Term;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.Formula;
@@ -77,6 +78,8 @@ public final class Checker {
         }
       });
     }
+    errors.stopIfAny();
+
     // Only now are the queries' answers declared.
     for (Statement statement : statements) {
       if (statement instanceof Statement.Only(Token name)) {
@@ -94,16 +97,26 @@ public final class Checker {
       errors.collect(() -> Monotonicity.check(rule, declarations, dependencies, sourceMap));
     }
     errors.stopIfAny();
+    List<Stratum> strata = dependencies.strata();
     Program checked =
         new Program(
             relations,
             List.copyOf(rules),
             List.copyOf(facts),
-            dependencies.strata(),
+            strata,
             List.copyOf(parameters),
             disabledPasses(statements),
             List.of());
-    return checked.withWarnings(Warnings.of(statements, clauses, checked, declarations, sourceMap));
+    return new Program(
+        statements.stream().anyMatch(Statement.Only.class::isInstance)
+            ? UnneededInputs.remove(relations, strata)
+            : relations,
+        checked.rules(),
+        checked.facts(),
+        strata,
+        checked.parameters(),
+        checked.disabledPasses(),
+        Warnings.of(statements, clauses, checked, declarations, sourceMap));
   }
 
   private void add(Statement.Parameter parameter) {

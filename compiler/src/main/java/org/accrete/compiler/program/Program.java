@@ -45,10 +45,6 @@ public record Program(
     return facts.stream().filter(fact -> fact.relation().equals(relation)).toList();
   }
 
-  public Program withWarnings(List<Diagnostic> found) {
-    return new Program(relations, rules, facts, strata, parameters, disabledPasses, found);
-  }
-
   /**
    * Whether the rule is recursive and can derive a value that none of its atoms holds. A recursion
    * without such a rule only rearranges finitely many values, so it ends.

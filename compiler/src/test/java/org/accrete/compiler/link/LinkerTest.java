@@ -105,6 +105,23 @@ final class LinkerTest {
   }
 
   @Test
+  void choosingOutputsDropsTheOtherInputsAndTheChecksOnThem() {
+    String text =
+        """
+        .decl a, b, small(x: number) .input a, b .output b
+        small(x) :- a(x), x < 9.
+        .error "kept" :- a(0).
+        .error "dropped" :- b(x), !a(x).
+        """;
+    Program program =
+        compile(text, new LinkOptions(Map.of(), List.of("small"), Set.of(), List.of(), Map.of()));
+    assertEquals(List.of("a"), names(program.inputs()));
+    assertEquals(
+        List.of("small", "error#1"),
+        names(program.relations().stream().filter(Relation::isRequired).toList()));
+  }
+
+  @Test
   void aMisspeltStoredRelationGetsASuggestion() {
     assertTrue(
         refusal("?- membr(p, h).", datasets(Map.of(), "sky")).contains("did you mean `member`"));
