@@ -34,7 +34,8 @@ held to the one in its superblock. That also avoids a `BigInteger` for each unsi
 walked by hand, since jHDF would follow a link to any file that the node can read.
 
 One real file has a region reference, and jHDF cannot list the group that holds it. The error suggests
-`h5copy`; we tried that on the file, and the copy loads.
+`h5copy`; we tried that on the file, and the copy loads. (Groups are [now listed by us](raw-output.md#keeping-jhdf), so only
+that dataset is lost.)
 
 About one damaged file in 700 makes jHDF allocate more than 50 MB on the strength of a bad length, and
 a length can be up to 2 GB. If that fails it is reported as a damaged file, which is one reason why a

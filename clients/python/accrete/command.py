@@ -26,7 +26,7 @@ def run(*arguments, environment=None):
         start_new_session=True,
     )
     if done.returncode != 0:
-        raise _BY_EXIT_CODE.get(done.returncode, AccreteError)(_message(done.stderr))
+        raise _BY_EXIT_CODE.get(done.returncode, AccreteError)(_message(done))
     return json.loads(done.stdout)
 
 
@@ -50,10 +50,12 @@ def environment_for(whereabouts, addresses):
     }
 
 
-def _message(printed):
-    """What follows `error:`, without the notes that the command printed on its way there."""
-    before, found, error = ("\n" + printed).partition("\nerror: ")
-    return (error if found else before).strip()
+def _message(done):
+    """The error alone, without the notes that the command printed on its way there."""
+    try:
+        return json.loads(done.stdout)["error"]
+    except (ValueError, KeyError):
+        return done.stderr.strip()
 
 
 def _executable():

@@ -1,6 +1,8 @@
 """From a simulation's raw output to its merger trees."""
 
+import os
 import shutil
+import subprocess
 
 import pytest
 
@@ -46,6 +48,17 @@ def test_a_bad_chunk_loads_nothing(cluster, place):
         cluster.load_simulation(name, folder)
     assert name not in [dataset["name"] for dataset in cluster.datasets()]
     assert rows(cluster.load_simulation(name, folder, snapshots=range(17)))["scale"] == 17
+
+
+def test_the_command_prints_only_its_own_words(cluster, folder, tmp_path):
+    write_simulation(tmp_path)
+    load = ["load", "untyped", "--simulation", tmp_path, "--types", "5", "--cluster", folder]
+    done = subprocess.run([os.environ["ACCRETE_COMMAND"], *load], capture_output=True, text=True)
+    note, error, remedy = done.stderr.splitlines()
+    assert done.returncode == 2 and "on this machine" in note and "only the types [1]" in error
+    with pytest.raises(accrete.InputError) as raised:
+        cluster.load_simulation("untyped", tmp_path, types=[5])
+    assert str(raised.value) == f"{error}\n{remedy}"
 
 
 def test_nodes_follow_no_link_out_of_their_folders(cluster, allowed, tmp_path):
@@ -94,6 +107,7 @@ def test_each_way_of_linking_finds_the_made_up_descendants(cluster, made_up, pro
     assert pairs(cluster.query(program, "toy")["halo"], "id", "descendant") == made_up
 
 
+@pytest.mark.filterwarnings("ignore:.* is empty")
 def test_the_questions_follow_with_no_glue_one_by_one_or_all_at_once(cluster, made_up):
     facts = {"galaxy": [LARGEST, LARGEST + 1]}
     programs = ["gadget4-trees", "merger-tree", "lineage", *QUESTIONS.split()]

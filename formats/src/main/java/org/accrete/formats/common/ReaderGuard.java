@@ -22,6 +22,11 @@ public record ReaderGuard(Path file, String format, String remedy) {
       List.of(Logger.getLogger("io.jhdf"), Logger.getLogger("dev.hardwood"));
 
   static {
+    silenceLibraries();
+  }
+
+  /** For whoever uses a library before making a guard. */
+  public static void silenceLibraries() {
     SILENCED.forEach(logger -> logger.setLevel(Level.OFF));
   }
 

@@ -19,6 +19,7 @@ public final class Hdf5File implements AutoCloseable {
           + FileErrors.COPY_AGAIN;
 
   static {
+    ReaderGuard.silenceLibraries();
     FilterManager.addFilter(new Fletcher32Filter());
     FilterManager.addFilter(new NBitFilter());
     FilterManager.addFilter(new ScaleOffsetFilter());
