@@ -37,7 +37,18 @@ The same choice kept several data sets out of the replicated state: the linker w
 | Ctrl-C on `query` | says that the query goes on, and how to cancel it | a query outlives its client, and may have run for hours. In the shell, Ctrl-C cancels |
 | which rule first produced nothing | from the row counts that stages already report | running the program again with every relation counted would be exact, but it turns off the rewrites that made the query affordable. Where the plan folded rules together, the note lists them all |
 
+## Replacing under faults
+
+One client replaced two relations together 296 times, while two others joined them 251 times and four
+nodes (the leader in at least two cases) were killed and restarted, on four local processes. Every join saw both
+relations from one replacement, and none older than the last that had been acknowledged. This was a single
+run by hand. The suite has the same case with a change of leader, in `QueryingTest`.
+
 ## What went wrong
 
 - `.only answer` was checked before a question's relation had been inferred, so no question worked in the
   shell. Only the test against a running cluster showed it.
+- Components gave users dotted names, and the planner already called its helpers `reach.given` and
+  `reach.joined0`. A relation `a` beside an instance `a` with a relation `given` got the wrong rows, in a
+  query reported complete. Helpers now carry a character that no program can write, and the planner's
+  random tests check every stage's names for it.

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  */
 public final class EmptyOutputs {
   private static final int MOST_EXPLAINED = 3;
-  private static final int MOST_RULES_CITED = 3;
+  private static final int MOST_RULES_CITED = 6;
   private static final int QUOTED_CHARACTERS = 300;
 
   private final Map<String, Long> counted;
@@ -113,11 +113,22 @@ public final class EmptyOutputs {
             .sorted(
                 Comparator.comparingInt(rule -> stratumOf.getOrDefault(rule.head().relation(), 0)))
             .toList();
-    return folded.isEmpty()
-        ? "The first to produce nothing, from relations that all have rows:" + cite(rules)
+    List<Rule> suspects =
+        Stream.concat(folded.stream(), rules.stream())
+            .filter(rule -> !keepsEveryRow(rule))
+            .toList();
+    return folded.isEmpty() || suspects.size() < 2
+        ? "The first to produce nothing, from relations that all have rows:"
+            + cite(suspects.isEmpty() ? rules : suspects)
         : "The first to produce nothing is among these rules, which were evaluated as one:"
-            + cite(folded)
-            + cite(rules);
+            + cite(suspects);
+  }
+
+  /** A rule that only rearranges one relation's columns is empty only if that relation is. */
+  private static boolean keepsEveryRow(Rule rule) {
+    return rule.body().size() == 1
+        && rule.body().getFirst() instanceof Literal.Atom atom
+        && atom.arguments().equals(atom.variables());
   }
 
   /** These relations, and all that they join with, directly or not, that pass the test. */

@@ -45,7 +45,7 @@ final class EmptyOutputsTest {
 
   @Test
   void rulesThatWereFoldedIntoTheirReaderAreNamedWithIt() {
-    assertEquals(List.of("2", "3", "4"), blamedLines(Map.of("reach", 0L, "out", 0L)));
+    assertEquals(List.of("2", "3"), blamedLines(Map.of("reach", 0L, "out", 0L)));
   }
 
   private static List<String> blamedLines(Map<String, Long> counted) {
