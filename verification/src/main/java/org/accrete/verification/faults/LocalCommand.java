@@ -65,10 +65,11 @@ final class LocalCommand implements Callable<Integer> {
           new LocalClusterConfig.Settings(1, bytes, 0, nodesPerHost, 0, tls, List.of(), 0),
           terminal);
       LocalCluster cluster = temporary.processes();
-      LocalFaultInjector injector =
+      TargetCluster target = target(cluster.folder());
+ LocalFaultInjector injector =
           new LocalFaultInjector(
-              cluster, temporary.scratch(), new SeededRandom(~options.seed), terminal);
-      ClientPool clients = options.start(target(cluster.folder()), recorder);
+              cluster, temporary.scratch(), new SeededRandom(~options.seed), terminal, target.keepAway());
+      ClientPool clients = options.start(target, recorder);
       try (MemoryMonitor _ = new MemoryMonitor(recorder, bytes)) {
         for (int count = 0; count < faults; count++) {
           String fault = injector.injectNext().line();

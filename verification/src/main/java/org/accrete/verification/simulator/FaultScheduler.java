@@ -3,14 +3,16 @@ package org.accrete.verification.simulator;
 import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
-import org.accrete.verification.simulator.promises.Observation;
 import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
+import org.accrete.verification.simulator.promises.Observation;
 import org.accrete.verification.simulator.world.SimulatedNetwork.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -41,7 +43,7 @@ final class FaultScheduler {
   private final SealDetector sealDetector = new SealDetector();
   private long quietFrom;
   private boolean awaitingRepair;
-  private boolean hostDestroyed;
+  private final Set<String> destroyedHosts = new HashSet<>();
   private boolean disaster;
 
   /** Nobody knows when all of its rot has been found, so no other host's data may be destroyed. */
@@ -159,7 +161,10 @@ final class FaultScheduler {
             excessive ? FaultSeverity.DISASTER : faultType.severity, lasts));
     cluster.timeline.after(lasts, injector.inject(faultType, victim));
     quietFrom = Math.max(quietFrom, cluster.timeline.now() + lasts + SECOND);
-    hostDestroyed |= faultType == FaultType.DESTRUCTION;
+    if (faultType == FaultType.DESTRUCTION) {
+ monitor.count("hosts destroyed after another", destroyedHosts.isEmpty() ? 0 : 1);
+ destroyedHosts.add(victim.host);
+ }
     if (faultType == FaultType.ROT) {
       rotten = victim;
     } else if (faultType.destroysData()) {
@@ -187,7 +192,13 @@ final class FaultScheduler {
         || (!awaitingRepair
             && rotten == null
             && hosts >= 2
-            && (faultType != FaultType.DESTRUCTION || (hosts >= 3 && !hostDestroyed)));
+            && (faultType != FaultType.DESTRUCTION || maySpareAHost()));
+  }
+
+  /** Two must remain, and any coordinator that was destroyed earlier must have been replaced. */
+  private boolean maySpareAHost() {
+    return cluster.shape.hosts() - destroyedHosts.size() >= 3
+        && cluster.log.voters().stream().noneMatch(voter -> destroyedHosts.contains(cluster.machine(voter).host));
   }
 
   private void awaitRepair(List<SimulatedMachine> host) {

@@ -7,6 +7,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.LocalCluster;
@@ -41,7 +43,12 @@ public final class LocalFaultInjector {
     /** The files of a running node change, and keep their sizes and times. */
     ROT,
     KILL_DURING_RECOVERY,
-    KILL_ALL
+    KILL_ALL,
+    /** It stays away until another node has its place, and then comes back as a new machine. */
+    LOSE_COORDINATOR,
+    /** One coordinator restarts just as the leader is paused, so none may have a quorum. */
+    RESTART_AND_PAUSE_LEADER,
+    WRONG_START
   }
 
   private final LocalCluster cluster;
@@ -49,16 +56,18 @@ public final class LocalFaultInjector {
   private final Path backup;
   private final SeededRandom random;
   private final Terminal terminal;
-  private final List<LocalFault> planned = new ArrayList<>();
+  private final AtomicBoolean keepClientsAway;
+ private final List<String> founders;
+ private final List<LocalFault> planned = new ArrayList<>();
 
   public LocalFaultInjector(
-      LocalCluster cluster, Path scratch, SeededRandom random, Terminal terminal)
-      throws IOException {
-    this.cluster = cluster;
+      LocalCluster cluster, Path scratch, SeededRandom random, Terminal terminal, AtomicBoolean keepClientsAway) throws IOException { this.cluster = cluster;
     this.client = cluster.folder().connect(TIME_TO_REPAIR);
     this.backup = scratch.resolve("backup");
     this.random = random;
     this.terminal = terminal;
+    this.keepClientsAway = keepClientsAway;
+    founders = client.cluster().nodes().stream().filter(ClusterStatus.Member::coordinator).map(ClusterStatus.Member::id).toList();
   }
 
   public static int kinds() {
@@ -115,31 +124,65 @@ public final class LocalFaultInjector {
       case KILL_HOST -> nodes.stream().filter(node -> node.host().equals(any.host())).toList();
       case KILL_DURING_RECOVERY -> shuffled.subList(0, 2);
       case KILL_ALL -> nodes;
+      case LOSE_COORDINATOR -> shuffled.stream().filter(ClusterStatus.Member::coordinator).limit(1).toList();
+      case RESTART_AND_PAUSE_LEADER ->
+          shuffled.stream().filter(ClusterStatus.Member::coordinator).sorted(Comparator.comparing(node -> !node.leader())).limit(2).toList();
+      case WRONG_START -> nodes.stream().filter(node -> node.coordinator() || founders.contains(node.id())).toList();
     };
   }
 
   private void inject(LocalFault localFault, List<ClusterStatus.Member> victims)
       throws IOException, InterruptedException {
-    if (localFault == LocalFault.PAUSE || localFault == LocalFault.PAUSE_LEADER) {
-      pause(victims, random.between(2_000, 12_000));
-      return;
+    ClusterStatus.Member first = victims.getFirst();
+    Path disk = Path.of(first.dataDir());
+    switch (localFault) {
+      case PAUSE, PAUSE_LEADER -> pause(victims, random.between(2_000, 12_000));
+      case KILL, KILL_LEADER, KILL_HOST, KILL_ALL -> killForAWhile(victims);
+      case KILL_DURING_RECOVERY -> {
+        ProcessSignals.kill(List.of(first));
+        Thread.sleep(random.logUniform(20, 1500));
+        killForAWhile(victims);
+      }
+      case EMPTY_DISK, OLD_DISK -> {
+        killForAWhile(victims);
+        Folders.delete(disk);
+        DiskFaults.copy(backup, disk);
+        Folders.delete(backup);
+      }
+      case CORRUPT_DISK -> {
+        killForAWhile(victims);
+        DiskFaults.corrupt(disk, random.fork());
+      }
+      case ROT -> {
+        rot(first);
+        killForAWhile(victims);
+      }
+      case LOSE_COORDINATOR -> {
+        ProcessSignals.kill(victims);
+        Folders.delete(disk);
+        await(status -> !status.degraded() && status.nodes().stream().noneMatch(node -> node.coordinator() && node.id().equals(first.id())));
+      }
+      case RESTART_AND_PAUSE_LEADER -> restartWhilePaused(victims.getLast(), first);
+      case WRONG_START -> {
+        keepClientsAway.set(true);
+        WrongStart.play(cluster, victims);
+        keepClientsAway.set(false);
+      }
     }
-    if (localFault == LocalFault.ROT) {
-      rot(victims.getFirst());
-    } else if (localFault == LocalFault.KILL_DURING_RECOVERY) {
-      ProcessSignals.kill(victims.subList(0, 1));
-      Thread.sleep(random.logUniform(20, 1500));
-    }
+  }
+
+  private void killForAWhile(List<ClusterStatus.Member> victims) throws InterruptedException {
     ProcessSignals.kill(victims);
-    Path disk = Path.of(victims.getFirst().dataDir());
-    if (localFault == LocalFault.EMPTY_DISK || localFault == LocalFault.OLD_DISK) {
-      Folders.delete(disk);
-      DiskFaults.copy(backup, disk);
-      Folders.delete(backup);
-    } else if (localFault == LocalFault.CORRUPT_DISK) {
-      DiskFaults.corrupt(disk, random.fork());
-    }
     Thread.sleep(random.logUniform(100, 6000));
+  }
+
+  private void restartWhilePaused(ClusterStatus.Member restarted, ClusterStatus.Member paused) throws IOException, InterruptedException {
+    ProcessSignals.kill(List.of(restarted));
+    FutureTask<ClusterStatus> restart = new FutureTask<>(() -> cluster.start(terminal));
+    Thread starter = Thread.ofPlatform().start(restart);
+    pause(List.of(paused), random.between(8_000, 12_000));
+    // If it failed, so will the start that follows every fault.
+    starter.join();
   }
 
   /**
