@@ -1,6 +1,6 @@
 # Drills: aiming the simulator
 
-**The problem.** Of the 14 [bugs that real machines found](../docs/promises.md#bugs-found), the simulator could catch three. Most of the others
+**The problem.** Of the 14 [bugs that real machines found](outside-checks.md#bugs-found), the simulator could catch three. Most of the others
 were about time or waste, and its queries were over in seconds. Some mistakes that give wrong answers were caught so seldom
 that any change to the engine might have hidden them: one wave to drain, first at seed 15,922.
 
@@ -76,7 +76,7 @@ the one from which it once took over. Until the new owner's first cut closes, a 
 ### Crashes that come faster than checkpoints
 `RUN_OF_CRASHES` was also written for nodes that are short of memory. None of 24 seeds ended within 20 crashes, though undisturbed the query takes 82 s.
 In the one that we followed, the stage was again and again rewound to about its start. It seems that new followers' first cuts, which are then made one at a time and include
-every row that passed through an exchange, take longer than the 15 s between crashes. **This is not mended,** and that variant is not among the drills.
+every row that passed through an exchange, take longer than the 15 s between crashes. That variant was left out of the drills for a time, and [has since been mended](strict-checks.md#a-run-of-crashes-with-memory-short).
 
 ## Two dictionaries of symbols
 Ambush seed 2,912 on `185c6d20` failed a query with an index out of range. A node forgets its stages when it is evicted, and begins them with a new
@@ -93,6 +93,8 @@ Our first version of that did nothing at all, and a reviewer noticed; `PlannedRo
 **Ambush seed 845 still misses it.** Its stratum has three relations, and every one of its 30 rounds builds all its aggregates again: 195 stages and about 200 s a query.
 It makes steady progress, and what it completes is exact. **Ambush seed 8,685 misses it too.** Its random rule joins 407 rows with each other at about
 700 tuples a second; it had joined 114,000 and was going on when its time was up.
+
+Both are now [drills](strict-checks.md#three-seeds).
 
 ## The long run
 At `4efa36d8`, on 26 threads, in 24 minutes:

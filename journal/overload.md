@@ -1,6 +1,6 @@
 # Overloaded machines
 
-The [outside check](../docs/promises.md#earlier-runs) broke promise 4 thirty-one times on 24 machines of one core,
+The [outside check](outside-checks.md#earlier-runs) broke promise 4 thirty-one times on 24 machines of one core,
 and twice on machines of two. Nobody knew why. We ran its load and its kind of faults, one about every 14 seconds, on 24 such
 machines, and looked at where each core went.
 

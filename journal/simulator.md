@@ -33,7 +33,7 @@ Seeds also showed wrong components for a few minutes, while a change had broken 
   the second missed the three-minute deadline. The deadline stayed. At first slowness was made to end after 30 seconds, which
   would hide a livelock that only slow workers meet. With endless slowness back, 3,000 seeds passed, and after other changes 2 of 800 failed: they needed 346 and
   1,330 seconds of honest work. Excusing all time spent on rows was too lax, since it excused wasted work on brisk seeds too.
-  Now workers stay slow, and only the time that they take beyond brisk ones is excused.
+  Then only the time that they took beyond brisk ones was excused. That too [has been taken back](strict-checks.md).
 - It demanded that ending a drain succeed for a node that had been drained and then lost. Such a node
   has left the cluster by design, and "there is no such node" is the right reply. It is accepted only if the
   committed log shows that the node left in just that way (`Departures`).

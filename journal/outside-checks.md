@@ -1,0 +1,101 @@
+# Checks on real machines: earlier runs, and the bugs that they found
+
+[docs/promises.md](../docs/promises.md) describes the check and its latest run. Classes have their names of the time; see [renaming](renaming.md).
+
+## Earlier runs
+
+The first three had eight clients and only short queries. From the fourth on the load was as it is now. Most of those before `088de1b` were
+cut short to try the next commit, as were the last two, so they cannot show whether everything ends. No run had a wrong or partial answer, a lost load, or a
+snapshot that went back. The worst losses are the largest that we noted, and some overlap a partition.
+
+| commit | cores | minutes | faults | queries | worst `lost_seconds` | what failed |
+| --- | --- | --- | --- | --- | --- | --- |
+| `622d6a8` | 2 | 9 | 32 | 812 | 3 | bugs 2 and 3 |
+| `9df7bd7` | 2 | 7 | 31 | 592 | 4 | bug 3 |
+| `1a5e356` | 2 | 10 | 44 | 775 | 7 | nothing, but a weakened runner could not have seen bug 3 |
+| `a2648ef` | 1 | 11 | 30 | 290 | 84 | bugs 5, 6, 7 and 8; a clock jump happened to excuse the 84 |
+| `8ac3ae3` | 1 | 9 | 27 | 65 or more | 193 | bugs 9 and 10. By mistake two leaders in a row were struck, leaving no quorum |
+| `0834c97` | 1, pressed | 7 | 20 or more | 110 or more | 143 | bugs 5 and 11 |
+| `be698fc` | 1, pressed; twice | 7, 7 | 24, 25 | 66, 110 | 144, 125 | the 60 seconds; bug 12 |
+| `1f7e471` | 1; and pressed | 8, 8 | 17 or more | 55, 86 | 38, 28 | the 60 seconds, by the clients' clock |
+| `0253dbd` | 1; and pressed | 19, 10 | 53, 29 | 112, 103 | 152, 38 | the 60 seconds; bug 14. The first was last checked in full at 10 minutes |
+| `0253dbd` | 2 | 8 | 27 | 276 | 36 | nothing |
+| `088de1b` | 1 | 35 | 95 | 448 | 108 | **the 60 seconds, 31 times** |
+| `088de1b` | 2 | 35 | 98 | 1,490 | 63 | **the 60 seconds, twice** |
+| `6c934ce` | 1, pressed | 21 | 42 | 891 | 39 | nothing; other seeds |
+| `1eeda22` | 1, pressed | 10 | 39 | 298 | 77 | **the 60 seconds, four times** |
+| `185c6d2` | 1, pressed | 27 | 71 | 1,303 | 21 | nothing; stopped for bugs 18 and 19, which it had not met |
+| `185c6d2` | 2, pressed | 27 | 73 | 2,255 | 25 | the same |
+
+- **At `088de1b`, on one core,** ordinary crashes broke the promise. A long query was still redoing one crash's work when the next
+  came, and all the clients could be waiting at once: a new answer took up to 121 seconds. That is bug 15.
+- **On two cores** both breaches were one event. After a power cut to every machine both copies of a derived table were
+  gone, so a stage of 54 seconds was begun again. That is bug 16.
+- **At `1eeda22`** all four were one event. The leader was paused for 67 seconds just before a restarted coordinator could vote, so there was
+  [no quorum](../docs/operations.md#a-coordinator-that-is-gone). **The system would still stall there.** The timetable leaves 8 seconds between that restart and the pause,
+  but each machine counted from the start of its own script, and one ran 4 seconds late. They now count from one instant, with the same seeds and
+  gaps; someone else checked that change. Two other queries in that run lost 65 and 69 seconds after two leaders in a row were killed, which a full disk happened to excuse.
+
+## Bugs found
+
+1. **The list of queries showed a `.printsize` relation as an output**, which could not be fetched. The simulator
+   catches it as a planted flaw.
+2. **A coordinator with a corrupt disk never came back.** The damage had cut its log short of its snapshot,
+   and Ratis spun on the gap without a word. Such a log is now set aside like any other damaged one
+   ([journal](coordinators.md), `BadDiskTest`).
+3. **A snapshot's pages were "not found"** when a partition cut off both holders of a part. It is now kept until it
+   expires, and its pages are `unavailable` meanwhile. The simulator catches it as a planted flaw.
+4. **An emptied coordinator sometimes never came back.** It was sent a second snapshot while loading the first, and
+   Ratis forgot it. The second is now refused until then (`BadDiskTest`).
+5. **A long query never caught up with a run of crashes.** It seems that one vertex's edges took most of a minute on
+   a shared core, and every crash began them again. A long firing now parks its half-joined rows.
+6. **A count that a rule only tests joined again at every rise**, so one query took 856 seconds. It now joins once.
+7. **`lost_seconds` left out a stage that was given up**: it said 11 where a stage of 199 was begun again.
+8. **Links to a process that had lost power broke one by one**, up to 18 seconds later, and each cost a recovery.
+9. **Checkpoints swamped a slow follower.** Every unconfirmed piece was sent again each second. Links overflowed, each
+   overflow cost an epoch, and every query stayed in recovery with no fault in force. Five of the six small nodes ran
+   out of heap and died. A piece is now repeated only when it is missing (`StreamerTest`).
+10. **A client's repeats of one request took 30 snapshots**, which pushed out the one that it was handed. Requests
+    that wait together now share one.
+11. **Nodes that came back stayed idle** while faults went on, since every handover waited for all the others.
+12. **Snapshots expired early.** In 4 of 100,000 simulated seeds, a restarted leader trusted a wrong wall clock. One
+    also vanished on real machines where no clock had jumped. That record was lost, so **its cause is not certain**. The simulator
+    has since shown a way: a node that could not hear the leader repeated one request for 12 seconds, and each repeat took a snapshot.
+    Repeats now get the same one, and snapshots that show nothing new do not count towards the 16.
+13. **A busy worker sent a flood of tiny packets**, which took most of a one-core machine. It now flushes less often.
+    On real machines that made no difference that we could see.
+14. **Clients made a slow cluster slower.** In five minutes they sent 11,000 probes to the leader, and gave up and
+    repeated two load tasks in three. Their patience now grows with the delays that they see.
+15. **An overloaded node left little of its core to the query.** It ran two workers on one core, spun while it waited and sent 15,000 packets a second, and
+    the leader's own worker held everybody up ([journal](overload.md)).
+16. **A power cut cost a long stage its indexes and checkpoints**, which had never been synced. They now are, after 15 seconds
+    ([journal](recovery.md#when-both-holders-go)). A derived table can still be lost so, as the last check shows.
+
+Of the first fourteen, all but 2, 4 and 14 are [cases in the simulator](../docs/simulator.md#drills), which fail when the fix is taken out. For 8 and 9 it
+tests the node's part, against a model of the links. It runs neither Ratis nor the client, so tests of their own guard the other three:
+`BadDiskTest.itCatchesUpWhenItsLogEndsBeforeItsSnapshot`, `itCatchesUpWhenASecondSnapshotComesWhileItLoadsTheFirst`, and `RosterTest`.
+Bug 16 has the drill `BLACKOUT`. Bug 15 has no case, since simulated nodes do not compete for a processor.
+
+### Bugs that this check missed
+
+Faults at random times are a poor way to find short windows, and random programs seldom have the shape that a rewrite looks for.
+These were found by aiming a fault, by the simulator, or by reading. All are fixed.
+
+17. **A wrong answer.** In `0834c97` and `be698fc`, components of a sparse graph were wrong if a node crashed while their first stage was being sealed
+    ([journal](components.md#a-wrong-answer-on-the-main-branch-for-half-an-hour); drill `LINKS_SEAL`).
+18. **A lone crash just after a handover cost up to 149 seconds**, since the new backup had only an old checkpoint. So could a restart that was
+    quicker than the eviction ([journal](overload.md#handovers-without-a-checkpoint); `CRASH_AFTER_HANDOVER`, `INSTANT_RESTART`).
+19. **Two dictionaries of symbols were mixed** if a node was evicted and admitted again within one step of its worker. We saw only failed
+    queries, but it could have given wrong symbols ([journal](drills.md#two-dictionaries-of-symbols); `BRIEF_EVICTION`).
+20. **A wrong answer.** A `min` or `max` rule with two heads could lose half of its rows, with no fault at all. Another shape of rule made the planner throw
+    ([journal](planner.md#a-wrong-answer-that-random-programs-missed); `PlannedMutantsTest`).
+21. **`lost_seconds` said too little** when a second epoch fell into a redo ([journal](drills.md#lost_seconds-said-too-little);
+    `EPOCH_WHILE_REDOING`). So the figures of all runs before `185c6d2` may be too low.
+22. **A crash cost 466 seconds when memory was really short** ([journal](spilling.md#a-crash-while-partitions-take-turns)).
+23. **A node restored a checkpoint that another build had written**, and failed the stage. It now reads only its own build's.
+24. **A leader whose disk was backed up committed nothing, and was not replaced** ([journal](coordinators.md#a-leader-whose-disk-is-backed-up)).
+
+**Seen, and not explained.** At `8ac3ae3` a leader committed nothing for 13 seconds, on overloaded machines, and so was 10 seconds late in
+acting on a kill. That run's logs cannot show whether bug 24 was the cause.
+Once, at `65ac9f2` on a very busy machine, two of `LibraryOnClusterTest`'s three nodes exited after an eviction. The test deleted their logs, which it
+now keeps. Five reruns and about 90 forced evictions did not bring it back, and no node died unharmed in the checks above.
