@@ -57,6 +57,16 @@ repeated was considered, but that count too is the cluster's word, and it misses
 the only backup of its old partitions. An owner and its only backup could not change places in a long stage, so the node stayed idle to the end.
 A third node now holds a checkpoint while they swap. With only two hosts they still wait.
 
+Past a seed's second fault, 2 of 2,000 seeds reported a loss of over 60 s in a query that was seconds old. Leaders had restarted several times, and each guessed
+30 s of outage from a wrong wall clock. That flaw in the metric remains. The simulator counts a report for no more than the query's true age.
+
+## A wrong start under load
+
+The fault runner starts all coordinators on empty folders while the clients work. In its first run, a worker that had rightly stayed out of the new cluster
+still passed its clients' requests to the new leader, and told them that their queries did not exist. A load would have gone to the wrong cluster.
+A request now names its node's cluster, and another cluster's leader answers "unavailable" (`REQUEST_AFTER_WRONG_START`). A client that asks one of the wrong
+coordinators itself is still answered by the wrong cluster, so the runner keeps its clients away meanwhile.
+
 ## Older rows and the sender's combiner
 
 [Recovery](recovery.md) says that a row of an older generation must not be dropped for a newer twin. No seed noticed when it was. We now think

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.ControlMessage;
@@ -49,7 +50,8 @@ public final class LeaderClient {
 
   private record Deadline(long at, CompletableFuture<?> future, String reason) {}
 
-  private final Supplier<List<NodeId>> coordinators;
+  private final LongSupplier cluster;
+ private final Supplier<List<NodeId>> coordinators;
   private final Scheduler clock;
   private final Network network;
   private final Executor controlThread;
@@ -61,13 +63,14 @@ public final class LeaderClient {
 
   /** Ids start from {@code firstId}, so that no answer to an earlier process is mistaken. */
   public LeaderClient(
-      long firstId,
+      long firstId, LongSupplier cluster,
       Supplier<List<NodeId>> coordinators,
       Scheduler clock,
       Network network,
       Executor controlThread) {
     this.nextId = new AtomicLong(firstId);
-    this.coordinators = coordinators;
+    this.cluster = cluster;
+ this.coordinators = coordinators;
     this.clock = clock;
     this.network = network;
     this.controlThread = controlThread;
@@ -76,7 +79,7 @@ public final class LeaderClient {
   /** Safe for any thread. */
   CompletableFuture<LeaderReply> ask(LeaderRequest request) {
     long id = nextId.getAndIncrement();
-    byte[] frame = Codec.encode(ControlMessage.class, new ControlMessage.Call(id, request));
+    byte[] frame = Codec.encode(ControlMessage.class, new ControlMessage.Call(id, cluster.getAsLong(), request));
     try {
       RequestLimits.check(request, frame.length);
     } catch (Refusal tooLarge) {

@@ -27,6 +27,7 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.query.QueryManager;
 import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.PolicyEntry;
@@ -106,12 +107,16 @@ public final class Leader {
   }
 
   public void ask(NodeId from, ControlMessage.Call call) {
-    if (membership.hasStartedEpoch()) {
-      requests.accept(from, call, () -> begin(from, call.request()));
+    long cluster = workingState.state().history().cluster();
+    if (!membership.hasStartedEpoch()) {
+      context.sender().send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
+    } else if (call.cluster() != 0 && call.cluster() != cluster) {
+      // Its clients would be told that their data is gone, and their loads would go astray.
+      String reason = "node %s belongs to cluster %s, but its coordinators now run cluster %s"
+          .formatted(from, HistoryPosition.format(call.cluster()), HistoryPosition.format(cluster));
+      context.sender().send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Refused(Refusal.Kind.UNAVAILABLE, reason)));
     } else {
-      context
-          .sender()
-          .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
+      requests.accept(from, call, () -> begin(from, call.request()));
     }
   }
 

@@ -71,8 +71,12 @@ public sealed interface ControlMessage {
     REFUSED
   }
 
-  /** A client's request, on its way to the leader. Repeated until it is answered. */
-  record Call(long id, LeaderRequest request) implements ControlMessage {}
+  /**
+   * A client's request, on its way to the leader. Repeated until it is answered.
+   *
+   * @param cluster that the asking node belongs to, or 0 if it has yet to join one
+   */
+  record Call(long id, long cluster, LeaderRequest request) implements ControlMessage {}
 
   /** The leader's answer to an {@link Call}. */
   record CallReply(long id, LeaderReply reply) implements ControlMessage {}

@@ -7,6 +7,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
+import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.Heading;
 import org.accrete.verification.simulator.CoordinatorDisks;
@@ -41,6 +42,17 @@ final class CoordinatorDrills {
 
   static void startOnEmptyDisks(DrillCluster cluster) {
     wrongStart(cluster, cluster.emptyCoordinatorDisks());
+  }
+
+  /** A worker must not pass on what another cluster says of its clients' queries. */
+  static void askAWorkerAfterAWrongStart(DrillCluster cluster) {
+    long query = cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
+    cluster.finish(query);
+    NodeId worker = cluster.workers().getFirst();
+    cluster.restartCoordinatorsOn(cluster.emptyCoordinatorDisks());
+    cluster.advance(10 * SECOND);
+    Refusal.Kind kind = cluster.await(cluster.askAt(worker, service -> service.status(query)).handle((_, failure) -> Refusal.of(failure).kind()));
+    cluster.assertAtMost("final answers from the wrong cluster", kind.isWorthRepeating() ? 0 : 1, 0);
   }
 
   static void startOnOldDisks(DrillCluster cluster) {

@@ -71,7 +71,7 @@ final class CrashesCostUnderAMinute extends QueryPromise {
       case Observation.Submitted(long query, _) -> submittedAt.put(query, now);
       case Observation.Reported(QueryReport status) -> {
         long since = submittedAt.getOrDefault(status.id(), now);
-        status.recoveries().forEach(recovery -> judgeReport(status.id(), since, recovery));
+        status.recoveries().forEach(recovery -> judgeReport(status.id(), since, now, recovery));
         if (status.state().ended() && endedAt.putIfAbsent(status.id(), now) == null) {
           judgeWait(status.id(), since, now);
         }
@@ -95,13 +95,17 @@ final class CrashesCostUnderAMinute extends QueryPromise {
     }
   }
 
-  /** A later crash excuses nothing here, since it is reported as a recovery of its own. */
-  private void judgeReport(long query, long since, QueryReport.Recovery recovery) {
+  /**
+   * A later crash excuses nothing here, since it is reported as a recovery of its own. A restarted
+   * leader guesses how long it was away by a wall clock, and those are all wrong here, so a report
+   * counts for no more than the query's true age.
+   */
+  private void judgeReport(long query, long since, long now, QueryReport.Recovery recovery) {
     long begun = since + (long) (recovery.atSeconds() * SECOND);
     judgeDelay(
         "query %d, by its own report of the recovery at %.1f s,"
             .formatted(query, recovery.atSeconds()),
-        (long) (recovery.lostSeconds() * SECOND),
+        Math.min(now - since, (long) (recovery.lostSeconds() * SECOND)),
         explained(
             faultsSince(begun - NOTICEABLE).stream().filter(fault -> !fault.isCrash()), since));
   }

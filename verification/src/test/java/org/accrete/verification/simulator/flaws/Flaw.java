@@ -202,7 +202,9 @@ enum Flaw {
   A_WORKER_OVERLOOKS_AN_EVICTION(
       drill(Drill.BRIEF_EVICTION), edit("StageAssignment", "&& next.symbols == symbols", "")),
 
-  NOBODY_HANGS_UP(
+  ANOTHER_CLUSTER_IS_ANSWERED(drill(Drill.REQUEST_AFTER_WRONG_START), edit("Leader", "call.cluster() != 0 && call.cluster() != cluster", "false")),
+
+ NOBODY_HANGS_UP(
       drill(Drill.POWER_RETURNS),
       edit("StateDispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
 

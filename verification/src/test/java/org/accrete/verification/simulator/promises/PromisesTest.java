@@ -79,12 +79,15 @@ final class PromisesTest {
 
   @Test
   void aCrashThatIsSaidToBeDearIsDear() {
-    breaksAtTheEnd(
-        new CrashesCostUnderAMinute(() -> 0, _ -> 0),
-        fault(FaultSeverity.CRASH, SECOND),
-        fault(FaultSeverity.CRASH, SECOND),
-        reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 60)),
-        reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 61)));
+    long[] now = {0};
+    Promise promise = new CrashesCostUnderAMinute(() -> now[0], _ -> 100 * SECOND);
+    promise.check(SUBMITTED);
+    promise.check(fault(FaultSeverity.CRASH, SECOND));
+    promise.check(fault(FaultSeverity.CRASH, SECOND));
+    now[0] = 70 * SECOND;
+    promise.check(reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 60)));
+    Observation dear = reported(RUNNING, "", new QueryReport.Recovery("a crash", 1, 61));
+    assertThrows(Promise.Broken.class, () -> promise.check(dear));
   }
 
   @Test
