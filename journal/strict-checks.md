@@ -60,6 +60,9 @@ A third node now holds a checkpoint while they swap. With only two hosts they st
 Past a seed's second fault, 2 of 2,000 seeds reported a loss of over 60 s in a query that was seconds old. Leaders had restarted several times, and each guessed
 30 s of outage from a wrong wall clock. That flaw in the metric remains. The simulator counts a report for no more than the query's true age.
 
+Checking every report also showed a recovery that never closed. It waited for a stage with the title of one that had been given up, and the planner
+had regrouped that stage. Any stage that derives one of its relations now counts.
+
 ## A wrong start under load
 
 The fault runner starts all coordinators on empty folders while the clients work. In its first run, a worker that had rightly stayed out of the new cluster

@@ -138,7 +138,12 @@ public final class Node implements Network.Receiver {
     dispatcher = new StateDispatcher(self, treeNode, engine, storage, router);
     leaderClient =
         new LeaderClient(
-            self.incarnation(), () -> folder.lastSeen().position().cluster(), coordinators::contacts, scheduler, treeRouter, mailbox);
+            self.incarnation(),
+            () -> folder.lastSeen().position().cluster(),
+            coordinators::contacts,
+            scheduler,
+            treeRouter,
+            mailbox);
     service =
         new Gateway(
             leaderClient,

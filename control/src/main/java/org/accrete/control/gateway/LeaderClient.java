@@ -51,7 +51,7 @@ public final class LeaderClient {
   private record Deadline(long at, CompletableFuture<?> future, String reason) {}
 
   private final LongSupplier cluster;
- private final Supplier<List<NodeId>> coordinators;
+  private final Supplier<List<NodeId>> coordinators;
   private final Scheduler clock;
   private final Network network;
   private final Executor controlThread;
@@ -63,14 +63,15 @@ public final class LeaderClient {
 
   /** Ids start from {@code firstId}, so that no answer to an earlier process is mistaken. */
   public LeaderClient(
-      long firstId, LongSupplier cluster,
+      long firstId,
+      LongSupplier cluster,
       Supplier<List<NodeId>> coordinators,
       Scheduler clock,
       Network network,
       Executor controlThread) {
     this.nextId = new AtomicLong(firstId);
     this.cluster = cluster;
- this.coordinators = coordinators;
+    this.coordinators = coordinators;
     this.clock = clock;
     this.network = network;
     this.controlThread = controlThread;
@@ -79,7 +80,9 @@ public final class LeaderClient {
   /** Safe for any thread. */
   CompletableFuture<LeaderReply> ask(LeaderRequest request) {
     long id = nextId.getAndIncrement();
-    byte[] frame = Codec.encode(ControlMessage.class, new ControlMessage.Call(id, cluster.getAsLong(), request));
+    byte[] frame =
+        Codec.encode(
+            ControlMessage.class, new ControlMessage.Call(id, cluster.getAsLong(), request));
     try {
       RequestLimits.check(request, frame.length);
     } catch (Refusal tooLarge) {

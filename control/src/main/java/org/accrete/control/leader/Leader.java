@@ -25,9 +25,9 @@ import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.query.QueryManager;
 import org.accrete.control.state.ClusterView;
-import org.accrete.control.state.HistoryPosition;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.state.PolicyEntry;
@@ -109,12 +109,21 @@ public final class Leader {
   public void ask(NodeId from, ControlMessage.Call call) {
     long cluster = workingState.state().history().cluster();
     if (!membership.hasStartedEpoch()) {
-      context.sender().send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
+      context
+          .sender()
+          .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
     } else if (call.cluster() != 0 && call.cluster() != cluster) {
       // Its clients would be told that their data is gone, and their loads would go astray.
-      String reason = "node %s belongs to cluster %s, but its coordinators now run cluster %s"
-          .formatted(from, HistoryPosition.format(call.cluster()), HistoryPosition.format(cluster));
-      context.sender().send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Refused(Refusal.Kind.UNAVAILABLE, reason)));
+      String reason =
+          "node %s belongs to cluster %s, but its coordinators now run cluster %s"
+              .formatted(
+                  from, HistoryPosition.format(call.cluster()), HistoryPosition.format(cluster));
+      context
+          .sender()
+          .send(
+              from,
+              new ControlMessage.CallReply(
+                  call.id(), new LeaderReply.Refused(Refusal.Kind.UNAVAILABLE, reason)));
     } else {
       requests.accept(from, call, () -> begin(from, call.request()));
     }

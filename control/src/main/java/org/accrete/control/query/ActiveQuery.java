@@ -20,7 +20,14 @@ final class ActiveQuery {
       PlanningContext context, CompletableFuture<NextAction> next, long askedAtMillis) {}
 
   /** A stage that had run for so long. */
-  record AbandonedStage(String title, long millis) {}
+  record AbandonedStage(StagePlan plan, long millis) {
+    /** The planner may group the same relations into other stages the second time. */
+    boolean isRedoneBy(StagePlan other) {
+      return other.stores().stream()
+          .anyMatch(
+              store -> plan.stores().stream().anyMatch(lost -> lost.name().equals(store.name())));
+    }
+  }
 
   final SubmissionEntry submission;
   final CompletableFuture<CompiledQuery> compiled;

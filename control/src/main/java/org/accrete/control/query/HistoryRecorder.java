@@ -73,7 +73,7 @@ final class HistoryRecorder {
     boolean caughtUp =
         run.abandonedStage
             .map(lost ->
-                lost.title().equals(stage.plan().title())
+                lost.isRedoneBy(stage.plan())
                     && workingState.millis() - stage.startedAtMillis() >= lost.millis())
             .orElse(!run.rebuilding);
     if (caughtUp && state.get(QueryHistoryEntry.class, run.id()).openSetback().isPresent()) {
@@ -108,9 +108,7 @@ final class HistoryRecorder {
 
   void stageEnded(ActiveQuery run, RunningStage stage, boolean sealed) {
     sample(run, stage, true);
-    if (sealed
-        && run.abandonedStage.stream()
-            .allMatch(lost -> lost.title().equals(stage.plan().title()))) {
+    if (sealed && run.abandonedStage.stream().allMatch(lost -> lost.isRedoneBy(stage.plan()))) {
       recovered(run);
     }
     workingState.put(including(run, stage, sealed, false));

@@ -126,7 +126,7 @@ final class LostTableHandler {
   private void abandon(ActiveQuery run, RunningStage stage, String cause) {
     ActiveQuery.AbandonedStage abandoned =
         new ActiveQuery.AbandonedStage(
-            stage.plan().title(), workingState.millis() - stage.startedAtMillis());
+            stage.plan(), workingState.millis() - stage.startedAtMillis());
     run.abandonedStage = run.abandonedStage.or(() -> Optional.of(abandoned));
     stages.abandon(run, cause);
   }

@@ -66,9 +66,13 @@ final class LocalCommand implements Callable<Integer> {
           terminal);
       LocalCluster cluster = temporary.processes();
       TargetCluster target = target(cluster.folder());
- LocalFaultInjector injector =
+      LocalFaultInjector injector =
           new LocalFaultInjector(
-              cluster, temporary.scratch(), new SeededRandom(~options.seed), terminal, target.keepAway());
+              cluster,
+              temporary.scratch(),
+              new SeededRandom(~options.seed),
+              terminal,
+              target.keepAway());
       ClientPool clients = options.start(target, recorder);
       try (MemoryMonitor _ = new MemoryMonitor(recorder, bytes)) {
         for (int count = 0; count < faults; count++) {

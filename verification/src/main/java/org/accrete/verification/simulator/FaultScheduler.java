@@ -11,8 +11,8 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
-import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 import org.accrete.verification.simulator.promises.Observation;
+import org.accrete.verification.simulator.promises.Observation.FaultSeverity;
 import org.accrete.verification.simulator.world.SimulatedNetwork.Frame;
 import org.jspecify.annotations.Nullable;
 
@@ -162,9 +162,9 @@ final class FaultScheduler {
     cluster.timeline.after(lasts, injector.inject(faultType, victim));
     quietFrom = Math.max(quietFrom, cluster.timeline.now() + lasts + SECOND);
     if (faultType == FaultType.DESTRUCTION) {
- monitor.count("hosts destroyed after another", destroyedHosts.isEmpty() ? 0 : 1);
- destroyedHosts.add(victim.host);
- }
+      monitor.count("hosts destroyed after another", destroyedHosts.isEmpty() ? 0 : 1);
+      destroyedHosts.add(victim.host);
+    }
     if (faultType == FaultType.ROT) {
       rotten = victim;
     } else if (faultType.destroysData()) {
@@ -198,7 +198,8 @@ final class FaultScheduler {
   /** Two must remain, and any coordinator that was destroyed earlier must have been replaced. */
   private boolean maySpareAHost() {
     return cluster.shape.hosts() - destroyedHosts.size() >= 3
-        && cluster.log.voters().stream().noneMatch(voter -> destroyedHosts.contains(cluster.machine(voter).host));
+        && cluster.log.voters().stream()
+            .noneMatch(voter -> destroyedHosts.contains(cluster.machine(voter).host));
   }
 
   private void awaitRepair(List<SimulatedMachine> host) {

@@ -57,7 +57,8 @@ public final class ClientPool {
 
   /** Whether every node is up, and everything has its copies. */
   public static boolean isSafe(ClusterStatus status) {
-    return !status.degraded() && status.underReplicated() == 0
+    return !status.degraded()
+        && status.underReplicated() == 0
         && status.nodes().stream().allMatch(node -> node.state() == ClusterStatus.State.UP);
   }
 

@@ -18,13 +18,17 @@ import org.accrete.verification.programs.SeededRandom;
  * The cluster under test.
  *
  * @param addresses every node that should be up once the faults have stopped
- * @param keepAway while it is set, the clients reach no node, as if the operator had warned them off
+ * @param keepAway while it is set, the clients reach no node, as if the operator had warned them
+ *     off
  */
 public record TargetCluster(
-    List<String> addresses, String operatorToken, Optional<SSLContext> tls, AtomicBoolean keepAway) {
- public TargetCluster(List<String> addresses, String operatorToken, Optional<SSLContext> tls) {
- this(addresses, operatorToken, tls, new AtomicBoolean());
- }
+    List<String> addresses,
+    String operatorToken,
+    Optional<SSLContext> tls,
+    AtomicBoolean keepAway) {
+  public TargetCluster(List<String> addresses, String operatorToken, Optional<SSLContext> tls) {
+    this(addresses, operatorToken, tls, new AtomicBoolean());
+  }
 
   /** Clients outwait every fault, so the outcome of each request is known. */
   private static final Duration PATIENCE = Duration.ofHours(1);

@@ -57,17 +57,27 @@ public final class LocalFaultInjector {
   private final SeededRandom random;
   private final Terminal terminal;
   private final AtomicBoolean keepClientsAway;
- private final List<String> founders;
- private final List<LocalFault> planned = new ArrayList<>();
+  private final List<String> founders;
+  private final List<LocalFault> planned = new ArrayList<>();
 
   public LocalFaultInjector(
-      LocalCluster cluster, Path scratch, SeededRandom random, Terminal terminal, AtomicBoolean keepClientsAway) throws IOException { this.cluster = cluster;
+      LocalCluster cluster,
+      Path scratch,
+      SeededRandom random,
+      Terminal terminal,
+      AtomicBoolean keepClientsAway)
+      throws IOException {
+    this.cluster = cluster;
     this.client = cluster.folder().connect(TIME_TO_REPAIR);
     this.backup = scratch.resolve("backup");
     this.random = random;
     this.terminal = terminal;
     this.keepClientsAway = keepClientsAway;
-    founders = client.cluster().nodes().stream().filter(ClusterStatus.Member::coordinator).map(ClusterStatus.Member::id).toList();
+    founders =
+        client.cluster().nodes().stream()
+            .filter(ClusterStatus.Member::coordinator)
+            .map(ClusterStatus.Member::id)
+            .toList();
   }
 
   public static int kinds() {
@@ -124,10 +134,18 @@ public final class LocalFaultInjector {
       case KILL_HOST -> nodes.stream().filter(node -> node.host().equals(any.host())).toList();
       case KILL_DURING_RECOVERY -> shuffled.subList(0, 2);
       case KILL_ALL -> nodes;
-      case LOSE_COORDINATOR -> shuffled.stream().filter(ClusterStatus.Member::coordinator).limit(1).toList();
+      case LOSE_COORDINATOR ->
+          shuffled.stream().filter(ClusterStatus.Member::coordinator).limit(1).toList();
       case RESTART_AND_PAUSE_LEADER ->
-          shuffled.stream().filter(ClusterStatus.Member::coordinator).sorted(Comparator.comparing(node -> !node.leader())).limit(2).toList();
-      case WRONG_START -> nodes.stream().filter(node -> node.coordinator() || founders.contains(node.id())).toList();
+          shuffled.stream()
+              .filter(ClusterStatus.Member::coordinator)
+              .sorted(Comparator.comparing(node -> !node.leader()))
+              .limit(2)
+              .toList();
+      case WRONG_START ->
+          nodes.stream()
+              .filter(node -> node.coordinator() || founders.contains(node.id()))
+              .toList();
     };
   }
 
@@ -160,7 +178,10 @@ public final class LocalFaultInjector {
       case LOSE_COORDINATOR -> {
         ProcessSignals.kill(victims);
         Folders.delete(disk);
-        await(status -> !status.degraded() && status.nodes().stream().noneMatch(node -> node.coordinator() && node.id().equals(first.id())));
+        await(status ->
+            !status.degraded()
+                && status.nodes().stream()
+                    .noneMatch(node -> node.coordinator() && node.id().equals(first.id())));
       }
       case RESTART_AND_PAUSE_LEADER -> restartWhilePaused(victims.getLast(), first);
       case WRONG_START -> {
@@ -176,7 +197,8 @@ public final class LocalFaultInjector {
     Thread.sleep(random.logUniform(100, 6000));
   }
 
-  private void restartWhilePaused(ClusterStatus.Member restarted, ClusterStatus.Member paused) throws IOException, InterruptedException {
+  private void restartWhilePaused(ClusterStatus.Member restarted, ClusterStatus.Member paused)
+      throws IOException, InterruptedException {
     ProcessSignals.kill(List.of(restarted));
     FutureTask<ClusterStatus> restart = new FutureTask<>(() -> cluster.start(terminal));
     Thread starter = Thread.ofPlatform().start(restart);

@@ -54,7 +54,10 @@ final class WrongStart {
   /** The node's own command, except that it does not wait for the nodes that will stay out. */
   private static ProcessBuilder launcher(ClusterStatus.Member node, Path log) throws IOException {
     String command = Files.readString(Path.of("/proc", Long.toString(node.pid()), "cmdline"));
-    return new ProcessBuilder(Stream.of(command.split("\0")).filter(word -> !word.startsWith("--expect-nodes")).toList())
+    return new ProcessBuilder(
+            Stream.of(command.split("\0"))
+                .filter(word -> !word.startsWith("--expect-nodes"))
+                .toList())
         .redirectErrorStream(true)
         .redirectOutput(ProcessBuilder.Redirect.appendTo(log.toFile()));
   }
@@ -62,7 +65,8 @@ final class WrongStart {
   private static void runQueries(Client client) {
     for (int query = 0; query < QUERIES; query++) {
       QuerySubmission submission =
-          new QuerySubmission(UUID.randomUUID().toString(), PROGRAM, null, null, null, null, null, null);
+          new QuerySubmission(
+              UUID.randomUUID().toString(), PROGRAM, null, null, null, null, null, null);
       client.await(client.submit(submission).id(), _ -> {});
     }
   }

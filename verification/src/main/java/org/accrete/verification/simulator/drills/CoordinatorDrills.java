@@ -46,13 +46,19 @@ final class CoordinatorDrills {
 
   /** A worker must not pass on what another cluster says of its clients' queries. */
   static void askAWorkerAfterAWrongStart(DrillCluster cluster) {
-    long query = cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
     cluster.finish(query);
     NodeId worker = cluster.workers().getFirst();
     cluster.restartCoordinatorsOn(cluster.emptyCoordinatorDisks());
     cluster.advance(10 * SECOND);
-    Refusal.Kind kind = cluster.await(cluster.askAt(worker, service -> service.status(query)).handle((_, failure) -> Refusal.of(failure).kind()));
-    cluster.assertAtMost("final answers from the wrong cluster", kind.isWorthRepeating() ? 0 : 1, 0);
+    Refusal.Kind kind =
+        cluster.await(
+            cluster
+                .askAt(worker, service -> service.status(query))
+                .handle((_, failure) -> Refusal.of(failure).kind()));
+    cluster.assertAtMost(
+        "final answers from the wrong cluster", kind.isWorthRepeating() ? 0 : 1, 0);
   }
 
   static void startOnOldDisks(DrillCluster cluster) {

@@ -39,7 +39,7 @@ public enum Drill {
   COORDINATORS_DESTROYED(DrillSettings.slow(8), CoordinatorDrills::allOfTheFirstAreDestroyed),
   START_ON_EMPTY_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnEmptyDisks),
   REQUEST_AFTER_WRONG_START(DrillSettings.of(6), CoordinatorDrills::askAWorkerAfterAWrongStart),
- START_ON_OLD_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnOldDisks),
+  START_ON_OLD_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnOldDisks),
 
   RISING_COUNT(DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
   SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),

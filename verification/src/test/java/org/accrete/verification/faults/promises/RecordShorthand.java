@@ -52,7 +52,17 @@ final class RecordShorthand {
         new HashMap<>(
             Map.of("id", "b:1", "host", "b", "data_dir", "", "partitions", 3, "owned", List.of()));
     node.putAll(fields);
-    return Map.of("url", "", "under_replicated", number(fields, "copies"), "nodes", List.of(node));
+    return Map.of(
+        "url",
+        "",
+        "cluster_id",
+        "",
+        "warnings",
+        List.of(),
+        "under_replicated",
+        number(fields, "copies"),
+        "nodes",
+        List.of(node));
   }
 
   private static Object status(Map<String, String> fields) {

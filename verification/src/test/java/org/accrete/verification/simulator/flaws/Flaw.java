@@ -202,9 +202,11 @@ enum Flaw {
   A_WORKER_OVERLOOKS_AN_EVICTION(
       drill(Drill.BRIEF_EVICTION), edit("StageAssignment", "&& next.symbols == symbols", "")),
 
-  ANOTHER_CLUSTER_IS_ANSWERED(drill(Drill.REQUEST_AFTER_WRONG_START), edit("Leader", "call.cluster() != 0 && call.cluster() != cluster", "false")),
+  ANOTHER_CLUSTER_IS_ANSWERED(
+      drill(Drill.REQUEST_AFTER_WRONG_START),
+      edit("Leader", "call.cluster() != 0 && call.cluster() != cluster", "false")),
 
- NOBODY_HANGS_UP(
+  NOBODY_HANGS_UP(
       drill(Drill.POWER_RETURNS),
       edit("StateDispatcher", ".forEach(departed);", ".forEach(_ -> {});")),
 
