@@ -61,8 +61,8 @@ It is chosen by the plan's shape: the store's whole key is the key of an index t
 
 **A wrong guess.** With the state in 1.4 GB we expected `height` to run in memory, and it made 0.5 million facts a second and machine. Two of the
 eight nodes had begun to take turns, and the frontier piled up on them. They had seen the index being read back into the cache, after the index build's freed
-memory had pushed it out, and taken that for thrashing. Reading back now counts only once it exceeds what the cache can hold, and the first sign of it
-gives free memory back to the system.
+memory had pushed it out, and taken that for thrashing. Reading back now counts only once it exceeds what the cache can hold, and two seconds of it
+give free memory back to the system. (Giving it back at the first sign had every stage fault its memory in again.)
 
 ## Recompute or checkpoint
 

@@ -31,7 +31,7 @@ final class PageCachePressure {
   private int faultingLooks;
   private long rereadBytes;
 
-  /** {@code onFaulting} may leave the cache more room, at the first sign that it has too little. */
+  /** {@code onFaulting} may leave the cache more room, once the waiting has gone on for a while. */
   PageCachePressure(Runnable onFaulting) {
     this.onFaulting = onFaulting;
   }
@@ -61,7 +61,7 @@ final class PageCachePressure {
     long again = Math.min(faultsSoFar - faults, refaultsSoFar - refaults);
     faultingLooks = again >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
     rereadBytes = faultingLooks == 0 ? 0 : rereadBytes + (refaultsSoFar - refaults) * PAGE_BYTES;
-    if (faultingLooks == 1) {
+    if (faultingLooks == FAULTING_LOOKS) {
       onFaulting.run();
     }
     refaults = refaultsSoFar;
