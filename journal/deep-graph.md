@@ -54,8 +54,8 @@ change had reached the main branch. Restoring a pair now replaces such a parent.
 
 `height` has a fact for every vertex: 27 bytes each in a hash table, 4 GB in all, beside an index of 2.7 GB that is probed at random. The index
 already holds the keys and finds them. So once a `min` or `max` store has a million facts and a sixteenth of the keys of the index that it is joined
-with, later facts are an array of values and one of stamps beside those keys: 8 bytes each, or 12 if a value needs 64 bits. Smaller stores never
-switch, since a lookup should not pay for an array the size of the graph. Facts keep their numbers, so nothing is moved at the switch.
+with, later facts are an array of values and one of stamps beside those keys: 8 bytes each, or 12 if a value needs 64 bits. A merge then misses the cache six times instead of three. So the switch
+also waits until a third of the memory is in use, and a lookup never pays for an array the size of the graph. Facts keep their numbers, so nothing is moved at the switch.
 
 It is chosen by the plan's shape: the store's whole key is the key of an index that its facts probe in their own partition.
 

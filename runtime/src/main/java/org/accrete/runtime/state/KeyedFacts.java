@@ -13,10 +13,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Facts of a key and a value, each with a number that never changes.
  *
- * <p>They start in a hash table, at 25 to 35 bytes each. If they come to cover much of an index
- * with the same key, later ones are {@link DenseFacts} beside that index; only keys that it lacks
- * still go to the hash table. The numbers are those of the facts hashed before that switch, then
- * one for each key of the index, and then those of the facts hashed since.
+ * <p>They start in a hash table, at 25 to 35 bytes each. If memory fills as they come to cover an
+ * index with the same key, later ones are {@link DenseFacts} beside that index; only keys that it
+ * lacks still go to the hash table. The numbers are those of the facts hashed before that switch,
+ * then one for each key of the index, and then those of the facts hashed since.
  */
 final class KeyedFacts implements AutoCloseable {
   private static final int INDEX_KEYS_PER_FACT = 16;
@@ -80,12 +80,16 @@ final class KeyedFacts implements AutoCloseable {
   }
 
   /**
-   * Up to a vector of vectors, which is a million facts, the quicker hash table is worth its size.
+   * The hash table is quicker. So it stays while it has under a vector of vectors (a million
+   * facts), while memory is ample, and once it has half of the index's keys and could only double.
    */
   private boolean isWorthSwitching(DenseOption option) {
     int keys = option.file().groups();
-    long fewest = (long) scratch.vectorRows * scratch.vectorRows;
-    return keys > 0 && rows.size() >= Math.max(fewest, keys / INDEX_KEYS_PER_FACT);
+    long fewest =
+        Math.max((long) scratch.vectorRows * scratch.vectorRows, keys / INDEX_KEYS_PER_FACT);
+    return rows.size() >= fewest
+        && rows.size() < keys / 2
+        && !scratch.memory.pager().isKnownToBeAmple();
   }
 
   private void switchTo(DenseOption option) {

@@ -78,6 +78,11 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
+  public boolean isKnownToBeAmple() {
+    return usedBytes() < budgetBytes / 3;
+  }
+
+  @Override
   public long capacityBytes() {
     return budgetBytes - Math.max(libraryBytes.get(), budgetBytes / SMALL_SHARE_DIVISOR);
   }
