@@ -163,7 +163,7 @@ class AccessTest {
 
   private static InetSocketAddress address(int node) {
     return new InetSocketAddress(
-        "127.0.0.1", URI.create("http://" + nodes.address(node)).getPort());
+        InetAddress.getLoopbackAddress(), URI.create("http://" + nodes.address(node)).getPort());
   }
 
   private static void awaitRefusal(String token) throws Exception {

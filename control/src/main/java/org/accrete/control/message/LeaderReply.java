@@ -27,7 +27,7 @@ public sealed interface LeaderReply {
    * Where a block goes.
    *
    * @param highestTicket sampled rows with higher tickets can no longer enter the table's sample
-   * @param holdersMark to be sent back with the block's record
+   * @param holdersVersion to be sent back with the block's record
    */
   record BlockPlacement(long table, int partition, long highestTicket, long holdersVersion)
       implements LeaderReply {}

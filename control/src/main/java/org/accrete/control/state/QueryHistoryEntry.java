@@ -67,7 +67,7 @@ public record QueryHistoryEntry(
 
   /** Roughly what it takes on the heap. */
   public long heapBytes() {
-    long items = profile.rules().size() + recoveries.size();
+    long items = (long) profile.rules().size() + recoveries.size();
     for (QueryReport.Stage stage : stages) {
       items += 1L + stage.joinedByRule().size() + stage.rowsByRelation().size();
     }

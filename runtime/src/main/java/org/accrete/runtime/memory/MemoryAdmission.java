@@ -21,7 +21,7 @@ public final class MemoryAdmission {
     queue.putIfAbsent(residency, bytes);
     long ahead = 0;
     for (Map.Entry<Object, Long> each : queue.entrySet()) {
-      if (each.getKey() == residency) {
+      if (each.getKey().equals(residency)) {
         break;
       }
       ahead += each.getValue();

@@ -8,9 +8,9 @@ package org.accrete.runtime.port;
  * @param vectorRows the most rows in a batch, and in a pipeline at once; at least 2
  * @param stepRows about how many rows a worker handles before it looks for other duties
  * @param creditBytes what a worker may have unmerged at all nodes together, for each credit level
- * @param cacheAfterRows a worker remembers what it sends to a store once it has sent this many
- * @param cacheBytes what that memory may grow to, for a store whose values improve
- * @param chunkBytes the size of a checkpoint chunk
+ * @param combineAfterRows a worker remembers what it sends to a store once it has sent this many
+ * @param combinerBytes what that memory may grow to, for a store whose values improve
+ * @param checkpointChunkBytes the size of a checkpoint chunk
  * @param generationNanos the shortest generation; they lengthen as a stage ages
  * @param firingNanos a heavy firing that has gone on for this long parks its half-joined rows
  * @param symbolBytes the heap that the symbols and vectors of all stages may take on one node

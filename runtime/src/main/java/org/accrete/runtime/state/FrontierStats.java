@@ -6,7 +6,7 @@ package org.accrete.runtime.state;
  *
  * @param least the lowest rank that is pending or was fired, whose consequences may be on their way
  * @param furthest the highest rank that was fired
- * @param overtaken facts that had fired with a rank within the horizon, and then improved
+ * @param superseded facts that had fired with a rank within the horizon, and then improved
  * @param held whether some worker has only facts beyond the horizon
  */
 public record FrontierStats(long least, long furthest, long fired, long superseded, boolean held) {

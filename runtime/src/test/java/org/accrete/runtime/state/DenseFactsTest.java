@@ -74,7 +74,7 @@ class DenseFactsTest {
     MemoryAccount memory = new MemoryAccount(new NativeMemory());
     StoreState store = store(memory, dense);
     for (int key = 0; key < INDEXED * INDEXED; key++) {
-      store.merge(new long[][] {{key / INDEXED}, {2 * (key % INDEXED)}, {key}}, 1);
+      store.merge(new long[][] {{key / INDEXED}, {2L * (key % INDEXED)}, {key}}, 1);
       fireAll(store, 1);
     }
     return memory.bytes();
@@ -90,7 +90,7 @@ class DenseFactsTest {
     Memory memory = new NativeMemory();
     Rows rows = new Rows(memory, 3);
     for (int key = 0; key < INDEXED * INDEXED; key++) {
-      rows.append(new long[][] {{2 * (key % INDEXED)}, {7}, {key / INDEXED}}, 1);
+      rows.append(new long[][] {{2L * (key % INDEXED)}, {7}, {key / INDEXED}}, 1);
     }
     List<Integer> key = List.of(0, 2);
     try (TableWriter writer = new TableWriter(TYPES, key, rows.size(), symbols, memory)) {

@@ -47,8 +47,10 @@ class PlannedComponentsTest {
   private static final String EITHER_WAY = "(edge(x, y) ; edge(y, x))";
   private static final String OWN_IDS = "cc(x, x), cc(y, y) :- edge(x, y).\n";
   private static final String GRADED_ROADS =
-      "link(g, g) :- g = min x : { seed(x, _) }; g = max x : { seed(x, _) }.\n"
-          + "road(x, y, g), road(y, x, g) :- edge(x, y), link(g, _), (x < g; y < x).\n";
+      """
+      link(g, g) :- g = min x : { seed(x, _) }; g = max x : { seed(x, _) }.
+      road(x, y, g), road(y, x, g) :- edge(x, y), link(g, _), (x < g; y < x).
+      """;
   private static final String SEEDS = "cc(x, c) :- seed(x, c).\n";
 
   private static final List<String> SYMMETRIC =
