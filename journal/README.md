@@ -48,6 +48,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [client](client.md) | Riding out a silent node, and starting quickly |
 | [formats](formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
 | [copies of the input](copies-of-input.md) | Noticing that one machine's file is stale, without reading everything twice |
+| [limits](limits.md) | Bounding what one analyst can ask for, and keeping tokens from a dead node's port |
 | [notebook and console](notebook-and-console.md) | Rows as blocks, and signing in with no token in the link |
 
 | checking | |

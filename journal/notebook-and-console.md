@@ -46,5 +46,14 @@ another node when its own is killed.
 - The file readers refused NaN, but a row block could carry one in, and it came out in an answer. The API
   now refuses it.
 
-The cluster keeps no time series, so a page opened after a query ends shows stages and recoveries but no
-plots. Keeping one on the leader would mend that, and was not tried.
+## Kept plots, and libraries
+
+At first the cluster kept no time series, so a page opened after a query had ended showed no plots. The leader now samples
+each query (`TimelineSampler`), merging neighbours to stay within 120 samples, and the page computes nothing.
+
+The hand-written editor and plots gave way to CodeMirror 6 and uPlot. CodeMirror 6 is a dozen ES modules that expect a bundler.
+Adding npm to the build, or committing a bundle, seemed worse than rewriting their imports as the node serves them from
+WebJars, which takes one regular expression. It mounts in a shadow root, where its styles pass the security policy.
+
+A table that scrolls sideways shows the first digits of an id at its edge, and they look like a small id. Tables that do not
+fit now become lists of labelled values.

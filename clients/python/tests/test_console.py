@@ -115,6 +115,22 @@ halo(n, 9000000000000000000 + n, 9100000000000000000 + n, 9200000000000000000 + 
 """
 
 
+def test_the_editor_knows_the_data_set_and_shows_warnings_and_parameters(browser, cluster):
+    cluster.load("streets", {"edge": [(1, 2, 5), (2, 3, 50)]})
+    browser.sign_in(cluster)
+    browser.click("streets")
+    browser.sees(".output td", "50")
+    browser.click("Query it")
+    browser.write(
+        ".param least: number = 100\n.decl long(w: number) .output long\n"
+        "long(w) :- edge(x, _, w), w > $least."
+    )
+    browser.sees(".cm-lintRange-warning", "x")
+    browser.type("[name=least]", "10")
+    browser.click("Run")
+    browser.sees(".final td", "50")
+
+
 def test_an_answer_is_paged_through_and_downloaded(browser, cluster, tmp_path):
     answer = cluster.query(IDS)
     browser.sign_in(cluster)
@@ -142,6 +158,7 @@ def test_no_page_is_too_wide_and_no_id_is_clipped(browser, cluster, width):
     browser.sign_in(cluster)
     pages = {
         "/": (".table a", name),
+        f"/datasets/{name}": (".output td", "92000000000000000"),
         "/editor": (".library button", ""),
         f"/queries/{answer.id}": (".final td", "92000000000000000"),
     }

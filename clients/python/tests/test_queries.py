@@ -15,6 +15,32 @@ def test_a_library_program_with_parameters(cluster, capsys):
     assert "distance" in cluster.explain("shortest-paths", "roads", {"source": 1})
 
 
+def test_a_profile_names_each_rule_with_its_line(cluster):
+    answer = cluster.query(
+        ".decl few(x: number)\n.decl pair(x: number, y: number)\n.output pair\n"
+        "few(x) :- x = range(0, 300).\npair(x, y) :- few(x), few(y), x < y."
+    )
+    by_line = {each["line"]: each for each in answer.profile() if each["line"]}
+    assert by_line[5]["rule"] == "pair(x, y) :- few(x), few(y), x < y."
+    assert by_line[5]["rows"] >= 44_850 and by_line[5]["seconds"] > 0
+    assert sum(each["joined"] for each in answer.profile()) == answer.status["tuples_joined"] > 0
+
+
+def test_wide_rows_arrive_whole_in_shorter_pages(cluster):
+    answer = cluster.query(
+        """
+        .decl text(n: number, t: symbol)
+        text(0, "ab").
+        text(n + 1, cat(t, t)) :- text(n, t), n < 15.
+        .decl wide(i: number, t: symbol)
+        .output wide
+        wide(i, cat(t, to_string(i % 2))) :- text(15, t), i = range(0, 400).
+        """
+    )
+    expected = {i: "ab" * 2**15 + str(i % 2) for i in range(400)}
+    assert dict(answer["wide"].tolist()) == expected
+
+
 def test_errors_carry_the_compilers_message(cluster, tmp_path):
     file = tmp_path / "typo.dl"
     file.write_text(".decl a(x: number)\na(x) :- b(x).\n")

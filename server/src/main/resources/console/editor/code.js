@@ -69,7 +69,6 @@ export function codeArea(onedit, onrun) {
       language.bracketMatching(),
       keymap.of([{ key: "Mod-Enter", run: () => (onrun(), true) }]),
       keymap.of([...defaultKeymap, ...historyKeymap]),
-      EditorView.lineWrapping,
       EditorView.contentAttributes.of({ "aria-label": "Rules" }),
       EditorView.updateListener.of((update) => update.docChanged && !replacing && onedit()),
     ],

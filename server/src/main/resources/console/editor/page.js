@@ -26,8 +26,9 @@ export const draft = {
 export function editorPage() {
   const [library, verdict, outlet] = [h("div.library"), h("div.verdict"), h("div")];
   const name = h("input", { name: "name", oninput: save });
-  const dataset = h("select", { name: "dataset", onchange: save });
-  const facts = h("textarea", { name: "facts", rows: 1, placeholder: "galaxy(42)", oninput: save });
+  const dataset = h("select", { name: "dataset", onchange: edited });
+  const facts = h("textarea", { name: "facts", rows: 1, placeholder: "galaxy(42)" });
+  const parameters = h("div.row.controls.parameters");
   const code = codeArea(
     () => {
       typed = true;
@@ -60,15 +61,38 @@ export function editorPage() {
 
   async function check() {
     const asked = program();
-    const outcome = await post("check", asked).catch((error) => error);
+    const chosen = listed ? dataset.value : draft.get().dataset;
+    const context = { datasets: chosen ? [chosen] : [], supplied: facts.value.match(/^\s*\w+/gm) };
+    context.supplied = context.supplied?.map((relation) => relation.trim());
+    const outcome = await post("check", { ...asked, ...context }).catch((error) => error);
     if (asked.text !== code.text()) return;
-    code.mark(outcome.diagnostics ?? []);
+    const here = (diagnostics = []) => diagnostics.filter((each) => each.file === asked.name);
+    code.mark(here(outcome.diagnostics), here(outcome.warnings));
+    if (outcome.parameters) offer(outcome.parameters);
     patch(verdict, outcome instanceof Error ? complaints(outcome) : signature(outcome));
+  }
+
+  /** A field for each parameter. One that is left empty keeps its default. */
+  function offer(declared) {
+    const given = givenParameters();
+    const field = ({ name, value }) =>
+      h("label", name, h("input", { name, placeholder: value, value: given[name] ?? "" }));
+    parameters.replaceChildren(...declared.map(field));
+  }
+
+  function givenParameters() {
+    const fields = [...parameters.querySelectorAll("input")].filter((field) => field.value);
+    return Object.fromEntries(fields.map((field) => [field.name, field.value]));
   }
 
   function submission() {
     const lines = facts.value.split("\n").filter((line) => line.trim());
-    return { program: program(), dataset: dataset.value || null, facts: lines };
+    return {
+      program: program(),
+      dataset: dataset.value || null,
+      facts: lines,
+      parameters: givenParameters(),
+    };
   }
 
   const run = button("button.primary", "Run", outlet, async () => {
@@ -99,6 +123,7 @@ export function editorPage() {
     listed = true;
   }
 
+  facts.addEventListener("input", edited);
   facts.value = draft.get().facts;
   open(draft.get());
   const controls = h(
@@ -109,18 +134,24 @@ export function editorPage() {
     explain,
     run,
   );
-  const sheet = h("section.card", controls, outlet, code.element, verdict);
+  const sheet = h("section.card", controls, parameters, outlet, code.element, verdict);
   return { title: "New query", element: h("div.editor", card("Library", library), sheet), refresh };
 }
 
-function signature({ inputs, outputs }) {
+function signature({ inputs, outputs, warnings }) {
   const names = (schemas) => schemas.map((schema) => schema.name).join(", ") || "nothing";
-  return h("p.notice.good", `No errors. Reads ${names(inputs)}; gives ${names(outputs)}.`);
+  return [
+    h("p.notice.good", `No errors. Reads ${names(inputs)}; gives ${names(outputs)}.`),
+    warnings.map((warning) => diagnostic("warning", warning)),
+  ];
 }
 
 function complaints(error) {
   if (!error.diagnostics.length) return h("p.notice.bad", error.message);
-  return error.diagnostics.map(({ line, column, message, remedy }) =>
-    h("p.notice.bad", h("strong", `${line}:${column} ${message}`), h("br"), remedy),
-  );
+  return error.diagnostics.map((each) => diagnostic("bad", each));
+}
+
+function diagnostic(tone, { file, line, column, message, remedy }) {
+  const place = h("strong", `${file}:${line}:${column} ${message}`);
+  return h(`p.notice.${tone}`, place, h("br"), remedy);
 }

@@ -35,6 +35,7 @@ export function queryPage(id) {
     patch(
       body,
       query.reason && h(query.state === "failed" ? "pre.notice.bad" : "pre.notice", query.reason),
+      query.notes.map((note) => h("p.notice.warning", note)),
       figures(query),
     );
     timeline.update(query, series, cluster);

@@ -47,8 +47,8 @@ export function tracks() {
     patch(above, track("stages", "Stages", query.stages.map(stage)));
     for (const { chart, overlay, element, field } of plots) {
       element.hidden = samples.length < 2;
-      const times = samples.map((sample) => sample.at_seconds);
-      const values = samples.map((sample) => sample[field]);
+      const times = [0, ...samples.map((sample) => sample.at_seconds)];
+      const values = [0, ...samples.map((sample) => sample[field])];
       chart.update(times, values, query.seconds, running);
       patch(overlay, bands());
     }

@@ -100,16 +100,17 @@ final class HostileTextTest {
   }
 
   @Test
-  void longProgramsAreAccepted() {
+  void programsAreAcceptedUpToTheLimitOnTokens() {
     StringBuilder text = new StringBuilder(".decl r0(x: number)\n");
-    for (int link = 0; link < 20_000; link++) {
+    for (int link = 0; link < 9_000; link++) {
       text.append(
           ".decl r%d(x: number) r%d(x) :- r%d(x). r0(%d).\n"
               .formatted(link + 1, link, link + 1, link));
     }
     Program program = Compiler.compile("chain.dl", text.toString());
-    assertEquals(20_000, program.facts().size());
+    assertEquals(9_000, program.facts().size());
     assertEquals(List.of("r0"), program.strata().getLast().relations());
+    assertFalse(survives(text + "r0(1).".repeat(1000)));
   }
 
   private static boolean survives(String text) {

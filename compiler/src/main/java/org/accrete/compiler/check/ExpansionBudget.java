@@ -12,12 +12,12 @@ final class ExpansionBudget {
   private int inRule;
 
   void startRule() {
-    Cancellation.check();
     inRule = 0;
   }
 
   /** Counts one condition or argument. */
   void spend(SourceSpan span) {
+    Cancellation.check();
     if (++inRule > MOST_IN_RULE) {
       throw span.error(
           "this rule has more than " + MOST_IN_RULE + " parts", "split it into smaller rules");

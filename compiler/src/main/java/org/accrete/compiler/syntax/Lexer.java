@@ -6,6 +6,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.syntax.Token.Kind;
+import org.accrete.core.query.Cancellation;
 
 /** Cuts text into tokens, and drops spaces and comments. */
 public final class Lexer {
@@ -21,6 +22,9 @@ public final class Lexer {
       Pattern.compile(
           "\\.(?:decl|input|output|printsize|type|number_type|symbol_type|plan|pragma"
               + "|comp|init|override|functor|lattice|limitsize|include|once|param|error|only)(?![\\w?(])");
+
+  /** Each takes about 200 bytes of a node's heap while the program is checked. */
+  private static final int MOST_TOKENS = 200_000;
 
   private static final String ESCAPES = "\"'\\abfnrtv";
   private static final String ESCAPED = "\"'\\\007\b\f\n\r\t\013";
@@ -132,6 +136,13 @@ public final class Lexer {
   }
 
   private void add(Kind kind, String contents, int end) {
+    if (tokens.size() == MOST_TOKENS) {
+      throw spanTo(end)
+          .error(
+              "the program has more than " + MOST_TOKENS + " words, numbers and signs",
+              "move its facts to `.input` files");
+    }
+    Cancellation.check();
     tokens.add(new Token(kind, contents, spanTo(end)));
     offset = end;
   }

@@ -11,8 +11,7 @@ import org.accrete.core.wire.Tag;
 /**
  * Where a query's time went, over all its stages.
  *
- * @param busyNanos of all workers together; what no rule accounts for went on merging and
- *     checkpoints
+ * @param busyNanos of all workers together
  * @param rules the costliest first
  */
 public record Profile(@Tag(1) long busyNanos, @Tag(2) List<RuleCost> rules) {
@@ -24,9 +23,9 @@ public record Profile(@Tag(1) long busyNanos, @Tag(2) List<RuleCost> rules) {
   private static final String OTHERS = "other rules";
 
   /**
-   * One rule as it was written, or a stage that belongs to none, such as an index build.
+   * One rule as it was written, or work that belongs to none, such as merging or an index build.
    *
-   * @param line of the rule in its program; 0 for a stage
+   * @param line of the rule in its program; 0 if it is no rule
    * @param derived rows that it gave, repeats included
    */
   public record RuleCost(

@@ -12,6 +12,7 @@ import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.Refusal;
@@ -131,6 +132,7 @@ public final class PlanningPool {
     final CompletableFuture<T> result = new CompletableFuture<>();
     volatile boolean abandoned;
     int level;
+    private LongAdder checks = new LongAdder();
     private long usedNanos;
     private long checkedAtNanos;
 
@@ -139,7 +141,8 @@ public final class PlanningPool {
       this.computation = computation;
     }
 
-    void run() {
+    void run(LongAdder threadChecks) {
+      checks = threadChecks;
       usedNanos = 0;
       checkedAtNanos = scheduler.nanos();
       try {
@@ -156,6 +159,7 @@ public final class PlanningPool {
     }
 
     private void check() {
+      checks.increment();
       long now = scheduler.nanos();
       usedNanos += Math.min(now - checkedAtNanos, LONGEST_GAP_NANOS);
       checkedAtNanos = now;
@@ -183,14 +187,20 @@ public final class PlanningPool {
   }
 
   private final class PlannerThread implements Agent {
+    private final LongAdder checks = new LongAdder();
     Runnable waker = () -> {};
     @Nullable Task<?> task;
 
     @Override
     public int step() {
       Optional<Task<?>> next = take(this);
-      next.ifPresent(Task::run);
+      next.ifPresent(taken -> taken.run(checks));
       return next.isPresent() ? 1 : 0;
+    }
+
+    @Override
+    public long signsOfLife() {
+      return checks.sum();
     }
 
     /** The task in hand has not been checking. Its query fails, and is not planned again. */

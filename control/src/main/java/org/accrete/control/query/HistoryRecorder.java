@@ -141,6 +141,17 @@ final class HistoryRecorder {
             .flatMap(seen -> seen.nodes().stream())
             .mapToLong(StageProgress.NodeLoad::busyNanos)
             .sum();
+    long restNanos = busyNanos - costs.stream().mapToLong(Profile.RuleCost::nanos).sum();
+    if (restNanos > 0) {
+      boolean hasRules = costs.stream().anyMatch(cost -> cost.line() > 0);
+      costs.add(
+          new Profile.RuleCost(
+              shortened((hasRules ? "scanning and merging for " : "") + plan.title()),
+              0,
+              restNanos,
+              0,
+              0));
+    }
     List<Long> rowsByStore = progress.map(StageProgress::rowsByStore).orElse(List.of());
     for (int i = 0; i < rowsByStore.size(); i++) {
       rows.merge(plan.stores().get(i).name(), rowsByStore.get(i), Math::max);
@@ -199,7 +210,15 @@ final class HistoryRecorder {
         .orElse(Timeline.EMPTY);
   }
 
-  void saveTimeline(ActiveQuery run) {
+  /** Adds the last sample, which may be short. */
+  void endTimeline(ActiveQuery run) {
+    if (run.sampler != null) {
+      endSample(run, run.sampler);
+    }
+    saveTimeline(run);
+  }
+
+  private void saveTimeline(ActiveQuery run) {
     run.timelineSavedAtMillis = workingState.millis();
     Timeline timeline = timeline(run);
     if (timeline.samples().size() > 1) {
@@ -220,14 +239,19 @@ final class HistoryRecorder {
       progress(stage).ifPresent(seen -> sampler.observe(stage.id(), seen));
     }
     if (due) {
-      Map<NodeId, Integer> threads = new HashMap<>();
-      state
-          .all(Member.class)
-          .forEach(member -> threads.put(member.id(), member.identity().workers()));
-      sampler.sample(ageMillis, node -> threads.getOrDefault(node, 1));
+      endSample(run, sampler);
       if (workingState.millis() - run.timelineSavedAtMillis > TIMELINE_SAVING_MILLIS) {
         saveTimeline(run);
       }
     }
+  }
+
+  private void endSample(ActiveQuery run, TimelineSampler sampler) {
+    Map<NodeId, Integer> threads = new HashMap<>();
+    state
+        .all(Member.class)
+        .forEach(member -> threads.put(member.id(), member.identity().workers()));
+    sampler.sample(
+        workingState.millis() - run.submission.atMillis(), node -> threads.getOrDefault(node, 1));
   }
 }

@@ -108,7 +108,7 @@ final class QueryFinisher {
       Map<String, Long> answers,
       List<String> notes) {
     historyRecorder.recovered(run);
-    historyRecorder.saveTimeline(run);
+    historyRecorder.endTimeline(run);
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, run.id());
     workingState.logAfterCommit(
         "query %d of %s ended after %d ms: %s"

@@ -29,8 +29,6 @@ import org.accrete.runtime.port.StageDecisions;
 
 /** The edits with which a stage starts and ends. */
 final class StageLifecycle {
-  /** What the samples of one stage's tables may hold together. */
-  private static final int SAMPLE_VALUES = 1 << 19;
 
   private final WorkingState workingState;
   private final Catalogue state;
@@ -144,7 +142,7 @@ final class StageLifecycle {
             store.sealedTypes(),
             route,
             seal.key(),
-            written.statistics().withSampleOf(sampleValues(stage))),
+            written.statistics().withSampleOf(sampleBytes(stage))),
         written.parts().stream().map(DurablePart::part).toList());
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
     // A sealed preview was not merged with its snapshots, and may be behind them.
@@ -189,10 +187,10 @@ final class StageLifecycle {
   }
 
   /** A query with very many tables keeps a smaller sample of each. */
-  private int sampleValues(RunningStage stage) {
+  private long sampleBytes(RunningStage stage) {
     int earlier = state.get(SealedWork.class, stage.query()).tables().size();
     long sealed = stage.plan().stores().stream().filter(store -> store.seal().isPresent()).count();
-    return (int) (SAMPLE_VALUES / (sealed + earlier / 2));
+    return Statistics.STAGE_SAMPLE_BYTES / (sealed + earlier / 2);
   }
 
   /** About what the plan takes in the log. */

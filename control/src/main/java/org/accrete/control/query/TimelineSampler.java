@@ -72,7 +72,10 @@ final class TimelineSampler {
 
   /** Ends a sample with all that was observed since the last. */
   void sample(long ageMillis, ToIntFunction<NodeId> threads) {
+
     long nanosPerPercent = Math.max(1, ageMillis - lastMillis()) * 10_000;
+    // A very short sample would turn whatever is left over into an absurd rate.
+    boolean isShort = !samples.isEmpty() && !isDue(ageMillis);
     byte[] busy = new byte[nodes.size()];
     int at = 0;
     for (Map.Entry<NodeId, NodeTotals> node : nodes.entrySet()) {
@@ -83,7 +86,9 @@ final class TimelineSampler {
     }
     samples.add(new Timeline.Sample(ageMillis, unsampledFacts, pending, busy));
     unsampledFacts = 0;
-    if (samples.size() > MOST_SAMPLES) {
+    if (isShort) {
+      mergeWithNext(samples.size() - 2);
+    } else if (samples.size() > MOST_SAMPLES) {
       mergeShortestPair();
     }
   }
@@ -102,6 +107,10 @@ final class TimelineSampler {
             .boxed()
             .min(Comparator.comparingLong(i -> samples.get(i + 1).atMillis() - startMillis(i)))
             .orElseThrow();
+    mergeWithNext(first);
+  }
+
+  private void mergeWithNext(int first) {
     Timeline.Sample early = samples.get(first);
     Timeline.Sample late = samples.remove(first + 1);
     double weight =

@@ -10,6 +10,11 @@ public interface Agent {
     return false;
   }
 
+  /** Changes whenever a long step shows that it is not stuck. Safe for any thread. */
+  default long signsOfLife() {
+    return 0;
+  }
+
   /**
    * Says that the step in hand has been computing for far too long. It is called on another thread,
    * so that the agent can have the work that it is stuck in given up.

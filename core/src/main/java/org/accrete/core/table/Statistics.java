@@ -30,7 +30,15 @@ public record Statistics(
   static final int SAMPLE_ROWS = 4096;
 
   /** Samples enter the coordinators' log, so a wide table's has fewer rows. */
-  static final int SAMPLE_VALUES = 16 * SAMPLE_ROWS;
+  static final int SAMPLE_BYTES = 768 << 10;
+
+  /**
+   * What the samples of all the tables of one stage may take. They travel and are logged together.
+   */
+  public static final int STAGE_SAMPLE_BYTES = 6 << 20;
+
+  /** On the heap, apart from its values. */
+  private static final int BYTES_PER_SAMPLED_ROW = 48;
 
   static final int SKETCH_BITS = 8;
 
@@ -74,10 +82,16 @@ public record Statistics(
     return new Statistics(rows, 0, List.of(), List.of());
   }
 
-  /** With only as many sampled rows as hold so many values, but at least one. */
-  public Statistics withSampleOf(int values) {
-    int most =
-        sample.isEmpty() ? 0 : Math.max(1, values / Math.max(1, sample.getFirst().values().length));
+  /** With only as many sampled rows as take so many bytes, but at least one. */
+  public Statistics withSampleOf(long bytes) {
+    long most =
+        sample.isEmpty()
+            ? 0
+            : Math.max(
+                1,
+                bytes
+                    / (BYTES_PER_SAMPLED_ROW
+                        + (long) Long.BYTES * sample.getFirst().values().length));
     if (sample.size() <= most) {
       return this;
     }
@@ -103,7 +117,7 @@ public record Statistics(
             merged,
             List.copyOf(both.subList(0, Math.min(both.size(), SAMPLE_ROWS))),
             boundsWith(other))
-        .withSampleOf(SAMPLE_VALUES);
+        .withSampleOf(SAMPLE_BYTES);
   }
 
   private List<ColumnBounds> boundsWith(Statistics other) {

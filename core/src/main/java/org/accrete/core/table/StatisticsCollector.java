@@ -53,7 +53,7 @@ final class StatisticsCollector {
   Statistics result() {
     return new Statistics(rows, digest, sketches, sample, List.of(bounds))
         .upTo(winningTicket())
-        .withSampleOf(Statistics.SAMPLE_VALUES);
+        .withSampleOf(Statistics.SAMPLE_BYTES);
   }
 
   /** It only falls as rows come. A lone row always wins, which lets the planner read it. */

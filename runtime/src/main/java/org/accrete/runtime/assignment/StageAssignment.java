@@ -50,7 +50,7 @@ public final class StageAssignment {
     this.order = order;
     orders.members().forEach(member -> places.put(member, places.size()));
     fragmentedPlan = before == null ? new FragmentedPlan(order.plan()) : before.fragmentedPlan;
-    heap = before == null ? heapBudget.open() : before.heap;
+    heap = before == null ? heapBudget.open(order.analyst()) : before.heap;
     symbols = before == null ? new SymbolDictionary(heap::charge) : before.symbols;
 
     if (before != null && before.epoch() == orders.epoch()) {

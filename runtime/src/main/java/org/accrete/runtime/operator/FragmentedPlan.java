@@ -35,6 +35,8 @@ public final class FragmentedPlan {
     }
   }
 
+  private static final int BYTES_PER_STORE = 2048;
+
   private final StagePlan plan;
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, PlanFragment> fragmentsByExchange = new LinkedHashMap<>();
@@ -88,6 +90,13 @@ public final class FragmentedPlan {
   /** The fragment that each exchange's channel leads to, those nearest to a store first. */
   public Map<Integer, PlanFragment> fragmentsByExchange() {
     return fragmentsByExchange;
+  }
+
+  /** Roughly what a worker takes of the heap for every channel, before any row has flowed. */
+  public long heapBytes(int vectorRows, int partitions) {
+    long columns = channels.stream().mapToLong(channel -> channel.types().size()).sum();
+    return columns * vectorRows * Long.BYTES
+        + (long) channels.size() * partitions * BYTES_PER_STORE;
   }
 
   public List<FiringSource> firingSources() {

@@ -67,7 +67,8 @@ public final class OperatorChain {
       RowVector input = at == 0 ? entry : outputs[at - 1];
       joins[at] = isJoin(step);
       boolean expands = expands(step);
-      int arrays = 2 + (expands || at == 0 ? fragment.liveAfter().get(at).size() : 0);
+      boolean copies = expands || at == 0 || at == length - 1;
+      int arrays = 2 + (copies ? fragment.liveAfter().get(at).size() : 0);
       beforeGrowth.accept((long) arrays * vectorRows * Long.BYTES);
       outputs[at] = expands ? input.sibling() : input;
       operators[at] = operator(step, input, outputs[at], fragment.liveAfter().get(at));

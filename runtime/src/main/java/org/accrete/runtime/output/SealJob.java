@@ -25,6 +25,9 @@ import org.accrete.runtime.port.StageDecisions.WrittenTable;
 public final class SealJob {
   private static final long COPY_WAIT_NANOS = 10_000_000_000L;
 
+  /** About how many parts of each table wait with their samples on one heap. */
+  private static final int PARTS_PER_NODE = 8;
+
   private final List<Store> stores;
   private final int partition;
   private final PartPublisher publisher;
@@ -48,6 +51,8 @@ public final class SealJob {
       PartPublisher publisher) {
     int number = from.number();
     SealJob sealJob = new SealJob(stores, number, publisher);
+    int tables =
+        (int) stores.stream().filter(store -> store.seal().isPresent()).count() * PARTS_PER_NODE;
     for (int i = 0; i < stores.size(); i++) {
       Store store = stores.get(i);
       RowList facts = from.stores().get(i).facts();
@@ -58,12 +63,14 @@ public final class SealJob {
             () ->
                 facts.size() == 0
                     ? PartPublisher.NOTHING
-                    : publisher.publish(
-                        table,
-                        number,
-                        facts.size(),
-                        facts.bytes(),
-                        () -> partBuilder.seal(store, facts, number)));
+                    : publisher
+                        .publish(
+                            table,
+                            number,
+                            facts.size(),
+                            facts.bytes(),
+                            () -> partBuilder.seal(store, facts, number))
+                        .thenApply(written -> written.asOneOf(tables)));
       }
     }
     return sealJob;

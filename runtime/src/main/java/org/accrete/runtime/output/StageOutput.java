@@ -25,6 +25,8 @@ public record StageOutput(
   public StageOutput plus(StageOutput other) {
     Map<Integer, WrittenTable> bothStores = new TreeMap<>(stores);
     other.stores.forEach((store, written) -> bothStores.merge(store, written, StageOutput::join));
+    int tables = bothStores.size();
+    bothStores.replaceAll((_, written) -> written.asOneOf(tables));
     Set<EvaluationError> bothFaults = new LinkedHashSet<>(errors);
     bothFaults.addAll(other.errors);
     return new StageOutput(

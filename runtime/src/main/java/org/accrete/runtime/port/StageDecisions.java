@@ -33,5 +33,11 @@ public interface StageDecisions {
   void stuck(long stage, long epoch);
 
   /** One store's table. */
-  record WrittenTable(List<DurablePart> parts, Statistics statistics) {}
+  record WrittenTable(List<DurablePart> parts, Statistics statistics) {
+    /** With only its share of the sampled rows, as one of so many tables of a stage. */
+    public WrittenTable asOneOf(int tables) {
+      return new WrittenTable(
+          parts, statistics.withSampleOf(Statistics.STAGE_SAMPLE_BYTES / tables));
+    }
+  }
 }

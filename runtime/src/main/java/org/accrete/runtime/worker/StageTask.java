@@ -46,6 +46,7 @@ final class StageTask implements AutoCloseable {
   private final long bornNanos;
   private StageAssignment assignment;
   private List<Integer> assigned;
+  private boolean charged;
   private @Nullable EpochEvaluation evaluation;
   private @Nullable StageFailure failure;
 
@@ -130,6 +131,11 @@ final class StageTask implements AutoCloseable {
   }
 
   private int prepare() {
+    if (!charged) {
+      charged = true;
+      assignment.heap.charge(
+          assignment.fragmentedPlan.heapBytes(context.limits().vectorRows(), assigned.size()));
+    }
     for (int number : assigned) {
       if (!partitions.containsKey(number)) {
         OwnedPartition.open(context, assignment, number, scratch, memory)

@@ -39,6 +39,7 @@ final class HttpConnection {
    */
   private static final String CONSOLE_POLICY =
       "default-src 'self'; connect-src *; base-uri 'none'; form-action 'none';"
+          + " img-src 'self' data:;"
           + " style-src-attr 'unsafe-inline'; require-trusted-types-for 'script'";
 
   private final Channel channel;

@@ -49,7 +49,8 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
 
   @Override
   public long step() {
-    return stepInHand.get();
+    long step = stepInHand.get();
+    return step == 0 ? 0 : step + agent.signsOfLife();
   }
 
   void start() {

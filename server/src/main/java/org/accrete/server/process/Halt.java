@@ -1,5 +1,9 @@
 package org.accrete.server.process;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
 import java.io.IOException;
 import java.util.logging.Level;
 import java.util.logging.Logger;
@@ -14,10 +18,20 @@ public final class Halt {
   /** {@code EX_SOFTWARE}, which a service manager answers with a restart. */
   private static final int EXIT_CODE = 70;
 
+  private static final FileOutputStream STANDARD_ERROR = new FileOutputStream(FileDescriptor.err);
+  private static final byte[] HEAP_EXHAUSTED =
+      "SEVERE stopping: the heap is too full to say more\n".getBytes(UTF_8);
+
   private Halt() {}
 
   /** For threads that libraries start, which would otherwise die unnoticed. */
   public static void whenAnyThreadRunsOutOfMemory() {
+    // Halting loads this class, which a full heap would not allow.
+    try {
+      Class.forName("java.lang.Shutdown");
+    } catch (ClassNotFoundException _) {
+      // Another JVM halts in another way.
+    }
     Thread.setDefaultUncaughtExceptionHandler((thread, failure) -> {
       if (failure instanceof OutOfMemoryError) {
         because(thread.getName(), failure);
@@ -27,7 +41,11 @@ public final class Halt {
   }
 
   public static void because(String where, Throwable failure) {
-    halt("a defect in " + where + "; please report this", failure);
+    try {
+      halt("a defect in " + where + "; please report this", failure);
+    } catch (OutOfMemoryError _) {
+      haltWithoutAllocating();
+    }
   }
 
   /** Staying would fail every load and query that gives this node something to keep. */
@@ -43,6 +61,18 @@ public final class Halt {
   private static void halt(String reason, Throwable failure) {
     try {
       LOG.log(Level.SEVERE, "stopping: " + reason, failure);
+    } catch (OutOfMemoryError _) {
+      haltWithoutAllocating();
+    } finally {
+      Runtime.getRuntime().halt(EXIT_CODE);
+    }
+  }
+
+  private static void haltWithoutAllocating() {
+    try {
+      STANDARD_ERROR.write(HEAP_EXHAUSTED);
+    } catch (IOException _) {
+      // There is nowhere else to say it.
     } finally {
       Runtime.getRuntime().halt(EXIT_CODE);
     }

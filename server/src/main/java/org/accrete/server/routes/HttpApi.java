@@ -18,8 +18,12 @@ import org.accrete.server.security.TokenSigner;
 public final class HttpApi implements RequestHandler {
   private static final Logger LOG = Logger.getLogger(HttpApi.class.getName());
 
-  /** Only blocks of rows may be large: anything else is JSON, which swells as it is parsed. */
-  private static final int MOST_JSON_BYTES = 12 << 20;
+  /**
+   * For a program and its facts. Only blocks of rows may be larger: JSON swells as it is parsed.
+   */
+  private static final int MOST_QUERY_BYTES = 12 << 20;
+
+  private static final int MOST_OTHER_BYTES = 2 << 20;
 
   private final RouteTable routeTable = new RouteTable();
   private final Authenticator authenticator;
@@ -61,8 +65,7 @@ public final class HttpApi implements RequestHandler {
             HttpReply.json(
                 new Invitation(localNode.url() + "#invitation=" + authenticator.invite(head))));
       }
-      boolean isBlock = head.target().matches("/api/v1/loads/[^/?]+/relations/[^/?]+/blocks/.*");
-      return new Authenticated(caller, isBlock ? Integer.MAX_VALUE : MOST_JSON_BYTES);
+      return new Authenticated(caller, mostBodyBytes(head.target()));
     } catch (Refusal refusal) {
       return new Answered(refused(refusal));
     }
@@ -89,6 +92,16 @@ public final class HttpApi implements RequestHandler {
       return HttpReply.of(
           Problem.Kind.FAILED, "node " + localNode.self() + " failed to answer; its log says why");
     }
+  }
+
+  private static int mostBodyBytes(String target) {
+    if (target.startsWith("/api/v1/loads/")
+        && target.matches("/api/v1/loads/[^/?]+/relations/[^/?]+/blocks/.*")) {
+      return Integer.MAX_VALUE;
+    }
+    return target.equals("/api/v1/queries") || target.equals("/api/v1/explain")
+        ? MOST_QUERY_BYTES
+        : MOST_OTHER_BYTES;
   }
 
   private static boolean isPost(Head head, String target) {

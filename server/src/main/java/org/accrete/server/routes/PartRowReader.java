@@ -83,7 +83,7 @@ public final class PartRowReader {
     try (PartLease file = await(service.read(range.part()))) {
       for (int count = range.count(); count > 0; count = count == 1 ? 0 : Math.ceilDiv(count, 8)) {
         SymbolDictionary symbols =
-            new SymbolDictionary(new HeapBudget(MOST_ROW_BYTES).open()::charge);
+            new SymbolDictionary(new HeapBudget(MOST_ROW_BYTES).open("")::charge);
         try {
           return fitting(
               TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count),

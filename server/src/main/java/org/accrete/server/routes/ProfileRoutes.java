@@ -25,26 +25,18 @@ record ProfileRoutes(ClusterService service) {
   private QueryProfile profile(long query) {
     Profile profile = await(service.profile(query));
     List<QueryProfile.Line> lines = new ArrayList<>();
-    long inRulesNanos = 0;
+
     for (Profile.RuleCost cost : profile.rules()) {
       Integer line = cost.line() == 0 ? null : cost.line();
       lines.add(
           new QueryProfile.Line(
               cost.rule(), line, cost.nanos() / 1e9, cost.derived(), cost.joined()));
-      inRulesNanos += cost.nanos();
-    }
-    long busyNanos = Math.max(profile.busyNanos(), inRulesNanos);
-    if (!lines.isEmpty()) {
-      lines.add(
-          new QueryProfile.Line(
-              "scanning input, merging rows and checkpoints",
-              null,
-              (busyNanos - inRulesNanos) / 1e9,
-              0,
-              0));
     }
     return new QueryProfile(
-        Long.toString(query), await(service.status(query)).seconds(), busyNanos / 1e9, lines);
+        Long.toString(query),
+        await(service.status(query)).seconds(),
+        profile.busyNanos() / 1e9,
+        lines);
   }
 
   private QueryTimeline timeline(long query) {

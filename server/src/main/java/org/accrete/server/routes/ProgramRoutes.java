@@ -15,9 +15,7 @@ final class ProgramRoutes {
 
   static void addTo(RouteTable routeTable, ProgramCompiler compiler, ProgramLinker linker) {
     routeTable.add(
-        "POST",
-        "/api/v1/check",
-        request -> compiler.run(request.caller(), () -> check(request, linker)));
+        "POST", "/api/v1/check", request -> compiler.run(request, () -> check(request, linker)));
     routeTable.add("GET", "/api/v1/rules", _ -> RuleLibrary.listing());
     routeTable.add("GET", "/api/v1/rules/{name}", request -> find(request.text("name")));
   }

@@ -32,6 +32,8 @@ import org.accrete.core.query.QueryState;
 final class QueryRoutes {
   private static final double MAX_WAIT_SECONDS = 60;
 
+  private static final int MOST_FACTS = 100_000;
+
   private record Compiled(QueryRequest query, List<Problem.Diagnostic> warnings) {}
 
   private final ClusterService service;
@@ -122,9 +124,13 @@ final class QueryRoutes {
   /** Compiles here, so that a bad program is refused with its places and troubles no leader. */
   private Compiled compiled(RouteRequest request) {
     return compiler.run(
-        request.caller(),
+        request,
         () -> {
           QuerySubmission given = request.json(QuerySubmission.class);
+          if (given.facts() != null && given.facts().size() > MOST_FACTS) {
+            throw Refusal.badRequest(
+                "a query may be given " + MOST_FACTS + " facts as text; use -F, or send blocks");
+          }
           ProgramLinker.Linked linked = linker.link(given);
           return new Compiled(query(given, linked), linked.warnings());
         });

@@ -74,17 +74,20 @@ final class ResultCache {
   }
 
   CachedResult result(long query) {
-    return cache.get(new Name(query, FINAL), () -> CachedResult.of(await(service.result(query))));
+    return cache.get(new Name(query, FINAL), () -> describe(await(service.result(query))));
   }
 
   CachedResult snapshot(long query, long sequence) {
     return cache.get(
-        new Name(query, sequence), () -> CachedResult.of(await(service.snapshot(query, sequence))));
+        new Name(query, sequence), () -> describe(await(service.snapshot(query, sequence))));
   }
 
   CachedResult takeSnapshot(long query) {
-    CachedResult taken = CachedResult.of(await(service.snapshot(query)));
-    cache.put(new Name(query, taken.answer().sequence()), taken);
-    return taken;
+    return describe(await(service.snapshot(query)));
+  }
+
+  /** Compiling takes memory, so it is done for one at a time, and once however many are waiting. */
+  private synchronized CachedResult describe(QueryResult result) {
+    return cache.get(new Name(result.query(), result.sequence()), () -> CachedResult.of(result));
   }
 }

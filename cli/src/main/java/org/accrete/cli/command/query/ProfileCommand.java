@@ -15,7 +15,7 @@ import picocli.CommandLine.Parameters;
         """
 
         TIME adds up all workers, so it can exceed the query's own. ROWS are those that the rule
-        derived, repeats included. A running query is shown as far as it has got.
+        derived, repeats included. Work that belongs to no rule is in brackets.
 
         Example:
           accrete profile 7\

@@ -15,7 +15,10 @@ import org.accrete.verification.faults.history.Event.Finished;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
-/** Several analysts with mixed work, two with heavy work, and a thread that polls the status. */
+/**
+ * Several analysts with mixed work, two with heavy work, a hostile one, and a thread that polls the
+ * status.
+ */
 public final class ClientPool {
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(400);
   private static final List<String> POLLED = List.of("cluster", "datasets", "cluster", "queries");
@@ -52,6 +55,7 @@ public final class ClientPool {
     startAnalyst(
         "s" + seed + "heavy",
         session -> new HeavyAnalyst(session, mostRows).runStressQueries(closing));
+    startAnalyst("s" + seed + "hostile", session -> new HostileAnalyst(session).work(closing));
     poller = Thread.ofPlatform().daemon().start(this::pollStatus);
   }
 

@@ -81,7 +81,7 @@ final class StressQueries {
     return new CheckedQuery(kind, text, null, Expectation.of(outputs));
   }
 
-  private static OutputDigest upTo(long limit) {
+  static OutputDigest upTo(long limit) {
     return new OutputDigest(limit, LongStream.range(0, limit).map(Digest::ofRow).sum());
   }
 

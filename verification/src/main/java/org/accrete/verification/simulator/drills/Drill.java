@@ -41,6 +41,7 @@ public enum Drill {
   REQUEST_AFTER_WRONG_START(DrillSettings.of(6), CoordinatorDrills::askAWorkerAfterAWrongStart),
   START_ON_OLD_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnOldDisks),
 
+  ENDLESS_QUERIES(DrillSettings.slow(4), HostileDrills::endlessQueriesTakeEveryPlace),
   RISING_COUNT(DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
   SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),
   MANY_LINKS(

@@ -1,0 +1,87 @@
+# Keeping one analyst from stopping the others
+
+A review at `0106c5a` found six ways for one user to stop everyone. We reproduced them, and some twenty relatives,
+on three local nodes of 1,200 MiB and two threads, on a busy machine. While the hostile analyst worked, another
+submitted a tiny query. All figures are from single runs. [docs/limits.md](../docs/limits.md) has today's limits.
+
+| hostile request | before | after | the tiny query took |
+| --- | --- | --- | --- |
+| a pattern of 1,818 states on 512 KiB | every query hung, also after `cancel` | fails at once | 0.1 s |
+| the same on 8 KiB, 100,000 times | not tried | runs until cancelled | 0.3 s |
+| 20 rules of 1,024 alternatives | nodes ran out of heap | 8 are taken and 12 told to retry | 0.1 to 0.2 s |
+| 20 `explain`s of that rule | every query hung | refused after 10 s | 0.2 to 0.4 s |
+| six floods of 160 KB symbols | a node died | each fails alone | |
+| fetching 70,000 rows of 5 KB | a node died | 359 MB in 6 s | |
+| 3,000 rows of one 640 KB symbol | internal error | complete in 1.1 s | |
+| 27 programs of 7.5 MB | the coordinators died | refused | |
+| three queries with 7 MB of facts | a new epoch | complete, in the same epoch | |
+| a request id of 17 MB | five new epochs | refused | |
+| 40 endless queries | others stayed queued | some run, the rest wait | 0.2 s |
+| 5,000 idle connections | locked out | the oldest are closed | 0.2 s |
+
+Two seconds after cancelling, the three nodes together used at most 0.6 of a core in every case, about as when idle.
+
+## One rule for sharing
+
+A fixed cap for each analyst wastes a cluster that has one user, and a few greedy users still fill it. Switches share
+their buffers by Choudhury and Hahne's dynamic threshold: a port may hold a multiple of what is free. We use that, with
+a multiple of two, for places, the queue, connections, bodies and the coordinators' memory (`FairShare`).
+
+## Planning
+
+A deadline alone lets twenty hostile rules hold one thread for twenty deadlines. A thread for each query lets them take
+the leader's cores and heap. Only the third option was built: a feedback queue on three threads (`PlanningPool`). A plan is
+a pure function, so it can be stopped and started again, and an uncontended one never is.
+
+Time limits count the gaps between checks, each capped, since a paused leader must not fail a query.
+
+## Regular expressions
+
+We first meant to bring in a linear-time matcher. RE2/J was already there: its time is linear in the text *times* the
+pattern, 10⁹ steps for one row of the finding, and a step had 1,024 rows. So one match is bounded, and costly expressions
+are computed a slice at a time (`TextCost`). A deadline on the step would have been simpler, but would have failed
+honest queries for the size of their vectors. `contains` was quadratic, and is now Knuth, Morris and Pratt's.
+
+The bound on a match is a resource limit and not an evaluation error, so like running out of memory it can depend on the plan.
+
+## The heap
+
+Symbols had a limit for each stage, checked after each step, and one step could allocate a gigabyte. Now the dictionary asks
+before it grows, of one budget for the node. Moving symbols off the heap, where they could spill, would let the flood
+finish. It was not tried.
+
+The first version failed any stage that held more than an equal part. With twenty stages that is 2 MB on a small node, so
+a flood could have failed a bystander. Now the analyst who holds most loses their largest stage.
+
+What the relatives found, after the findings themselves passed:
+
+- The rule of 1,024 alternatives, once planned (50 s), killed all three nodes with the buffers of its channels.
+  They are now charged before they are made. Those nodes did not even exit, as `Halt` needed heap for its message.
+- 1 MB of inline facts is a million tokens, and killed the node that compiled it. Hence the limit on tokens.
+- 400 outputs in one stage cost an election: their samples rode on one wave. A stage's samples now share 6 MiB.
+
+One leader exited without a word during a run with 99,000 facts as text, and did not in six more, three of them with two
+thirds of the heap. A full heap could then end a node silently, which it no longer can. But a second copy of our script
+was killing nodes by process ids that may have been reused, so we do not know.
+
+## Programs in the log
+
+Storing programs and facts as tables would take them out of the coordinators' memory altogether, at the price of two
+fsyncs before every lookup, and of a query that cannot be planned while two nodes are away. We kept them in the log, and
+bounded them. So an analyst can have only about three queries with 7 MB of facts at once on nodes this small.
+
+## A dead node's port
+
+| option | |
+| --- | --- |
+| TLS on every local cluster | sound, but every `curl` and browser would need the certificate |
+| the node proves itself, then gets the token | the node can die between the two, and HTTP libraries reconnect silently |
+| a signature with a time in it | a wrong clock locks people out |
+| **a token bound to the address and a nonce of the process** | one more round trip for each node; a stolen one is good nowhere |
+
+Only the last was built. It keeps the token safe, but does not stop the impostor from forging answers.
+
+## Stuck threads
+
+Ending a node with a stuck worker would hand the same rows to the next node, and end that. So the query fails first, and the
+process ends later. We know no program that still gets a thread stuck, so this is tested only with a fake clock.
