@@ -10,4 +10,7 @@ sealed interface Catcher {
 
   /** A test of the flawed module must fail. It takes no arguments and needs no set-up method. */
   record UnitTest(String type, String method) implements Catcher {}
+
+  /** One of the runtime's transcripts must print something else. */
+  record Transcript(String name) implements Catcher {}
 }

@@ -241,7 +241,42 @@ enum Flaw {
       edit("PendingRequests", "snapshots.putLast(key, reply);", "")),
 
   FLUSHES_AS_IF_NODES_WERE_FEW(
-      drill(Drill.MANY_LINKS), edit("EpochEvaluation", "manyLinks ? members / 2 : 1", "1"));
+      drill(Drill.MANY_LINKS), edit("EpochEvaluation", "manyLinks ? members / 2 : 1", "1")),
+
+  OVERDUE_ROWS_KEEP_THEIR_GENERATION(
+      transcript("generation-overdue"),
+      edit("EpochEvaluation", "overdue && !partition.isFinished()", "false")),
+
+  REPLAY_GOES_TO_EVERY_PARTITION(
+      transcript("crash-narrows-what-is-sent-again"),
+      edit("Outbox", "restricted ? behind : everyPartition", "everyPartition")),
+
+  EARLY_FRAMES_ARE_DROPPED(
+      transcript("epoch-keeps-early-frames"), edit("Engine", "earlyFrames.add(frame);", "")),
+
+  MISSING_CHUNKS_ARE_NOT_SENT_AGAIN(
+      transcript("checkpoint-lost-on-the-way"),
+      edit("CheckpointSender", "resend(from, missing.request(), nowNanos);", "")),
+
+  A_REFUSED_STREAM_IS_NOT_REPLACED(
+      transcript("checkpoint-refused"),
+      edit("CheckpointSender", "postpone(nowNanos, RETRY_NANOS);", "disable();")),
+
+  FAILED_PARTS_ARE_NOT_WRITTEN_AGAIN(
+      transcript("seal-on-a-full-disk"),
+      edit("OwnedPartition", "sealer.job().ifPresent(SealJob::markUnconfirmed);", "")),
+
+  INPUT_IS_NOT_WATCHED(
+      transcript("input-damaged-while-it-is-read"),
+      edit("OwnedPartition", "inputs.forEach(InputPart::requireIntactIfWritten);", "")),
+
+  THE_QUOTA_IS_IGNORED(
+      transcript("memory-quota"),
+      edit("StageCoordinator", "workload.memoryBytes() <= order.quotaBytes()", "true")),
+
+  DENSE_FACTS_ARE_LEFT_OUT_OF_A_FULL_CHECKPOINT(
+      transcript("memory-dense-state-restored"),
+      edit("KeyedFacts", "!isDense(fact) || dense.contains(fact - denseStart)", "!isDense(fact)"));
 
   // Both are immutable.
   @SuppressWarnings("ImmutableEnumChecker")
@@ -273,6 +308,10 @@ enum Flaw {
 
   private static Catcher seeds(LongFunction<Scenario> nth) {
     return new Catcher.Simulated(nth);
+  }
+
+  private static Catcher transcript(String name) {
+    return new Catcher.Transcript(name);
   }
 
   private static Catcher test(String type, String method) {

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.accrete.verification.simulator.Scenario;
 import org.accrete.verification.simulator.SimulateCommand;
@@ -69,21 +70,34 @@ final class FlawedBuild implements AutoCloseable {
     }
   }
 
-  /** What the test throws when it runs against the flawed copy, if anything. */
-  Optional<Throwable> failure(Catcher.UnitTest test)
+  /** The assertion that fails when the test runs against the flawed copy, if any. */
+  Optional<String> failure(Catcher.UnitTest test) throws IOException, ReflectiveOperationException {
+    return failure(test.type(), test.method());
+  }
+
+  Optional<String> failure(Catcher.Transcript transcript)
+      throws IOException, ReflectiveOperationException {
+    return failure("TranscriptsTest", "replay", transcript.name());
+  }
+
+  private Optional<String> failure(String testClass, String testMethod, Object... arguments)
       throws IOException, ReflectiveOperationException {
     Class<?> type =
-        loader.loadClass(SourceFiles.qualifiedName(SourceFiles.find("test", test.type())));
+        loader.loadClass(SourceFiles.qualifiedName(SourceFiles.find("test", testClass)));
     Constructor<?> constructor = type.getDeclaredConstructor();
-    Method method = type.getDeclaredMethod(test.method());
+    Method method =
+        type.getDeclaredMethod(
+            testMethod, Stream.of(arguments).map(Object::getClass).toArray(Class<?>[]::new));
     constructor.setAccessible(true);
     method.setAccessible(true);
     Object instance = constructor.newInstance();
     try {
-      method.invoke(instance);
+      method.invoke(instance, arguments);
       return Optional.empty();
     } catch (InvocationTargetException e) {
-      return Optional.ofNullable(e.getCause());
+      return Optional.ofNullable(e.getCause())
+          .filter(AssertionError.class::isInstance)
+          .map(Throwable::toString);
     }
   }
 

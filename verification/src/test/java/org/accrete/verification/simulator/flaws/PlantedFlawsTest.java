@@ -31,11 +31,8 @@ final class PlantedFlawsTest {
       Optional<String> caught =
           switch (flaw.catcher()) {
             case Catcher.Simulated(LongFunction<Scenario> nth) -> search(build, nth);
-            case Catcher.UnitTest test ->
-                build
-                    .failure(test)
-                    .filter(AssertionError.class::isInstance)
-                    .map(Throwable::toString);
+            case Catcher.UnitTest test -> build.failure(test);
+            case Catcher.Transcript transcript -> build.failure(transcript);
           };
       assertTrue(caught.isPresent(), flaw + " was not caught");
       System.out.println(flaw + ": " + caught.get());

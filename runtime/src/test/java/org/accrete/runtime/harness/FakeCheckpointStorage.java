@@ -1,0 +1,56 @@
+package org.accrete.runtime.harness;
+
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.accrete.core.storage.CheckpointStorage;
+
+/** One node's checkpoints. They outlive a restart. */
+final class FakeCheckpointStorage implements CheckpointStorage {
+  private final Map<Stream, List<byte[]>> streams = new LinkedHashMap<>();
+
+  boolean isFull;
+
+  @Override
+  public void append(Stream stream, byte[] chunk) throws IOException {
+    if (isFull) {
+      throw new IOException("no space left");
+    }
+    streams.computeIfAbsent(stream, _ -> new ArrayList<>()).add(chunk);
+  }
+
+  @Override
+  public List<Stream> streams(long stage, int partition) {
+    return streams.keySet().stream()
+        .filter(stream -> stream.stage() == stage && stream.partition() == partition)
+        .sorted(Comparator.comparingLong(Stream::id))
+        .toList();
+  }
+
+  @Override
+  public Iterator<byte[]> read(Stream stream) {
+    return List.copyOf(streams.getOrDefault(stream, List.of())).iterator();
+  }
+
+  @Override
+  public void delete(Stream stream) {
+    streams.remove(stream);
+  }
+
+  @Override
+  public void supersedeEarlier(Stream stream) {
+    streams(stream.stage(), stream.partition()).stream()
+        .filter(other -> other.id() < stream.id())
+        .forEach(this::delete);
+  }
+
+  @Override
+  public void retain(Set<Long> stages) {
+    streams.keySet().removeIf(stream -> !stages.contains(stream.stage()));
+  }
+}

@@ -1,0 +1,56 @@
+package org.accrete.runtime.harness;
+
+import java.lang.foreign.Arena;
+import java.lang.foreign.MemorySegment;
+import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.Pager;
+
+/** Memory that is short when a test says so. It fills what is freed with rubbish. */
+final class FakeMemory implements Memory, Pager {
+  private static final byte RUBBISH = 0x5A;
+
+  boolean isShort;
+  int blocksInUse;
+  int blocksPagedOut;
+  int blocksPagedIn;
+
+  @Override
+  public MemorySegment allocate(long bytes) {
+    blocksInUse++;
+    return Arena.ofAuto().allocate(bytes, Long.BYTES);
+  }
+
+  @Override
+  public void free(MemorySegment segment) {
+    blocksInUse--;
+    segment.fill(RUBBISH);
+  }
+
+  @Override
+  public Pager pager() {
+    return this;
+  }
+
+  @Override
+  public boolean isUnderPressure() {
+    return isShort;
+  }
+
+  @Override
+  public long capacityBytes() {
+    return isShort ? 1 : Long.MAX_VALUE;
+  }
+
+  @Override
+  public void pageIn(MemorySegment block) {
+    blocksPagedIn++;
+  }
+
+  @Override
+  public void pageOut(MemorySegment block) {
+    blocksPagedOut++;
+  }
+
+  @Override
+  public void prefetch(MemorySegment block) {}
+}

@@ -1,0 +1,130 @@
+package org.accrete.runtime.harness;
+
+import java.io.IOException;
+import java.lang.foreign.MemorySegment;
+import java.lang.foreign.ValueLayout;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.accrete.core.env.Agent;
+import org.accrete.core.env.Network;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.env.Scheduler;
+import org.accrete.core.storage.DurablePart;
+import org.accrete.core.storage.PartStorage;
+import org.accrete.core.table.Part;
+import org.accrete.runtime.Engine;
+import org.accrete.runtime.port.RuntimeLimits;
+
+/** One life of one node: a real {@link Engine}, and its seams. */
+final class FakeNode implements Scheduler, Network, PartStorage {
+  /** So small that a few rows fill vectors, steps, credit windows and checkpoint chunks. */
+  static final RuntimeLimits LIMITS =
+      new RuntimeLimits(4, 32, 4096, 4, 1024, 2048, 100_000_000, 20_000_000, 1L << 30);
+
+  final NodeId id;
+  final Engine engine;
+  final FakeMemory memory = new FakeMemory();
+  final FakeCheckpointStorage disk;
+
+  private final EngineCluster cluster;
+  private final List<Agent> agents = new ArrayList<>();
+  private final Deque<Runnable> tasks = new ArrayDeque<>();
+  private final Map<Part, MemorySegment> openParts = new HashMap<>();
+  private long revision;
+
+  FakeNode(NodeId id, int workers, FakeCheckpointStorage disk, EngineCluster cluster) {
+    this.id = id;
+    this.disk = disk;
+    this.cluster = cluster;
+    engine = new Engine(id, workers, LIMITS, this, this, memory, this, disk, cluster.coordinators);
+  }
+
+  /** The label of all that is lost if the node crashes. */
+  static String label(NodeId node) {
+    return "node " + node;
+  }
+
+  /** Steps the agents that carry waves, and says whether any had work. */
+  boolean stepUrgent() {
+    return agents.stream().filter(Agent::isUrgent).mapToInt(Agent::step).sum() > 0;
+  }
+
+  /** Steps each other agent once, and runs one background task. */
+  void stepOthers() {
+    agents.stream().filter(agent -> !agent.isUrgent()).forEach(Agent::step);
+    Optional.ofNullable(tasks.poll()).ifPresent(Runnable::run);
+  }
+
+  /** Flips a bit in this node's copy of the part, as another program might. */
+  void damage(Part part) {
+    MemorySegment file = open(part).orElseThrow();
+    file.set(ValueLayout.JAVA_BYTE, 0, (byte) (file.get(ValueLayout.JAVA_BYTE, 0) ^ 1));
+    revision++;
+  }
+
+  @Override
+  public Runnable start(String name, Agent agent) {
+    agents.add(agent);
+    return () -> {};
+  }
+
+  @Override
+  public void compute(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public void blocking(Runnable task) {
+    tasks.add(task);
+  }
+
+  @Override
+  public long nanos() {
+    return cluster.nanos();
+  }
+
+  @Override
+  public void send(NodeId to, Traffic traffic, byte[] frame) {
+    cluster.send(id, to, traffic, frame);
+  }
+
+  @Override
+  public Optional<MemorySegment> open(Part part) {
+    return Optional.of(openParts.computeIfAbsent(part, cluster.tables::read));
+  }
+
+  @Override
+  public void suspect(Part part) {
+    openParts.remove(part);
+  }
+
+  @Override
+  public long revision(Part part) {
+    return revision;
+  }
+
+  @Override
+  public CompletableFuture<DurablePart> publish(Part part, MemorySegment bytes) {
+    CompletableFuture<DurablePart> written = new CompletableFuture<>();
+    cluster.inTransit.add(
+        List.of(label(id), "parts", "parts " + Names.partition(part.partition())),
+        () -> {
+          if (disk.isFull) {
+            written.completeExceptionally(new IOException("no space left"));
+          } else {
+            cluster.tables.write(part, bytes);
+            written.complete(new DurablePart(part, List.of(id)));
+          }
+        });
+    return written;
+  }
+
+  @Override
+  public void diskRefused(String reason) {}
+}
