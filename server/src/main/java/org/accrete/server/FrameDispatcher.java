@@ -1,5 +1,6 @@
 package org.accrete.server;
 
+import org.accrete.server.process.ThreadScheduler;
 import org.accrete.control.Node;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
@@ -11,11 +12,13 @@ import org.accrete.server.transport.LinkListener;
 /** Stands between the transport and the parts of a node, and gives each its own traffic. */
 final class FrameDispatcher implements Network.Receiver, LinkListener {
   private final Node node;
+private final ThreadScheduler threads;
   private final RpcChannel requests;
   private final RaftConsensus consensus;
 
-  FrameDispatcher(Node node, RpcChannel requests, RaftConsensus consensus) {
+  FrameDispatcher(Node node, ThreadScheduler threads, RpcChannel requests, RaftConsensus consensus) {
     this.node = node;
+this.threads = threads;
     this.requests = requests;
     this.consensus = consensus;
   }
@@ -41,9 +44,10 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
     return node.router().nextHop(peer).equals(peer);
   }
 
-  @Override
-  public boolean isCrowded() {
-    return node.isCrowded();
+  /** While the workers have time to spare, a query is waiting for hops, and nothing is held back. */
+@Override
+public boolean limitsPackets() {
+return node.isCrowded() || threads.workersAreBusy();
   }
 
   @Override

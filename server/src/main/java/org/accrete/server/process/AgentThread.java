@@ -24,7 +24,9 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
   private final Thread thread;
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicLong stepInHand = new AtomicLong();
-  private volatile boolean asleep;
+  private final AtomicLong idleNanos = new AtomicLong();
+private volatile long idleSinceNanos;
+private volatile boolean asleep;
   private volatile boolean stopped;
 
   AgentThread(String name, Agent agent, BiConsumer<String, Throwable> onDefect) {
@@ -53,7 +55,12 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
     return step == 0 ? 0 : step + agent.signsOfLife();
   }
 
-  void start() {
+  /** How long it has been without work since it started. */
+long idleNanos() {
+return idleNanos.get() + (asleep ? System.nanoTime() - idleSinceNanos : 0);
+}
+
+void start() {
     thread.start();
   }
 
@@ -89,6 +96,7 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
 
   private void idle() {
     long start = System.nanoTime();
+idleSinceNanos = start;
     while (!woken.get() && System.nanoTime() - start < SPIN_NANOS) {
       Thread.onSpinWait();
     }
@@ -97,5 +105,6 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
       LockSupport.parkNanos(agent.maxSleepNanos());
     }
     asleep = false;
+idleNanos.addAndGet(System.nanoTime() - start);
   }
 }

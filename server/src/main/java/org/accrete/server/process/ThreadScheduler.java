@@ -1,5 +1,6 @@
 package org.accrete.server.process;
 
+import org.accrete.runtime.worker.Worker;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,8 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("watchdog").daemon().factory());
-  private boolean running;
+  private final BusyMeter workerLoad = new BusyMeter(this::meanIdleNanosOfWorkers, nanos());
+private boolean running;
   private volatile boolean closed;
 
   /** {@code onDefect} hears of anything that an agent or a task throws, and where. */
@@ -71,8 +73,17 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     return watchdog.longestStep();
   }
 
-  @Override
-  public void compute(Runnable task) {
+  /** Whether the agents that evaluate rules have lately been busy for most of the time. */
+public boolean workersAreBusy() {
+return workerLoad.isBusy(nanos());
+}
+
+private long meanIdleNanosOfWorkers() {
+return (long) agents.stream().filter(each -> each.agent() instanceof Worker).mapToLong(AgentThread::idleNanos).average().orElse(0);
+}
+
+@Override
+public void compute(Runnable task) {
     computing.execute(task);
   }
 

@@ -17,7 +17,7 @@ public interface LinkListener {
   boolean isNeighbour(NodeId peer);
 
   /** Whether this node must for now keep to a budget of packets. */
-  boolean isCrowded();
+  boolean limitsPackets();
 
   /** The longest that facts may be held back, to share a packet with others. */
   long longestRestNanos();

@@ -130,7 +130,7 @@ final class PeerLink {
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
       if (lane == Lane.FACTS) {
-        long debtNanos = shared.watcher().isCrowded() ? shared.budget().spend(wroteAtNanos) : 0;
+        long debtNanos = shared.watcher().limitsPackets() ? shared.budget().spend(wroteAtNanos) : 0;
         coalescer.wrote(bytes.readableBytes(), debtNanos, shared.watcher().longestRestNanos());
       }
       shared.bytesSent().add(bytes.readableBytes());

@@ -24,7 +24,7 @@ public final class TcpTransport implements Network, AutoCloseable {
   private static final Duration LONGEST_IDLE = Duration.ofSeconds(15);
 
   /** With its acknowledgement, a packet costs the two ends up to a tenth of a millisecond. */
-  private static final int WRITES_PER_CORE_SECOND = 1_000;
+  private static final int WRITES_PER_CORE_SECOND = 700;
 
   /** Connections that have not yet said what they are. A large cluster dials hundreds at once. */
   private static final int MOST_SILENT = 2048;

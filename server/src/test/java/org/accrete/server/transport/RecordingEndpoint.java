@@ -66,7 +66,7 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
   }
 
   @Override
-  public boolean isCrowded() {
+  public boolean limitsPackets() {
     return true;
   }
 
