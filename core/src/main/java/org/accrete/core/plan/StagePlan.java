@@ -1,5 +1,6 @@
 package org.accrete.core.plan;
 
+import java.util.Map;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -10,13 +11,16 @@ import java.util.stream.Stream;
  *
  * @param title for progress displays
  * @param inputs every table that a pipeline reads
+ * @param bases for each index that holds only appended rows, the index of the earlier ones, which
+ *     has the same route and key. A step that names the first reads both.
  */
 public record StagePlan(
     String title,
     List<Table> inputs,
     List<Store> stores,
     List<Pipeline> pipelines,
-    Recovery recovery) {
+    Recovery recovery,
+Map<Long, Long> bases) {
   /** How the stage prepares for the loss of a node. */
   public enum Recovery {
     /**
@@ -30,11 +34,16 @@ public record StagePlan(
   }
 
   public StagePlan(String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
-    this(title, inputs, stores, pipelines, Recovery.CHECKPOINT);
-  }
+    this(title, inputs, stores, pipelines, Recovery.CHECKPOINT, Map.of());
+}
+
+/** The tables that a step reads when it names this one. The last is the table itself. */
+public List<Long> layers(long table) {
+return bases.containsKey(table) ? List.of(bases.get(table), table) : List.of(table);
+}
 
   public StagePlan withTitle(String newTitle) {
-    return new StagePlan(newTitle, inputs, stores, pipelines, recovery);
+    return new StagePlan(newTitle, inputs, stores, pipelines, recovery, bases);
   }
 
   public boolean recursive() {

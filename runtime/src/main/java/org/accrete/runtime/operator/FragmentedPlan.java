@@ -49,7 +49,7 @@ public final class FragmentedPlan {
       channels.add(new Channel(store.types(), store.route(), store.merge(), 0, false));
     }
     for (int number = 0; number < plan.pipelines().size(); number++) {
-      Pipeline pipeline = plan.pipelines().get(number);
+      Pipeline pipeline = withAntiSeekForEachLayer(plan.pipelines().get(number));
       Optional<Pipeline> shortcut = ColocatedJoinRewrite.of(pipeline, plan.stores());
       List<PlanFragment> fragments = firingSourceOf(pipeline.source()).fragments();
       fragments.add(splitAtExchanges(number, pipeline, shortcut.isPresent()));
@@ -61,7 +61,12 @@ public final class FragmentedPlan {
     fragmentsByMaterializationPoint.forEach(this::addIntermediateSource);
   }
 
-  private void addIntermediateSource(int channel, PlanFragment fragment) {
+  private Pipeline withAntiSeekForEachLayer(Pipeline pipeline) {
+List<Step> steps = pipeline.steps().stream().flatMap(step -> step instanceof Step.AntiSeek(long table, var key, Binding equal) ? plan.layers(table).stream().<Step>map(layer -> new Step.AntiSeek(layer, key, equal)) : Stream.of(step)).toList();
+return new Pipeline(pipeline.rule(), pipeline.registers(), pipeline.source(), steps);
+}
+
+private void addIntermediateSource(int channel, PlanFragment fragment) {
     firingSources.add(
         new FiringSource(new Source.Fired(channel, fragment.entry()), List.of(fragment)));
   }
@@ -133,10 +138,10 @@ public final class FragmentedPlan {
             step instanceof Step.Aggregate aggregate ? aggregate.steps().stream() : Stream.of(step))
         .anyMatch(step ->
             switch (step) {
-              case Step.Probe probe -> probe.table() == table;
-              case Step.Seek seek -> seek.table() == table;
-              case Step.AntiSeek antiSeek -> antiSeek.table() == table;
-              case Step.Exists exists -> exists.table() == table;
+              case Step.Probe probe -> plan.layers(probe.table()).contains(table);
+              case Step.Seek seek -> plan.layers(seek.table()).contains(table);
+              case Step.AntiSeek antiSeek -> plan.layers(antiSeek.table()).contains(table);
+              case Step.Exists exists -> plan.layers(exists.table()).contains(table);
               default -> false;
             });
   }
@@ -195,7 +200,7 @@ public final class FragmentedPlan {
     Map<Integer, Integer> columnByRegister = new HashMap<>();
     fragment.entry().forEach(binding -> columnByRegister.put(binding.register(), binding.column()));
     return new KeyedProbe(
-        plan.inputs().stream().filter(table -> table.id() == probe.table()).findAny().orElseThrow(),
+        plan.inputs().stream().filter(table -> table.id() == plan.layers(probe.table()).getFirst()).findAny().orElseThrow(),
         probe.key().stream().map(register -> columnByRegister.getOrDefault(register, -1)).toList());
   }
 

@@ -1,5 +1,6 @@
 package org.accrete.runtime.operator;
 
+import org.accrete.core.plan.StagePlan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -25,8 +26,7 @@ public final class HubDetector {
   }
 
   /** Present if one of the source's pipelines probes a sliced table by the facts' own columns. */
-  public static Optional<HubDetector> of(
-      FragmentedPlan.FiringSource firingSource, List<Type> types, int vectorRows) {
+  public static Optional<HubDetector> of(StagePlan plan, FragmentedPlan.FiringSource firingSource, List<Type> types, int vectorRows) {
     for (PlanFragment fragment : firingSource.fragments()) {
       List<Step> steps = fragment.pipeline().steps();
       List<Integer> bound = fragment.entry().stream().map(Binding::register).toList();
@@ -40,7 +40,7 @@ public final class HubDetector {
                   .toList();
           return Optional.of(
               new HubDetector(
-                  probe.table(), new KeyColumns(types, columns), route.hubs(), vectorRows));
+                  plan.layers(probe.table()).getFirst(), new KeyColumns(types, columns), route.hubs(), vectorRows));
         }
       }
     }

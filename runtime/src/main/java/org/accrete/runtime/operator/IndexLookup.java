@@ -80,17 +80,17 @@ final class IndexLookup {
     return file;
   }
 
-  /** After a run: sets 1 for each row whose key was found, and 0 for the others. */
+  /** After a run: sets the lowest bit for each row whose key was found. */
   void markFound(long[] outcomes) {
     if (passedFilter < 0) {
       for (int row = 0; row < vector.rows; row++) {
-        outcomes[row] = ~(long) groups[row] >>> 63;
+        outcomes[row] |= ~(long) groups[row] >>> 63;
       }
       return;
     }
-    Arrays.fill(outcomes, 0, vector.rows, 0);
+    
     for (int i = 0; i < passedFilter; i++) {
-      outcomes[chosen[i]] = ~(long) chosenGroups[i] >>> 63;
+      outcomes[chosen[i]] |= ~(long) chosenGroups[i] >>> 63;
     }
   }
 

@@ -1,5 +1,7 @@
 package org.accrete.runtime.operator;
 
+import java.util.stream.Stream;
+import org.accrete.core.plan.StagePlan;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -25,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  * step.
  */
 public final class OperatorChain {
-  private final PlanFragment fragment;
+  private final StagePlan plan;
+private final PlanFragment fragment;
   private final Outbox outbox;
   private final SymbolDictionary symbols;
   private final PipelineCounters counters;
@@ -44,13 +47,15 @@ public final class OperatorChain {
 
   /** {@code beforeGrowth} hears roughly how much heap each operator is about to take. */
   public OperatorChain(
-      PlanFragment fragment,
-      int vectorRows,
+      StagePlan plan,
+PlanFragment fragment,
+int vectorRows,
       Outbox outbox,
       SymbolDictionary symbols,
       PipelineCounters counters,
       LongConsumer beforeGrowth) {
-    this.fragment = fragment;
+    this.plan = plan;
+this.fragment = fragment;
     this.outbox = outbox;
     this.symbols = symbols;
     this.counters = counters;
@@ -186,13 +191,11 @@ public final class OperatorChain {
     return switch (step) {
       case Step.Probe probe -> {
         List<Binding> needed = live(probe.bindings(), liveAfter);
-        IndexLookup search = new IndexLookup(probe.table(), probe.key(), types, input);
-        yield new IndexJoin(input, output, carried, search, needed);
+        yield Concatenation.of(lookups(probe.table(), probe.key(), input).<VectorOperator>map(search -> new IndexJoin(input, output, carried, search, needed)).toList());
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) -> {
         List<Binding> needed = live(bindings, liveAfter);
-        IndexLookup search = new IndexLookup(table, key, types, input);
-        yield new GroupHashJoin(input, output, carried, search, equal, needed, true);
+        yield Concatenation.of(lookups(table, key, input).<VectorOperator>map(search -> new GroupHashJoin(input, output, carried, search, equal, needed, true)).toList());
       }
       case Step.AntiSeek(long table, var key, Binding equal) ->
           new GroupHashJoin(
@@ -207,7 +210,7 @@ public final class OperatorChain {
       case Step.Range range ->
           new RangeOperator(input, output, carried, range, types.get(range.register()));
       case Step.Exists exists ->
-          exists(new IndexLookup(exists.table(), exists.key(), types, input), input, exists);
+          exists(lookups(exists.table(), exists.key(), input).toList(), input, exists);
       case Step.Compute compute ->
           calculation(input, compute.value(), input.register(compute.register()), false, liveAfter);
       case Step.Aggregate aggregate -> aggregation(aggregate, input, liveAfter);
@@ -269,11 +272,18 @@ public final class OperatorChain {
         vector, evaluator, result, isTest, fragment.pipeline().rule(), live);
   }
 
-  private static VectorOperator exists(IndexLookup search, RowVector vector, Step.Exists step) {
+  private Stream<IndexLookup> lookups(long table, List<Integer> key, RowVector input) {
+return plan.layers(table).stream().map(layer -> new IndexLookup(layer, key, fragment.pipeline().registers(), input));
+}
+
+private static VectorOperator exists(List<IndexLookup> searches, RowVector vector, Step.Exists step) {
     long[] result = vector.register(step.register());
     return (partition, _) -> {
-      search.run(partition);
-      search.markFound(result);
+      Arrays.fill(result, 0, vector.rows, 0);
+for (IndexLookup search : searches) {
+search.run(partition);
+search.markFound(result);
+}
       return false;
     };
   }

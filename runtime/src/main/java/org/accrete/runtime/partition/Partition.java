@@ -1,5 +1,6 @@
 package org.accrete.runtime.partition;
 
+import org.accrete.core.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partition implements PartitionContext, AutoCloseable {
   private final int number;
+private final StagePlan plan;
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
 
@@ -76,6 +78,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
       Memory backlogMemory,
       SymbolDictionary symbols) {
     this.number = number;
+plan = fragmentedPlan.plan();
     this.inputs = inputs;
     memory = scratch.memory;
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
@@ -113,7 +116,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private FactSource feed(
       Source source, List<Binding> deferred, ScratchBuffers scratch, SymbolDictionary symbols) {
     return switch (source) {
-      case Source.Scan scan -> new TableScan(scan, deferred, parts(scan.table()));
+      case Source.Scan scan -> new TableScan(scan, deferred, plan.layers(scan.table()).stream().flatMap(layer -> parts(layer).stream()).toList());
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));

@@ -108,7 +108,7 @@ public final class DeltaScheduler {
         List<Type> types = fragmentedPlan.plan().stores().get(fromStore.store()).readTypes();
         stores.add(new SourceState(number, started, new long[types.size()][vectorRows]));
         stores.getLast().debouncer =
-            HubDetector.of(firingSource, types, vectorRows)
+            HubDetector.of(fragmentedPlan.plan(), firingSource, types, vectorRows)
                 .map(gauge -> new HotKeyDebouncer(gauge, partitions.size(), clock))
                 .orElse(null);
         if (AdditiveRecursion.feeds(fragmentedPlan.plan(), fromStore.store())) {

@@ -136,8 +136,7 @@ final class EpochEvaluation implements AutoCloseable {
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
     Function<PlanFragment, OperatorChain> chains =
         fragment ->
-            new OperatorChain(
-                fragment,
+            new OperatorChain(assignment.order.plan(), fragment,
                 limits.vectorRows(),
                 outbox,
                 assignment.symbols,

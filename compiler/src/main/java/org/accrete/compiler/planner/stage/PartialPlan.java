@@ -254,7 +254,7 @@ final class PartialPlan {
   void finish(StageBuilder stage, int store) {
     evaluateRemainingGoals();
     steps.add(new Step.Emit(store, registersOf(clause.head().variables())));
-    indexes.forEach(index -> stage.read(index.table(), index.stats().name()));
+    indexes.forEach(stage::read);
     List<Type> types = contents.stream().map(Register::type).toList();
     List<String> names = contents.stream().map(clause.variables()::name).toList();
     for (Source source : sources.apply(stage)) {

@@ -1,5 +1,6 @@
 package org.accrete.compiler.planner.stage;
 
+import org.accrete.compiler.planner.statistics.RelationSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -36,7 +37,8 @@ public final class StageBuilder {
 
   private final Map<Long, Table> inputs = new TreeMap<>();
   private final Map<Long, String> inputNames = new HashMap<>();
-  private final List<Store> stores = new ArrayList<>();
+  private final Map<Long, Long> bases = new TreeMap<>();
+private final List<Store> stores = new ArrayList<>();
   private final List<Double> expectedRows = new ArrayList<>();
   private final Set<Integer> shallowStores = new HashSet<>();
   private final List<Pipeline> pipelines = new ArrayList<>();
@@ -86,9 +88,21 @@ public final class StageBuilder {
     inputNames.put(table.id(), displayName(name));
   }
 
+  void read(Index index) {
+    read(index.table(), index.stats().name());
+    index.base().ifPresent(base -> {
+      read(base.table(), index.stats().name());
+      bases.put(index.table().id(), base.table().id());
+    });
+  }
+
   public List<Source> scan(RelationStats stats, List<Binding> bindings) {
-    stats.tables().forEach(table -> read(table, stats.name()));
-    return stats.rowSources().stream().map(source -> source.source(bindings)).toList();
+    return scan(stats.name(), stats.rowSources(), bindings);
+  }
+
+  private List<Source> scan(String name, List<RelationSource> sources, List<Binding> bindings) {
+    Lists.ofKind(RelationSource.OfTable.class, sources).forEach(each -> read(each.table(), name));
+    return sources.stream().map(source -> source.source(bindings)).toList();
   }
 
   /** Adds pipelines that emit some columns of their sources as they are. */
@@ -110,7 +124,7 @@ public final class StageBuilder {
   public void build(Index index) {
     RelationStats stats = index.stats();
     Table table = index.table();
-    Seal.Role role = stats.isShared() ? new Seal.Cached(stats.sources()) : new Seal.Temporary();
+    Seal.Role role = stats.isShared() ? new Seal.Cached(stats.sources(), index.base().isEmpty()) : new Seal.Temporary();
     Store store =
         new Store(
             "index of " + displayName(stats.name()),
@@ -124,8 +138,7 @@ public final class StageBuilder {
     copy(
         table.types(),
         index.columns(),
-        bindings -> scan(stats, bindings),
-        add(store, index.rows()));
+        bindings -> scan(stats.name(), index.ownRowSources(), bindings), add(store, index.rows()));
   }
 
   public StagePlan plan() {
@@ -145,7 +158,7 @@ public final class StageBuilder {
         List.copyOf(inputs.values()),
         List.copyOf(stores),
         List.copyOf(pipelines),
-        isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE);
+        isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE, new TreeMap<>(bases));
   }
 
   public String inputName(long table) {

@@ -16,11 +16,36 @@ import org.accrete.core.table.Statistics;
  * A table that holds some columns of a relation, routed and keyed so that it can be probed.
  *
  * @param columns for each of the table's columns, the relation's, or -1 if it has no such column
+ * @param base if present, {@code table} has only the rows that were appended since this was built
  */
-public record Index(RelationStats stats, List<Integer> columns, Table table) {
+public record Index(RelationStats stats, List<Integer> columns, Table table, Optional<Base> base) {
+  /** An index of the relation as it was before some appends, which had so many row sources. */
+  public record Base(Table table, int rowSources) {}
+
+  private static final String AFTER = " after ";
+
   private static final long UNBUILT = -1;
 
-  /** One that has yet to be built. The key and the route name the relation's columns. */
+  public Index(RelationStats stats, List<Integer> columns, Table table) {
+this(stats, columns, table, Optional.empty());
+}
+
+/** This index of an earlier state of the relation, and another like it for what has been added. */
+Index extendedTo(RelationStats whole) {
+Statistics size = Statistics.counted(whole.rows() - stats.rows());
+return new Index(whole, columns, new Table(UNBUILT, table.types(), table.route(), table.key(), size), Optional.of(new Base(table, stats.rowSources().size())));
+}
+
+Index builtAs(Table built) {
+return new Index(stats, columns, built, base);
+}
+
+/** Whether a table of this name holds only appended rows. */
+static boolean isIncrement(String name) {
+return name.contains(AFTER);
+}
+
+/** One that has yet to be built. The key and the route name the relation's columns. */
   static Index unbuilt(
       RelationStats stats,
       List<Integer> columns,
@@ -58,10 +83,15 @@ public record Index(RelationStats stats, List<Integer> columns, Table table) {
           case Route.Anywhere _ -> "anywhere";
         };
     return stats.identity()
-        + ("/" + Lists.commas(columns) + " by " + Lists.commas(key()) + " " + placement);
+        + ("/" + Lists.commas(columns) + " by " + Lists.commas(key()) + " " + placement) + base.map(earlier -> AFTER + earlier.table().id()).orElse("");
   }
 
-  public boolean isBuilt() {
+  /** The rows that go into its own table. */
+public List<RelationSource> ownRowSources() {
+return stats.rowSources().stream().skip(base.map(Base::rowSources).orElse(0)).toList();
+}
+
+public boolean isBuilt() {
     return table.id() != UNBUILT;
   }
 

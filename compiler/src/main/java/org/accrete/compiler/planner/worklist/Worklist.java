@@ -90,7 +90,7 @@ public final class Worklist {
             definer.run();
           }
         });
-    if (relation.role() instanceof Seal.Cached(List<Long> sources)) {
+    if (relation.role() instanceof Seal.Cached(List<Long> sources, _)) {
       cachedSources.put(relation.name(), sources);
     }
   }
@@ -287,7 +287,7 @@ public final class Worklist {
     Table placed = table;
     for (Definition definition : groups.getOrDefault(name, List.of())) {
       if (definition.name().equals(name)
-          && definition.role() instanceof Seal.Cached(List<Long> sources)) {
+          && definition.role() instanceof Seal.Cached(List<Long> sources, _)) {
         shared = Optional.of(new RelationSource.Shared(name, sources));
       }
       // Parts of a reduction have the route of the rows that went in, not of those that came out.
