@@ -42,7 +42,10 @@ public final class AccessPathEnumerator {
   /** A query that has already derived this fraction of a relation's rows is not a mere lookup. */
   private static final double HEAVY = 1024;
 
-  /** Allows for large groups that a sample is too small to show. */
+  /** A second index of a large relation is built for a lookup of at most this many keys. */
+private static final int FEW_KEYS = 16;
+
+/** Allows for large groups that a sample is too small to show. */
   private static final double SEARCH = 4;
 
   private static final double RANGE_LENGTH = 100;
@@ -228,7 +231,8 @@ public final class AccessPathEnumerator {
             && rows > indexes.largeRows()
             && relations.keySet().containsAll(before.clause().relationsRead())
             && (before.estimate().rows() * WIDE >= index.keys()
-                || indexes.derivedRows() * HEAVY >= rows);
+                || indexes.derivedRows() * HEAVY >= rows
+|| (before.estimate().rows() > FEW_KEYS && isIndexedOtherwise(index.stats())));
     if (!wide) {
       return probe(before, goal, atom, index, buildCost(index));
     }
@@ -241,7 +245,11 @@ public final class AccessPathEnumerator {
         cut, goal, atom, index, rows * (1 + CostEstimate.PROBE) + before.estimate().rows() * BUILD);
   }
 
-  private static boolean serves(Index index, Goal goal, Atom atom, List<Integer> bound) {
+  private boolean isIndexedOtherwise(RelationStats stats) {
+return indexes.available(stats).stream().anyMatch(other -> !stats.tables().contains(other.table()));
+}
+
+private static boolean serves(Index index, Goal goal, Atom atom, List<Integer> bound) {
     List<Integer> key = index.key();
     if (!bound.containsAll(key) || !index.columns().containsAll(atom.columns())) {
       return false;
