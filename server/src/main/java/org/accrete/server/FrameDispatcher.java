@@ -1,24 +1,25 @@
 package org.accrete.server;
 
-import org.accrete.server.process.ThreadScheduler;
 import org.accrete.control.Node;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.consensus.RaftConsensus;
+import org.accrete.server.process.ThreadScheduler;
 import org.accrete.server.rpc.RpcChannel;
 import org.accrete.server.transport.LinkListener;
 
 /** Stands between the transport and the parts of a node, and gives each its own traffic. */
 final class FrameDispatcher implements Network.Receiver, LinkListener {
   private final Node node;
-private final ThreadScheduler threads;
+  private final ThreadScheduler threads;
   private final RpcChannel requests;
   private final RaftConsensus consensus;
 
-  FrameDispatcher(Node node, ThreadScheduler threads, RpcChannel requests, RaftConsensus consensus) {
+  FrameDispatcher(
+      Node node, ThreadScheduler threads, RpcChannel requests, RaftConsensus consensus) {
     this.node = node;
-this.threads = threads;
+    this.threads = threads;
     this.requests = requests;
     this.consensus = consensus;
   }
@@ -44,10 +45,12 @@ this.threads = threads;
     return node.router().nextHop(peer).equals(peer);
   }
 
-  /** While the workers have time to spare, a query is waiting for hops, and nothing is held back. */
-@Override
-public boolean limitsPackets() {
-return node.isCrowded() || threads.workersAreBusy();
+  /**
+   * While the workers have time to spare, a query is waiting for hops, and nothing is held back.
+   */
+  @Override
+  public boolean limitsPackets() {
+    return node.isCrowded() || threads.workersAreBusy();
   }
 
   @Override

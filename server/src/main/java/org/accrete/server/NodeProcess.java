@@ -119,7 +119,8 @@ public final class NodeProcess implements AutoCloseable {
     publish(nodeRuntime, port.tokens(), port.url(self), allowed, obstacle);
     HttpServer http = own(new HttpServer(api.join(), Runtime.getRuntime().maxMemory() / 8));
     FrameDispatcher dispatcher =
-        new FrameDispatcher(nodeRuntime.node(), nodeRuntime.threads(), nodeRuntime.reader().rpc(), consensus);
+        new FrameDispatcher(
+            nodeRuntime.node(), nodeRuntime.threads(), nodeRuntime.reader().rpc(), consensus);
     nodeRuntime.node().onDeparture(transport::disconnect);
     own(transport).listen(port.address(), dispatcher, dispatcher, http::accept);
     consensus.start(nodeRuntime.node().stateMachine());

@@ -158,8 +158,10 @@ public final class DatasetManager {
       DatasetEntry.StoredRelation old =
           byName.getOrDefault(
               heading.relation(), new DatasetEntry.StoredRelation(heading, List.of()));
-      keptFrom(old.tables()).stream().filter(kept -> !kept.survivesAppends()).forEach(workingState::remove);
-List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
+      keptFrom(old.tables()).stream()
+          .filter(kept -> !kept.survivesAppends())
+          .forEach(workingState::remove);
+      List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
       byName.put(heading.relation(), new DatasetEntry.StoredRelation(old.heading(), more));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);

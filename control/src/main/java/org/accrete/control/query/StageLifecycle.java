@@ -115,7 +115,8 @@ final class StageLifecycle {
       long table = stage.id() + index;
       commit(stage, index, table, Objects.requireNonNull(written.get(index)));
       if (seal.get().role() instanceof Seal.Cached cached) {
-        workingState.put(new CachedIndex(seal.get().name(), table, cached.sources(), cached.survivesAppends()));
+        workingState.put(
+            new CachedIndex(seal.get().name(), table, cached.sources(), cached.survivesAppends()));
       } else {
         tables.put(seal.get().name(), table);
       }
@@ -200,6 +201,7 @@ final class StageLifecycle {
 
   private static StagePlan withoutSamples(StagePlan plan) {
     List<Table> inputs = plan.inputs().stream().map(StageLifecycle::withoutSample).toList();
-    return new StagePlan(plan.title(), inputs, plan.stores(), plan.pipelines(), plan.recovery(), plan.bases());
+    return new StagePlan(
+        plan.title(), inputs, plan.stores(), plan.pipelines(), plan.recovery(), plan.bases());
   }
 }

@@ -37,13 +37,14 @@ public record Seal(String name, List<Integer> key, Role role, Optional<Reduction
    */
   public record Preview(String relation, Store.Merge merge) implements Visible {}
 
-  /** Derived from data set tables alone: kept for all queries until one of those is dropped.
- *
- * @param survivesAppends it is still of use once rows have been appended to its relations
- */
-public record Cached(List<Long> sources, boolean survivesAppends) implements Role {
-public Cached(List<Long> sources) {
-this(sources, false);
-}
-}
+  /**
+   * Derived from data set tables alone: kept for all queries until one of those is dropped.
+   *
+   * @param survivesAppends it is still of use once rows have been appended to its relations
+   */
+  public record Cached(List<Long> sources, boolean survivesAppends) implements Role {
+    public Cached(List<Long> sources) {
+      this(sources, false);
+    }
+  }
 }

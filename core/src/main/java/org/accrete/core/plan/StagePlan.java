@@ -1,7 +1,7 @@
 package org.accrete.core.plan;
 
-import java.util.Map;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 
 /**
@@ -20,7 +20,7 @@ public record StagePlan(
     List<Store> stores,
     List<Pipeline> pipelines,
     Recovery recovery,
-Map<Long, Long> bases) {
+    Map<Long, Long> bases) {
   /** How the stage prepares for the loss of a node. */
   public enum Recovery {
     /**
@@ -35,12 +35,12 @@ Map<Long, Long> bases) {
 
   public StagePlan(String title, List<Table> inputs, List<Store> stores, List<Pipeline> pipelines) {
     this(title, inputs, stores, pipelines, Recovery.CHECKPOINT, Map.of());
-}
+  }
 
-/** The tables that a step reads when it names this one. The last is the table itself. */
-public List<Long> layers(long table) {
-return bases.containsKey(table) ? List.of(bases.get(table), table) : List.of(table);
-}
+  /** The tables that a step reads when it names this one. The last is the table itself. */
+  public List<Long> layers(long table) {
+    return bases.containsKey(table) ? List.of(bases.get(table), table) : List.of(table);
+  }
 
   public StagePlan withTitle(String newTitle) {
     return new StagePlan(newTitle, inputs, stores, pipelines, recovery, bases);

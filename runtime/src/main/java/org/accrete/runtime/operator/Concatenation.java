@@ -2,7 +2,9 @@ package org.accrete.runtime.operator;
 
 import java.util.List;
 
-/** Gives the rows of several operators that share their input and output vectors, one after another. */
+/**
+ * Gives the rows of several operators that share their input and output vectors, one after another.
+ */
 final class Concatenation implements VectorOperator {
   private final List<VectorOperator> operators;
   private int current;

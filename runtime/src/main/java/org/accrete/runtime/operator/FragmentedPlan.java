@@ -62,11 +62,18 @@ public final class FragmentedPlan {
   }
 
   private Pipeline withAntiSeekForEachLayer(Pipeline pipeline) {
-List<Step> steps = pipeline.steps().stream().flatMap(step -> step instanceof Step.AntiSeek(long table, var key, Binding equal) ? plan.layers(table).stream().<Step>map(layer -> new Step.AntiSeek(layer, key, equal)) : Stream.of(step)).toList();
-return new Pipeline(pipeline.rule(), pipeline.registers(), pipeline.source(), steps);
-}
+    List<Step> steps =
+        pipeline.steps().stream()
+            .flatMap(step ->
+                step instanceof Step.AntiSeek(long table, var key, Binding equal)
+                    ? plan.layers(table).stream()
+                        .<Step>map(layer -> new Step.AntiSeek(layer, key, equal))
+                    : Stream.of(step))
+            .toList();
+    return new Pipeline(pipeline.rule(), pipeline.registers(), pipeline.source(), steps);
+  }
 
-private void addIntermediateSource(int channel, PlanFragment fragment) {
+  private void addIntermediateSource(int channel, PlanFragment fragment) {
     firingSources.add(
         new FiringSource(new Source.Fired(channel, fragment.entry()), List.of(fragment)));
   }
@@ -200,7 +207,10 @@ private void addIntermediateSource(int channel, PlanFragment fragment) {
     Map<Integer, Integer> columnByRegister = new HashMap<>();
     fragment.entry().forEach(binding -> columnByRegister.put(binding.register(), binding.column()));
     return new KeyedProbe(
-        plan.inputs().stream().filter(table -> table.id() == plan.layers(probe.table()).getFirst()).findAny().orElseThrow(),
+        plan.inputs().stream()
+            .filter(table -> table.id() == plan.layers(probe.table()).getFirst())
+            .findAny()
+            .orElseThrow(),
         probe.key().stream().map(register -> columnByRegister.getOrDefault(register, -1)).toList());
   }
 

@@ -1,12 +1,12 @@
 package org.accrete.runtime.operator;
 
-import org.accrete.core.plan.StagePlan;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Route;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.core.table.KeyColumns;
 import org.accrete.core.table.TableFile;
@@ -26,7 +26,8 @@ public final class HubDetector {
   }
 
   /** Present if one of the source's pipelines probes a sliced table by the facts' own columns. */
-  public static Optional<HubDetector> of(StagePlan plan, FragmentedPlan.FiringSource firingSource, List<Type> types, int vectorRows) {
+  public static Optional<HubDetector> of(
+      StagePlan plan, FragmentedPlan.FiringSource firingSource, List<Type> types, int vectorRows) {
     for (PlanFragment fragment : firingSource.fragments()) {
       List<Step> steps = fragment.pipeline().steps();
       List<Integer> bound = fragment.entry().stream().map(Binding::register).toList();
@@ -40,7 +41,10 @@ public final class HubDetector {
                   .toList();
           return Optional.of(
               new HubDetector(
-                  plan.layers(probe.table()).getFirst(), new KeyColumns(types, columns), route.hubs(), vectorRows));
+                  plan.layers(probe.table()).getFirst(),
+                  new KeyColumns(types, columns),
+                  route.hubs(),
+                  vectorRows));
         }
       }
     }

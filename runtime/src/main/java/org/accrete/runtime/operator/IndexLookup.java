@@ -88,7 +88,7 @@ final class IndexLookup {
       }
       return;
     }
-    
+
     for (int i = 0; i < passedFilter; i++) {
       outcomes[chosen[i]] |= ~(long) chosenGroups[i] >>> 63;
     }

@@ -1,7 +1,5 @@
 package org.accrete.runtime.operator;
 
-import java.util.stream.Stream;
-import org.accrete.core.plan.StagePlan;
 import static java.util.Objects.requireNonNull;
 
 import java.util.ArrayList;
@@ -11,10 +9,12 @@ import java.util.NavigableSet;
 import java.util.TreeSet;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
+import java.util.stream.Stream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Step;
 import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.expression.ExpressionEvaluator;
@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class OperatorChain {
   private final StagePlan plan;
-private final PlanFragment fragment;
+  private final PlanFragment fragment;
   private final Outbox outbox;
   private final SymbolDictionary symbols;
   private final PipelineCounters counters;
@@ -48,14 +48,14 @@ private final PlanFragment fragment;
   /** {@code beforeGrowth} hears roughly how much heap each operator is about to take. */
   public OperatorChain(
       StagePlan plan,
-PlanFragment fragment,
-int vectorRows,
+      PlanFragment fragment,
+      int vectorRows,
       Outbox outbox,
       SymbolDictionary symbols,
       PipelineCounters counters,
       LongConsumer beforeGrowth) {
     this.plan = plan;
-this.fragment = fragment;
+    this.fragment = fragment;
     this.outbox = outbox;
     this.symbols = symbols;
     this.counters = counters;
@@ -191,11 +191,19 @@ this.fragment = fragment;
     return switch (step) {
       case Step.Probe probe -> {
         List<Binding> needed = live(probe.bindings(), liveAfter);
-        yield Concatenation.of(lookups(probe.table(), probe.key(), input).<VectorOperator>map(search -> new IndexJoin(input, output, carried, search, needed)).toList());
+        yield Concatenation.of(
+            lookups(probe.table(), probe.key(), input)
+                .<VectorOperator>map(
+                    search -> new IndexJoin(input, output, carried, search, needed))
+                .toList());
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) -> {
         List<Binding> needed = live(bindings, liveAfter);
-        yield Concatenation.of(lookups(table, key, input).<VectorOperator>map(search -> new GroupHashJoin(input, output, carried, search, equal, needed, true)).toList());
+        yield Concatenation.of(
+            lookups(table, key, input)
+                .<VectorOperator>map(search ->
+                    new GroupHashJoin(input, output, carried, search, equal, needed, true))
+                .toList());
       }
       case Step.AntiSeek(long table, var key, Binding equal) ->
           new GroupHashJoin(
@@ -273,17 +281,19 @@ this.fragment = fragment;
   }
 
   private Stream<IndexLookup> lookups(long table, List<Integer> key, RowVector input) {
-return plan.layers(table).stream().map(layer -> new IndexLookup(layer, key, fragment.pipeline().registers(), input));
-}
+    return plan.layers(table).stream()
+        .map(layer -> new IndexLookup(layer, key, fragment.pipeline().registers(), input));
+  }
 
-private static VectorOperator exists(List<IndexLookup> searches, RowVector vector, Step.Exists step) {
+  private static VectorOperator exists(
+      List<IndexLookup> searches, RowVector vector, Step.Exists step) {
     long[] result = vector.register(step.register());
     return (partition, _) -> {
       Arrays.fill(result, 0, vector.rows, 0);
-for (IndexLookup search : searches) {
-search.run(partition);
-search.markFound(result);
-}
+      for (IndexLookup search : searches) {
+        search.run(partition);
+        search.markFound(result);
+      }
       return false;
     };
   }

@@ -1,6 +1,5 @@
 package org.accrete.runtime.partition;
 
-import org.accrete.core.plan.StagePlan;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -18,6 +17,7 @@ import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Source;
+import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.TableFile;
 import org.accrete.runtime.exchange.Batch;
@@ -49,7 +49,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Partition implements PartitionContext, AutoCloseable {
   private final int number;
-private final StagePlan plan;
+  private final StagePlan plan;
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
 
@@ -78,7 +78,7 @@ private final StagePlan plan;
       Memory backlogMemory,
       SymbolDictionary symbols) {
     this.number = number;
-plan = fragmentedPlan.plan();
+    plan = fragmentedPlan.plan();
     this.inputs = inputs;
     memory = scratch.memory;
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
@@ -116,7 +116,11 @@ plan = fragmentedPlan.plan();
   private FactSource feed(
       Source source, List<Binding> deferred, ScratchBuffers scratch, SymbolDictionary symbols) {
     return switch (source) {
-      case Source.Scan scan -> new TableScan(scan, deferred, plan.layers(scan.table()).stream().flatMap(layer -> parts(layer).stream()).toList());
+      case Source.Scan scan ->
+          new TableScan(
+              scan,
+              deferred,
+              plan.layers(scan.table()).stream().flatMap(layer -> parts(layer).stream()).toList());
       case Source.Literal literal when number == 0 ->
           new LiteralRows(RowBlock.decode(literal.block(), symbols));
       case Source.Literal _ -> new LiteralRows(new RowBlock(List.of(), new long[0][], 0, symbols));

@@ -5,7 +5,6 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
@@ -80,7 +79,7 @@ final class EpochEvaluation implements AutoCloseable {
   private final List<ExchangeReader> exchangeReaders = new ArrayList<>();
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
-  private final LongSupplier clock;
+  private final FiringTimer firingTimer;
   private final int stepRows;
   private final long budgetPerFlush;
   private final ReplayProgress replay;
@@ -90,11 +89,6 @@ final class EpochEvaluation implements AutoCloseable {
   private boolean overdue;
   private long budgetSinceFlush;
 
-  /** The time from one step to the next counts as firing, in proportion to the step's work. */
-  private long firingNanos;
-
-  private double firingFraction;
-  private long lastStepNanos;
   private final HeapBudget.Account heap;
   private long heapBytes;
   private long firedAndReported;
@@ -110,7 +104,7 @@ final class EpochEvaluation implements AutoCloseable {
       ScratchBuffers scratch,
       WorkCounters counters) {
     this.scratch = scratch;
-    clock = context.scheduler()::nanos;
+    firingTimer = new FiringTimer(context.scheduler());
     this.counters = counters;
     heap = assignment.heap;
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
@@ -136,7 +130,9 @@ final class EpochEvaluation implements AutoCloseable {
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
     Function<PlanFragment, OperatorChain> chains =
         fragment ->
-            new OperatorChain(assignment.order.plan(), fragment,
+            new OperatorChain(
+                assignment.order.plan(),
+                fragment,
                 limits.vectorRows(),
                 outbox,
                 assignment.symbols,
@@ -198,9 +194,7 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** Handles about so many rows at most: waves and other queries get their turn even mid-hub. */
   int step(int budgetRows, boolean mayFire) {
-    long nowNanos = clock.getAsLong();
-    firingNanos += (long) (firingFraction * (nowNanos - lastStepNanos));
-    lastStepNanos = nowNanos;
+    firingTimer.beginStep();
     outbox.collectCredit(inbox);
     int paging = spillScheduler.step(mayFire);
     int work = merge(budgetRows);
@@ -211,7 +205,7 @@ final class EpochEvaluation implements AutoCloseable {
     work += runExchanges(budgetRows - work);
     int firing = mayFire ? deltaScheduler.fireBest(budgetRows - work, spillScheduler.active()) : 0;
     work += firing;
-    firingFraction = firing / (work + 1.0);
+    firingTimer.endStep(firing, work);
     budgetSinceFlush += budgetRows;
     if (work == 0 || budgetSinceFlush >= budgetPerFlush) {
       budgetSinceFlush = 0;
@@ -362,7 +356,7 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   PassProgress passProgress() {
-    return PassProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingNanos);
+    return PassProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingTimer.nanos());
   }
 
   private void updateReplayProgress() {

@@ -2,6 +2,7 @@ package org.accrete.runtime.harness;
 
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
@@ -95,7 +96,8 @@ final class SamplePlans {
         List.of(edge),
         store("reversed", 2, Merge.COLLECT, new Seal.Cached(List.of(edge.id()))),
         List.of(pipeline(new Source.Scan(edge.id(), false, into(X, Y)), emit(Y, X))),
-        StagePlan.Recovery.RECOMPUTE);
+        StagePlan.Recovery.RECOMPUTE,
+        Map.of());
   }
 
   /**
@@ -110,7 +112,8 @@ final class SamplePlans {
         List.of(
             pipeline(new Source.Scan(links.id(), false, into(Z, X, Y)), emit(X, Y)),
             pipeline(new Source.Fired(0, into(X, Y)), emit(X, Y))),
-        StagePlan.Recovery.RECOMPUTE);
+        StagePlan.Recovery.RECOMPUTE,
+        Map.of());
   }
 
   private static List<Store> store(String name, int width, Merge merge, Seal.Role role) {

@@ -25,8 +25,8 @@ final class AgentThread implements StuckThreadWatchdog.Watched {
   private final AtomicBoolean woken = new AtomicBoolean();
   private final AtomicLong stepInHand = new AtomicLong();
   private final AtomicLong idleNanos = new AtomicLong();
-private volatile long idleSinceNanos;
-private volatile boolean asleep;
+  private volatile long idleSinceNanos;
+  private volatile boolean asleep;
   private volatile boolean stopped;
 
   AgentThread(String name, Agent agent, BiConsumer<String, Throwable> onDefect) {
@@ -56,11 +56,11 @@ private volatile boolean asleep;
   }
 
   /** How long it has been without work since it started. */
-long idleNanos() {
-return idleNanos.get() + (asleep ? System.nanoTime() - idleSinceNanos : 0);
-}
+  long idleNanos() {
+    return idleNanos.get() + (asleep ? System.nanoTime() - idleSinceNanos : 0);
+  }
 
-void start() {
+  void start() {
     thread.start();
   }
 
@@ -96,7 +96,7 @@ void start() {
 
   private void idle() {
     long start = System.nanoTime();
-idleSinceNanos = start;
+    idleSinceNanos = start;
     while (!woken.get() && System.nanoTime() - start < SPIN_NANOS) {
       Thread.onSpinWait();
     }
@@ -105,6 +105,6 @@ idleSinceNanos = start;
       LockSupport.parkNanos(agent.maxSleepNanos());
     }
     asleep = false;
-idleNanos.addAndGet(System.nanoTime() - start);
+    idleNanos.addAndGet(System.nanoTime() - start);
   }
 }

@@ -1,7 +1,10 @@
 package org.accrete.server.process;
 
-import org.accrete.runtime.worker.Worker;
+import java.io.BufferedReader;
+import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -14,6 +17,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.BiConsumer;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.Scheduler;
+import org.accrete.runtime.worker.Worker;
 
 /** The production scheduler: a thread for each agent, and a pool each for computing and disks. */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
@@ -29,7 +33,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(
           Thread.ofPlatform().name("watchdog").daemon().factory());
   private final BusyMeter workerLoad = new BusyMeter(this::meanIdleNanosOfWorkers, nanos());
-private boolean running;
+  private boolean running;
   private volatile boolean closed;
 
   /** {@code onDefect} hears of anything that an agent or a task throws, and where. */
@@ -74,16 +78,21 @@ private boolean running;
   }
 
   /** Whether the agents that evaluate rules have lately been busy for most of the time. */
-public boolean workersAreBusy() {
-return workerLoad.isBusy(nanos());
-}
+  public boolean workersAreBusy() {
+    return workerLoad.isBusy(nanos());
+  }
 
-private long meanIdleNanosOfWorkers() {
-return (long) agents.stream().filter(each -> each.agent() instanceof Worker).mapToLong(AgentThread::idleNanos).average().orElse(0);
-}
+  private long meanIdleNanosOfWorkers() {
+    return (long)
+        agents.stream()
+            .filter(each -> each.agent() instanceof Worker)
+            .mapToLong(AgentThread::idleNanos)
+            .average()
+            .orElse(0);
+  }
 
-@Override
-public void compute(Runnable task) {
+  @Override
+  public void compute(Runnable task) {
     computing.execute(task);
   }
 
@@ -95,6 +104,16 @@ public void compute(Runnable task) {
   @Override
   public long nanos() {
     return System.nanoTime();
+  }
+
+  /** Linux lists a thread's time on a processor, its time waiting for one, and its turns. */
+  @Override
+  public long preemptedNanos() {
+    try (BufferedReader figures = Files.newBufferedReader(Path.of("/proc/thread-self/schedstat"))) {
+      return Long.parseLong(String.valueOf(figures.readLine()).split(" ", -1)[1]);
+    } catch (IOException | RuntimeException unknown) {
+      return 0;
+    }
   }
 
   @Override

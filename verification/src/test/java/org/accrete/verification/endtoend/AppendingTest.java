@@ -52,10 +52,13 @@ class AppendingTest {
   @CsvSource(
       delimiter = '|',
       value = {
-        "graph | .decl d(v: number, min n: number) d(s, 0) :- source(s). d(y, n + w) :- d(x, n), edge(x, y, w).",
-        "deep-forest | .decl d(v: number, min n: number) d(x, 0) :- edge(x, _, 2). d(y, n + w) :- d(x, n), edge(x, y, w).",
+        "graph | .decl d(v: number, min n: number) d(s, 0) :- source(s). d(y, n + w) :- d(x, n),"
+            + " edge(x, y, w).",
+        "deep-forest | .decl d(v: number, min n: number) d(x, 0) :- edge(x, _, 2). d(y, n + w) :-"
+            + " d(x, n), edge(x, y, w).",
         "deep-forest | .decl d(v: number) d(y) :- edge(_, y, _), !edge(y, _, _).",
-        "universe | .decl d(h: number, a: number) d(h, a) :- member(p, s, h), !member(p, s - 1, _), member(p, s - 2, a)."
+        "universe | .decl d(h: number, a: number) d(h, a) :- member(p, s, h), !member(p, s - 1, _),"
+            + " member(p, s - 2, a)."
       })
   void onlyTheNewRowsAreIndexedAndTheAnswerIsThatOfOneLoad(String kind, String rules)
       throws Exception {
@@ -73,8 +76,10 @@ class AppendingTest {
       client.load("grown", true, ProgressListener.NONE).upload(Splits.percent(large, 88, 100));
       QueryStatus grown = run(client, "grown", rules);
       assertEquals(
-          run(client, "once", rules).outputs().get("d").digest(), grown.outputs().get("d").digest());
-      assertTrue(indexedAtFirst > ROWS / 2 && rowsIndexed(grown) < ROWS / 4, grown.stages().toString());
+          run(client, "once", rules).outputs().get("d").digest(),
+          grown.outputs().get("d").digest());
+      assertTrue(
+          indexedAtFirst > ROWS / 2 && rowsIndexed(grown) < ROWS / 4, grown.stages().toString());
     }
   }
 
@@ -87,7 +92,9 @@ class AppendingTest {
 
   private static QueryStatus run(Client client, String dataset, String rules) {
     ProgramText program = new ProgramText("test.dl", rules + " .output d");
-    QuerySubmission submission = new QuerySubmission(UUID.randomUUID().toString(), program, dataset, null, null, null, null, null);
+    QuerySubmission submission =
+        new QuerySubmission(
+            UUID.randomUUID().toString(), program, dataset, null, null, null, null, null);
     QueryStatus status = client.await(client.submit(submission).id(), _ -> {});
     assertEquals(QueryState.COMPLETE, status.state(), status.reason());
     return status;

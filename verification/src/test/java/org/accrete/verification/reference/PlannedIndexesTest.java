@@ -313,26 +313,26 @@ class PlannedIndexesTest {
   }
 
   @Test
-void anAppendIsIndexedByItselfUntilItIsLarge() {
-List<List<Value>> all = members();
-int first = all.size() * 7 / 10;
-Program program = given(TRACING + BACKWARDS, "member", all.subList(0, first), 905);
-run(program, 1);
-long whole = keptTables(name -> !name.contains(" after "));
-append(program, all, first, first + all.size() / 10);
-assertEquals(whole, keptTables(name -> !name.contains(" after ")));
-assertEquals(whole, keptTables(name -> name.contains(" after ")));
-append(program, all, first + all.size() / 10, all.size());
-assertEquals(2 * whole, keptTables(name -> !name.contains(" after ")));
-}
+  void anAppendIsIndexedByItselfUntilItIsLarge() {
+    List<List<Value>> all = members();
+    int first = all.size() * 7 / 10;
+    Program program = given(TRACING + BACKWARDS, "member", all.subList(0, first), 905);
+    run(program, 1);
+    long whole = keptTables(name -> !name.contains(" after "));
+    append(program, all, first, first + all.size() / 10);
+    assertEquals(whole, keptTables(name -> !name.contains(" after ")));
+    assertEquals(whole, keptTables(name -> name.contains(" after ")));
+    append(program, all, first + all.size() / 10, all.size());
+    assertEquals(2 * whole, keptTables(name -> !name.contains(" after ")));
+  }
 
-private void append(Program program, List<List<Value>> all, int from, int to) {
-inputs.put("member", all.subList(0, to));
-query.load("member", program.relation("member").types(), all.subList(from, to));
-run(program, 2);
-}
+  private void append(Program program, List<List<Value>> all, int from, int to) {
+    inputs.put("member", all.subList(0, to));
+    query.load("member", program.relation("member").types(), all.subList(from, to));
+    run(program, 2);
+  }
 
-private Program given(String text, String relation, List<List<Value>> rows, long... starts) {
+  private Program given(String text, String relation, List<List<Value>> rows, long... starts) {
 
     Program program = Compiler.compile(Example.FILE, text);
     inputs.put(relation, rows);

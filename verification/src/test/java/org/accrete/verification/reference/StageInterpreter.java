@@ -59,7 +59,8 @@ final class StageInterpreter {
     this.random = random;
     tables = new HashMap<>();
     plan.inputs().forEach(input -> tables.put(input.id(), all.get(input.id())));
-plan.bases().forEach((increment, base) -> tables.put(increment, table(increment).on(table(base))));
+    plan.bases()
+        .forEach((increment, base) -> tables.put(increment, table(increment).on(table(base))));
   }
 
   void run() {

@@ -43,9 +43,9 @@ public final class AccessPathEnumerator {
   private static final double HEAVY = 1024;
 
   /** A second index of a large relation is built for a lookup of at most this many keys. */
-private static final int FEW_KEYS = 16;
+  private static final int FEW_KEYS = 16;
 
-/** Allows for large groups that a sample is too small to show. */
+  /** Allows for large groups that a sample is too small to show. */
   private static final double SEARCH = 4;
 
   private static final double RANGE_LENGTH = 100;
@@ -232,7 +232,7 @@ private static final int FEW_KEYS = 16;
             && relations.keySet().containsAll(before.clause().relationsRead())
             && (before.estimate().rows() * WIDE >= index.keys()
                 || indexes.derivedRows() * HEAVY >= rows
-|| (before.estimate().rows() > FEW_KEYS && isIndexedOtherwise(index.stats())));
+                || (before.estimate().rows() > FEW_KEYS && isIndexedOtherwise(index.stats())));
     if (!wide) {
       return probe(before, goal, atom, index, buildCost(index));
     }
@@ -246,10 +246,11 @@ private static final int FEW_KEYS = 16;
   }
 
   private boolean isIndexedOtherwise(RelationStats stats) {
-return indexes.available(stats).stream().anyMatch(other -> !stats.tables().contains(other.table()));
-}
+    return indexes.available(stats).stream()
+        .anyMatch(other -> !stats.tables().contains(other.table()));
+  }
 
-private static boolean serves(Index index, Goal goal, Atom atom, List<Integer> bound) {
+  private static boolean serves(Index index, Goal goal, Atom atom, List<Integer> bound) {
     List<Integer> key = index.key();
     if (!bound.containsAll(key) || !index.columns().containsAll(atom.columns())) {
       return false;

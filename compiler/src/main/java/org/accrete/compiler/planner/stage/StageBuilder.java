@@ -1,6 +1,5 @@
 package org.accrete.compiler.planner.stage;
 
-import org.accrete.compiler.planner.statistics.RelationSource;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -18,6 +17,7 @@ import java.util.function.Function;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
+import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
@@ -38,7 +38,7 @@ public final class StageBuilder {
   private final Map<Long, Table> inputs = new TreeMap<>();
   private final Map<Long, String> inputNames = new HashMap<>();
   private final Map<Long, Long> bases = new TreeMap<>();
-private final List<Store> stores = new ArrayList<>();
+  private final List<Store> stores = new ArrayList<>();
   private final List<Double> expectedRows = new ArrayList<>();
   private final Set<Integer> shallowStores = new HashSet<>();
   private final List<Pipeline> pipelines = new ArrayList<>();
@@ -90,10 +90,12 @@ private final List<Store> stores = new ArrayList<>();
 
   void read(Index index) {
     read(index.table(), index.stats().name());
-    index.base().ifPresent(base -> {
-      read(base.table(), index.stats().name());
-      bases.put(index.table().id(), base.table().id());
-    });
+    index
+        .base()
+        .ifPresent(base -> {
+          read(base.table(), index.stats().name());
+          bases.put(index.table().id(), base.table().id());
+        });
   }
 
   public List<Source> scan(RelationStats stats, List<Binding> bindings) {
@@ -124,7 +126,10 @@ private final List<Store> stores = new ArrayList<>();
   public void build(Index index) {
     RelationStats stats = index.stats();
     Table table = index.table();
-    Seal.Role role = stats.isShared() ? new Seal.Cached(stats.sources(), index.base().isEmpty()) : new Seal.Temporary();
+    Seal.Role role =
+        stats.isShared()
+            ? new Seal.Cached(stats.sources(), index.base().isEmpty())
+            : new Seal.Temporary();
     Store store =
         new Store(
             "index of " + displayName(stats.name()),
@@ -138,7 +143,8 @@ private final List<Store> stores = new ArrayList<>();
     copy(
         table.types(),
         index.columns(),
-        bindings -> scan(stats.name(), index.ownRowSources(), bindings), add(store, index.rows()));
+        bindings -> scan(stats.name(), index.ownRowSources(), bindings),
+        add(store, index.rows()));
   }
 
   public StagePlan plan() {
@@ -158,7 +164,8 @@ private final List<Store> stores = new ArrayList<>();
         List.copyOf(inputs.values()),
         List.copyOf(stores),
         List.copyOf(pipelines),
-        isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE, new TreeMap<>(bases));
+        isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE,
+        new TreeMap<>(bases));
   }
 
   public String inputName(long table) {

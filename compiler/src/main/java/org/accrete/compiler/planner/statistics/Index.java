@@ -27,25 +27,31 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
   private static final long UNBUILT = -1;
 
   public Index(RelationStats stats, List<Integer> columns, Table table) {
-this(stats, columns, table, Optional.empty());
-}
+    this(stats, columns, table, Optional.empty());
+  }
 
-/** This index of an earlier state of the relation, and another like it for what has been added. */
-Index extendedTo(RelationStats whole) {
-Statistics size = Statistics.counted(whole.rows() - stats.rows());
-return new Index(whole, columns, new Table(UNBUILT, table.types(), table.route(), table.key(), size), Optional.of(new Base(table, stats.rowSources().size())));
-}
+  /**
+   * This index of an earlier state of the relation, and another like it for what has been added.
+   */
+  Index extendedTo(RelationStats whole) {
+    Statistics size = Statistics.counted(whole.rows() - stats.rows());
+    return new Index(
+        whole,
+        columns,
+        new Table(UNBUILT, table.types(), table.route(), table.key(), size),
+        Optional.of(new Base(table, stats.rowSources().size())));
+  }
 
-Index builtAs(Table built) {
-return new Index(stats, columns, built, base);
-}
+  Index builtAs(Table built) {
+    return new Index(stats, columns, built, base);
+  }
 
-/** Whether a table of this name holds only appended rows. */
-static boolean isIncrement(String name) {
-return name.contains(AFTER);
-}
+  /** Whether a table of this name holds only appended rows. */
+  static boolean isIncrement(String name) {
+    return name.contains(AFTER);
+  }
 
-/** One that has yet to be built. The key and the route name the relation's columns. */
+  /** One that has yet to be built. The key and the route name the relation's columns. */
   static Index unbuilt(
       RelationStats stats,
       List<Integer> columns,
@@ -83,15 +89,16 @@ return name.contains(AFTER);
           case Route.Anywhere _ -> "anywhere";
         };
     return stats.identity()
-        + ("/" + Lists.commas(columns) + " by " + Lists.commas(key()) + " " + placement) + base.map(earlier -> AFTER + earlier.table().id()).orElse("");
+        + ("/" + Lists.commas(columns) + " by " + Lists.commas(key()) + " " + placement)
+        + base.map(earlier -> AFTER + earlier.table().id()).orElse("");
   }
 
   /** The rows that go into its own table. */
-public List<RelationSource> ownRowSources() {
-return stats.rowSources().stream().skip(base.map(Base::rowSources).orElse(0)).toList();
-}
+  public List<RelationSource> ownRowSources() {
+    return stats.rowSources().stream().skip(base.map(Base::rowSources).orElse(0)).toList();
+  }
 
-public boolean isBuilt() {
+  public boolean isBuilt() {
     return table.id() != UNBUILT;
   }
 

@@ -18,8 +18,8 @@ import org.accrete.core.plan.Table;
 public final class IndexCatalog {
   private static final int PROBES_PER_COPY = 16;
 
-/** Once more than one row has been appended for so many, an index is built again in one piece. */
-private static final int BASE_TO_APPENDED = 4;
+  /** Once more than one row has been appended for so many, an index is built again in one piece. */
+  private static final int BASE_TO_APPENDED = 4;
 
   private final PlanningContext context;
   private final long derivedRows;
@@ -147,46 +147,54 @@ private static final int BASE_TO_APPENDED = 4;
   }
 
   private List<Index> find(RelationStats stats) {
-List<Index> found = findWhole(stats);
-for (Index earlier : findOfEarlierStates(stats)) {
-if (found.stream().noneMatch(index -> index.key().equals(earlier.key()) && index.columns().containsAll(earlier.columns()))) {
-Index extended = earlier.extendedTo(stats);
-Table built = context.sealed().get(extended.name());
-found.add(built == null ? extended : extended.builtAs(built));
-}
-}
-requested.forEach((name, index) -> {
-if (Index.owner(name).equals(stats.identity()) && index.base().isEmpty()) {
-found.add(new Index(stats, index.columns(), index.table()));
-}
-});
-return found;
-}
+    List<Index> found = findWhole(stats);
+    for (Index earlier : findOfEarlierStates(stats)) {
+      if (found.stream()
+          .noneMatch(index ->
+              index.key().equals(earlier.key())
+                  && index.columns().containsAll(earlier.columns()))) {
+        Index extended = earlier.extendedTo(stats);
+        Table built = context.sealed().get(extended.name());
+        found.add(built == null ? extended : extended.builtAs(built));
+      }
+    }
+    requested.forEach((name, index) -> {
+      if (Index.owner(name).equals(stats.identity()) && index.base().isEmpty()) {
+        found.add(new Index(stats, index.columns(), index.table()));
+      }
+    });
+    return found;
+  }
 
-/**
- * Large indexes that lack only a few appended rows, the latest first. Table ids rise with time, so
- * an index can only have been built from the tables with lower ids than its own.
- */
-private List<Index> findOfEarlierStates(RelationStats stats) {
-List<Long> ids = stats.tables().stream().map(Table::id).toList();
-if (!stats.isShared() || ids.size() < 2) {
-return List.of();
-}
-long ratio = context.thresholds().requiredRatio(BASE_TO_APPENDED);
-return context.sealed().entrySet().stream()
-.filter(each -> each.getKey().startsWith(RelationStats.CACHED_PREFIX))
-.map(each -> (int) ids.stream().takeWhile(id -> id < each.getValue().id()).count())
-.filter(count -> count > 0 && count < ids.size())
-.distinct()
-.sorted(Comparator.reverseOrder())
-.map(count -> new RelationStats(stats.name(), stats.types(), stats.rowSources().subList(0, count), context))
-.filter(earlier -> earlier.rows() > largeRows() && earlier.rows() >= ratio * (stats.rows() - earlier.rows()))
-.flatMap(earlier -> findWhole(earlier).stream())
-.filter(index -> !index.columns().contains(-1) && !(index.table().route() instanceof Route.Everywhere))
-.toList();
-}
+  /**
+   * Large indexes that lack only a few appended rows, the latest first. Table ids rise with time,
+   * so an index can only have been built from the tables with lower ids than its own.
+   */
+  private List<Index> findOfEarlierStates(RelationStats stats) {
+    List<Long> ids = stats.tables().stream().map(Table::id).toList();
+    if (!stats.isShared() || ids.size() < 2) {
+      return List.of();
+    }
+    long ratio = context.thresholds().requiredRatio(BASE_TO_APPENDED);
+    return context.sealed().entrySet().stream()
+        .filter(each -> each.getKey().startsWith(RelationStats.CACHED_PREFIX))
+        .map(each -> (int) ids.stream().takeWhile(id -> id < each.getValue().id()).count())
+        .filter(count -> count > 0 && count < ids.size())
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .map(count ->
+            new RelationStats(
+                stats.name(), stats.types(), stats.rowSources().subList(0, count), context))
+        .filter(earlier ->
+            earlier.rows() > largeRows()
+                && earlier.rows() >= ratio * (stats.rows() - earlier.rows()))
+        .flatMap(earlier -> findWhole(earlier).stream())
+        .filter(index ->
+            !index.columns().contains(-1) && !(index.table().route() instanceof Route.Everywhere))
+        .toList();
+  }
 
-private List<Index> findWhole(RelationStats stats) {
+  private List<Index> findWhole(RelationStats stats) {
     List<Index> found = new ArrayList<>();
     if (stats.rowSources().size() == 1
         && stats.rowSources().getFirst() instanceof RelationSource.OfTable source) {
@@ -204,7 +212,7 @@ private List<Index> findWhole(RelationStats stats) {
             Index.columnsIn(name, identity)
                 .map(columns -> new Index(stats, columns, context.table(name)))
                 .ifPresent(found::add));
-    
+
     return found;
   }
 }
