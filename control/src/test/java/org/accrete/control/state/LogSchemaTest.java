@@ -1,5 +1,8 @@
 package org.accrete.control.state;
 
+import java.util.TreeMap;
+import org.accrete.core.query.QueryState;
+import org.accrete.control.port.LastSeen;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -24,7 +27,8 @@ class LogSchemaTest {
   private static final Path FILE = Path.of("schema", "log.proto");
   private static final String HEADER =
       """
-      // The coordinators' log. Each entry, and each snapshot, is one LogEntry.
+      // The coordinators' log. Each entry, and each snapshot, is one LogEntry. The file last-seen
+      // holds a LastSeen.
       // Written by bin/update-schema from the records' @Tag annotations; see docs/storage-format.md.
       syntax = "proto3";
 
@@ -36,7 +40,8 @@ class LogSchemaTest {
 
   @Test
   void theRecordsMatchTheSchema() throws IOException {
-    Map<String, String> definitions = StoredCodec.schema(LogEntry.class);
+    Map<String, String> definitions = new TreeMap<>(StoredCodec.schema(LogEntry.class));
+ definitions.putAll(StoredCodec.schema(LastSeen.class));
     assertEquals(List.of(), incompatibilities(Files.readString(FILE), definitions));
     String current = HEADER + String.join("\n", definitions.values());
     if (Boolean.getBoolean("accrete.update-schema")) {
@@ -45,6 +50,22 @@ class LogSchemaTest {
     assertTrue(
         current.equals(Files.readString(FILE)),
         "the stored records changed; run bin/update-schema");
+  }
+
+  /** The state of a real cluster that had loaded a graph and queried it. Never write it again. */
+  @Test
+  void aSnapshotOfTheFirstFormatVersionIsStillRead() throws IOException {
+    byte[] snapshot = Files.readAllBytes(Path.of("schema", "format-1.snapshot"));
+    Catalogue state = new Catalogue();
+    state.apply(StoredCodec.decode(LogEntry.class, snapshot).edits());
+
+    assertEquals(3, state.view().coordinators().size());
+    DatasetEntry.StoredRelation edge = state.find(DatasetEntry.class, "roads").orElseThrow().find("edge").orElseThrow();
+    assertEquals(3, edge.heading().arity());
+    assertEquals(2, state.parts(edge.tables().getFirst()).getFirst().rows());
+    QueryOutcome outcome = state.get(QueryOutcome.class, 1);
+    assertEquals(QueryState.COMPLETE, outcome.state());
+    assertEquals(3, state.table(outcome.answers().values().iterator().next()).statistics().rows());
   }
 
   @Test
