@@ -1,5 +1,6 @@
 package org.accrete.server.consensus;
 
+import java.util.Optional;
 /** What one coordinator asks of another. The bytes are Ratis's own messages. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface ConsensusRequest {
@@ -23,6 +24,11 @@ sealed interface ConsensusRequest {
    */
   record Envelope(long cluster, VoterConfiguration configuration, ConsensusRequest request) {}
 
-  /** Ratis's answer to a candidate, and whether the voter was proven when it gave it. */
-  record Ballot(byte[] message, boolean proven) {}
+  /**
+   * A voter's answer to a candidate.
+   *
+   * @param message Ratis's own; none if the voter only endorses the candidate
+   * @param proven whether the voter was proven when it answered
+   */
+  record Ballot(Optional<byte[]> message, boolean proven) {}
 }

@@ -66,8 +66,12 @@ final class ElectionMonitor {
     return server;
   }
 
-  CoordinatorStatus status() {
-    return server.status(leaderLags || server.leader().map(this::isLost).orElse(true));
+  private CoordinatorStatus status() {
+    return status(server.configuration());
+  }
+
+  CoordinatorStatus status(VoterConfiguration askers) {
+    return server.status(askers, leaderLags || server.leader().map(this::isLost).orElse(true));
   }
 
   Consensus.Voters voters() {

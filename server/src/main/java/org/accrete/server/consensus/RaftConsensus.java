@@ -55,8 +55,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final List<NodeId> seeds;
   private final Map<NodeId, Long> foreigners = new ConcurrentHashMap<>();
 
-  /** The latest that names this node, of those that came with requests. */
-  private volatile VoterConfiguration namedIn = VoterConfiguration.NONE;
+  
 
   private volatile CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
   private volatile @Nullable ElectionMonitor monitor;
@@ -236,7 +235,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RatisServer server = current.server();
     VoterConfiguration senders = envelope.configuration();
     return switch (envelope.request()) {
-      case ConsensusRequest.GetStatus _ -> Codec.encode(CoordinatorStatus.class, current.status());
+      case ConsensusRequest.GetStatus _ -> Codec.encode(CoordinatorStatus.class, current.status(senders));
       case ConsensusRequest.Vote(byte[] message) -> server.vote(message, senders);
       case ConsensusRequest.Append(byte[] message) -> server.appendEntries(message, senders);
       case ConsensusRequest.Install(byte[] message) -> server.installSnapshot(message, senders);
@@ -265,14 +264,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   }
 
   /** A node is needed if the sender counts it as a coordinator, or is copying the log to it. */
-  private synchronized void wakeFor(ConsensusRequest.Envelope envelope) {
-    VoterConfiguration senders = envelope.configuration();
-    boolean named = senders.contains(peers.self());
-    if (named && senders.index() > namedIn.index()) {
-      namedIn = senders;
-    }
-    if (named
-        || envelope.request() instanceof ConsensusRequest.Append
+  private void wakeFor(ConsensusRequest.Envelope envelope) {
+    if (envelope.configuration().contains(peers.self()) || envelope.request() instanceof ConsensusRequest.Append
         || envelope.request() instanceof ConsensusRequest.Install) {
       calledAtNanos = System.nanoTime();
       if (resting) {
@@ -308,7 +301,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private RatisServer open() throws IOException {
     // The log's own configuration takes precedence, so this counts only while the log is empty.
-    List<NodeId> group = namedIn.index() < 0 && founding ? seeds : namedIn.all();
+    List<NodeId> group = founding ? seeds : List.of();
     boolean alone = seeds.equals(List.of(peers.self())) && knownCoordinators().size() <= 1;
     folder.prepare();
     try {
@@ -331,7 +324,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RestartGuard restartGuard = current.server().restartGuard();
     monitor = current;
     try {
-      while (!closed && !resting && !mustStopFounding() && !hasWrongGroup(current.server())) {
+      while (!closed && !resting && !mustStopFounding() ) {
         current.server().mustBeAlive();
         if (Files.deleteIfExists(folder.trustFile()) && !restartGuard.proven()) {
           LOG.warning("voting at once, on the operator's word that this disk is not an old one");
@@ -345,11 +338,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  /** Ratis votes only for candidates that it knows, and an empty log knows only the founders. */
-  private boolean hasWrongGroup(RatisServer server) {
-    VoterConfiguration own = server.configuration();
-    return own.index() < 0 && namedIn.index() >= 0 && !own.all().equals(namedIn.all());
-  }
+  
 
   private boolean isUnneeded() {
     long now = System.nanoTime();

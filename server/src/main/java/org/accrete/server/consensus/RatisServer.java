@@ -115,11 +115,11 @@ final class RatisServer implements AutoCloseable {
     }
   }
 
-  CoordinatorStatus status(boolean leaderless) {
+  CoordinatorStatus status(VoterConfiguration askers, boolean leaderless) {
     TermIndex last = lastEntry();
     return new CoordinatorStatus(
         restartGuard.openingId(),
-        restartGuard.witnessed(configuration()),
+        restartGuard.witnessed(askers),
         restartGuard.proven(),
         term(),
         last.getTerm(),
@@ -187,9 +187,20 @@ final class RatisServer implements AutoCloseable {
       throw new IOException("this cluster had a log, and must not start again without one");
     }
     boolean proven = restartGuard.proven();
-    ConsensusRequest.Ballot ballot =
-        new ConsensusRequest.Ballot(server.requestVote(request).toByteArray(), proven);
-    return Codec.encode(ConsensusRequest.Ballot.class, ballot);
+    Optional<byte[]> reply =
+        endorses(request) ? Optional.empty() : Optional.of(server.requestVote(request).toByteArray());
+    return Codec.encode(ConsensusRequest.Ballot.class, new ConsensusRequest.Ballot(reply, proven));
+  }
+
+  /**
+   * Ratis votes only for a candidate that its log names, and an old or empty log may name none. It
+   * can still confirm that it knows of nothing that the candidate lacks, which is all that the vote
+   * beyond a majority is for.
+   */
+  private boolean endorses(RequestVoteRequestProto request) {
+    return !configuration().contains(RatisIds.node(request.getServerRequest().getRequestorId()))
+        && (request.getPreVote() || request.getCandidateTerm() > term())
+        && TermIndex.valueOf(request.getCandidateLastEntry()).compareTo(lastEntry()) >= 0;
   }
 
   byte[] appendEntries(byte[] message, VoterConfiguration senders) throws IOException {

@@ -47,21 +47,21 @@ final class RestartGuard {
     terms.putIfAbsent(other, term);
   }
 
-  /** Those whose terms the last request had to wait for. */
+  /** Those whose terms are still to be heard, by the last request that had to wait. */
   List<NodeId> wantedWitnesses() {
     return proven ? List.of() : wantedWitnesses;
   }
 
   synchronized boolean witnessed(VoterConfiguration configuration) {
-    return proven || configuration.areEnoughWitnesses(self, terms.keySet());
+    boolean enough = proven || configuration.areEnoughWitnesses(self, terms.keySet());
+    if (!enough && configuration.contains(self)) {
+      wantedWitnesses = configuration.all();
+    }
+    return enough;
   }
 
   /** Whether a leader or candidate of this term is no older than any that was known before. */
   synchronized boolean mayFollow(long term, VoterConfiguration senders) {
-    if (!witnessed(senders)) {
-      wantedWitnesses = senders.all();
-      return false;
-    }
-    return senders.all().stream().allMatch(other -> terms.getOrDefault(other, 0L) <= term);
+    return witnessed(senders) && senders.all().stream().allMatch(other -> terms.getOrDefault(other, 0L) <= term);
   }
 }

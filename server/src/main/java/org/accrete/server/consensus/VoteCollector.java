@@ -1,5 +1,6 @@
 package org.accrete.server.consensus;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -25,9 +26,10 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
 final class VoteCollector {
   private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-  private record Vote(RequestVoteReplyProto reply, boolean proven) {
+  /** An endorsement has no reply, and counts only towards the larger quorum. */
+  private record Vote(Optional<RequestVoteReplyProto> reply, boolean proven) {
     boolean granted() {
-      return reply.getServerReply().getSuccess();
+      return reply.map(given -> given.getServerReply().getSuccess()).orElse(true);
     }
   }
 
@@ -46,8 +48,9 @@ final class VoteCollector {
     }
     boolean proven = restartGuard.proven();
     Vote vote = RpcChannel.await(ask(voter, voters, request));
-    if (!vote.granted() || (proven && vote.proven()) || hasLargerQuorum(voter, voters, request)) {
-      return vote.reply();
+    RequestVoteReplyProto reply = vote.reply().orElseThrow(() -> new IOException(voter + " can only endorse"));
+ if (!vote.granted() || (proven && vote.proven()) || hasLargerQuorum(voter, voters, request)) {
+      return reply;
     }
     throw new IOException("too few coordinators have caught up for " + voter + "'s vote to count");
   }
@@ -82,8 +85,11 @@ final class VoteCollector {
 
   private static Vote read(byte[] answer) {
     ConsensusRequest.Ballot ballot = Codec.decode(ConsensusRequest.Ballot.class, answer);
+    if (ballot.message().isEmpty()) {
+      return new Vote(Optional.empty(), ballot.proven());
+    }
     try {
-      return new Vote(RequestVoteReplyProto.parseFrom(ballot.message()), ballot.proven());
+      return new Vote(Optional.of(RequestVoteReplyProto.parseFrom(ballot.message().get())), ballot.proven());
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

@@ -1,5 +1,7 @@
 package org.accrete.server.consensus;
 
+import java.util.stream.Stream;
+import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -39,6 +41,29 @@ class ReconfigurationTest {
       FileUtils.deleteFully(group.folder(4));
       List.of(3, 4, 5).forEach(group::start);
       assertEquals(List.of("0", "1", "2"), group.confirmed(4));
+    }
+  }
+
+  /** Its log names neither of the others, so Ratis alone would let it vote for neither. */
+  @Test
+  void oneThatWasRolledBackToBeforeTheReplacementsDoesNotBlockARestart() throws IOException {
+    try (TestCoordinators group = new TestCoordinators(root, 3)) {
+      group.commit("early");
+      group.stop(0);
+      Path old = root.resolve("old");
+      try (Stream<Path> files = Files.walk(group.folder(0))) {
+        for (Path file : files.toList()) {
+          Files.copy(file, old.resolve(group.folder(0).relativize(file)));
+        }
+      }
+      group.start(0);
+      group.awaitCaughtUp();
+      replace(group, 1, 3);
+      replace(group, 2, 4);
+      List.of(0, 3, 4).forEach(group::stop);
+      group.start(0, old);
+      List.of(3, 4).forEach(group::start);
+      assertEquals(List.of("early", "1", "2"), group.confirmed(0));
     }
   }
 
