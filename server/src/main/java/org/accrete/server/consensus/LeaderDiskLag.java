@@ -6,7 +6,7 @@ package org.accrete.server.consensus;
  * every heartbeat. If all disks are slow nobody is ahead, and another leader would do no better.
  */
 final class LeaderDiskLag {
-  private long term;
+  private long term = -1;
   private long awaitedIndex;
   private long sinceNanos;
 

@@ -1,5 +1,6 @@
 package org.accrete.server.consensus;
 
+import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
@@ -115,7 +116,8 @@ final class RatisServer implements AutoCloseable {
     }
   }
 
-  CoordinatorStatus status(VoterConfiguration askers, boolean leaderless) {
+  /** The log is read first, so that a new leader's entry is never reported without that leader. */
+ CoordinatorStatus status(VoterConfiguration askers, BooleanSupplier leaderless) {
     TermIndex last = lastEntry();
     return new CoordinatorStatus(
         restartGuard.openingId(),
@@ -124,8 +126,7 @@ final class RatisServer implements AutoCloseable {
         term(),
         last.getTerm(),
         last.getIndex(),
-        division.getRaftLog().getFlushIndex(),
-        leaderless);
+        division.getRaftLog().getFlushIndex(), leaderless.getAsBoolean());
   }
 
   CompletableFuture<Void> append(Message entry) {

@@ -27,6 +27,11 @@ class LeaderDiskLagTest {
     assertEquals(0, diskLag.observe(synced(2, 5), synced(2, 6), 90));
   }
 
+  @Test
+  void aStatusFromBeforeTheFirstElectionIsNoLag() {
+    assertEquals(0, diskLag.observe(synced(0, -1), synced(1, 0), 90));
+  }
+
   private static CoordinatorStatus synced(long term, long index) {
     return new CoordinatorStatus(0, true, true, term, term, index, index, false);
   }
