@@ -172,3 +172,10 @@ Three things made every node and the leader dial each other. `ControlLinksTest` 
   whose parent is silent goes by way of its parent's sibling.
 
 The restart was a surprise: with all that done it still gave 676. The new processes answered probes meant for the old ones, which therefore went on being probed.
+
+## One detector again
+
+The roll call was removed in `6ec190c1` ("Keep one failure detector"), with 537 lines. It served clusters of up to 33 nodes, for
+a query's first 24 s, and so never the job that matters. A silent loss in a query of under a second costs about 1.5 s more again;
+the table under [the roll call](#the-roll-call) has both. An operator who wants the old speed can set `--failure-timeout 250ms`,
+which lacks the roll call's care for the last copy and for general slowness. [Other policies](one-of-each.md) went with it.

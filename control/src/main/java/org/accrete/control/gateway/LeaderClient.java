@@ -141,7 +141,9 @@ public final class LeaderClient {
         calls.remove(entry.getKey());
         call.reply.completeExceptionally(
             Refusal.unavailable(
-                "no leader answers at " + coordinators.get() + ": most of the coordinators must be up and connected"));
+                "no leader answers at "
+                    + coordinators.get()
+                    + ": most of the coordinators must be up and connected"));
       } else if (now - call.sentAt > resendNanos + RESEND_NANOS_PER_BYTE * call.frame.length) {
         boolean answered = call.heardAt > call.sentAt;
         send(call, leader.filter(_ -> answered).map(List::of).orElseGet(coordinators));

@@ -1,8 +1,5 @@
 package org.accrete.control.state;
 
-import java.util.TreeMap;
-import org.accrete.core.query.QueryState;
-import org.accrete.control.port.LastSeen;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
@@ -14,8 +11,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import org.accrete.control.port.LastSeen;
+import org.accrete.core.query.QueryState;
 import org.accrete.core.wire.StoredCodec;
 import org.junit.jupiter.api.Test;
 
@@ -41,7 +41,7 @@ class LogSchemaTest {
   @Test
   void theRecordsMatchTheSchema() throws IOException {
     Map<String, String> definitions = new TreeMap<>(StoredCodec.schema(LogEntry.class));
- definitions.putAll(StoredCodec.schema(LastSeen.class));
+    definitions.putAll(StoredCodec.schema(LastSeen.class));
     assertEquals(List.of(), incompatibilities(Files.readString(FILE), definitions));
     String current = HEADER + String.join("\n", definitions.values());
     if (Boolean.getBoolean("accrete.update-schema")) {
@@ -60,7 +60,8 @@ class LogSchemaTest {
     state.apply(StoredCodec.decode(LogEntry.class, snapshot).edits());
 
     assertEquals(3, state.view().coordinators().size());
-    DatasetEntry.StoredRelation edge = state.find(DatasetEntry.class, "roads").orElseThrow().find("edge").orElseThrow();
+    DatasetEntry.StoredRelation edge =
+        state.find(DatasetEntry.class, "roads").orElseThrow().find("edge").orElseThrow();
     assertEquals(3, edge.heading().arity());
     assertEquals(2, state.parts(edge.tables().getFirst()).getFirst().rows());
     QueryOutcome outcome = state.get(QueryOutcome.class, 1);

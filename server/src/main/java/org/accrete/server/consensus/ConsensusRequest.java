@@ -1,6 +1,7 @@
 package org.accrete.server.consensus;
 
 import java.util.Optional;
+
 /** What one coordinator asks of another. The bytes are Ratis's own messages. */
 @SuppressWarnings("ArrayRecordComponent")
 sealed interface ConsensusRequest {

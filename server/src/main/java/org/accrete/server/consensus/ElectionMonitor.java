@@ -71,7 +71,8 @@ final class ElectionMonitor {
   }
 
   CoordinatorStatus status(VoterConfiguration askers) {
-    return server.status(askers, () -> leaderLags || server.leader().map(this::isLost).orElse(true));
+    return server.status(
+        askers, () -> leaderLags || server.leader().map(this::isLost).orElse(true));
   }
 
   Consensus.Voters voters() {

@@ -55,8 +55,6 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final List<NodeId> seeds;
   private final Map<NodeId, Long> foreigners = new ConcurrentHashMap<>();
 
-  
-
   private volatile CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
   private volatile @Nullable ElectionMonitor monitor;
   private volatile boolean resting;
@@ -235,7 +233,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RatisServer server = current.server();
     VoterConfiguration senders = envelope.configuration();
     return switch (envelope.request()) {
-      case ConsensusRequest.GetStatus _ -> Codec.encode(CoordinatorStatus.class, current.status(senders));
+      case ConsensusRequest.GetStatus _ ->
+          Codec.encode(CoordinatorStatus.class, current.status(senders));
       case ConsensusRequest.Vote(byte[] message) -> server.vote(message, senders);
       case ConsensusRequest.Append(byte[] message) -> server.appendEntries(message, senders);
       case ConsensusRequest.Install(byte[] message) -> server.installSnapshot(message, senders);
@@ -265,7 +264,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   /** A node is needed if the sender counts it as a coordinator, or is copying the log to it. */
   private void wakeFor(ConsensusRequest.Envelope envelope) {
-    if (envelope.configuration().contains(peers.self()) || envelope.request() instanceof ConsensusRequest.Append
+    if (envelope.configuration().contains(peers.self())
+        || envelope.request() instanceof ConsensusRequest.Append
         || envelope.request() instanceof ConsensusRequest.Install) {
       calledAtNanos = System.nanoTime();
       if (resting) {
@@ -324,7 +324,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     RestartGuard restartGuard = current.server().restartGuard();
     monitor = current;
     try {
-      while (!closed && !resting && !mustStopFounding() ) {
+      while (!closed && !resting && !mustStopFounding()) {
         current.server().mustBeAlive();
         if (Files.deleteIfExists(folder.trustFile()) && !restartGuard.proven()) {
           LOG.warning("voting at once, on the operator's word that this disk is not an old one");
@@ -337,8 +337,6 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       monitor = null;
     }
   }
-
-  
 
   private boolean isUnneeded() {
     long now = System.nanoTime();

@@ -1,12 +1,12 @@
 package org.accrete.server.consensus;
 
-import java.util.function.BooleanSupplier;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.accrete.server.rpc.RpcChannel;
@@ -117,7 +117,7 @@ final class RatisServer implements AutoCloseable {
   }
 
   /** The log is read first, so that a new leader's entry is never reported without that leader. */
- CoordinatorStatus status(VoterConfiguration askers, BooleanSupplier leaderless) {
+  CoordinatorStatus status(VoterConfiguration askers, BooleanSupplier leaderless) {
     TermIndex last = lastEntry();
     return new CoordinatorStatus(
         restartGuard.openingId(),
@@ -126,7 +126,8 @@ final class RatisServer implements AutoCloseable {
         term(),
         last.getTerm(),
         last.getIndex(),
-        division.getRaftLog().getFlushIndex(), leaderless.getAsBoolean());
+        division.getRaftLog().getFlushIndex(),
+        leaderless.getAsBoolean());
   }
 
   CompletableFuture<Void> append(Message entry) {
@@ -189,7 +190,9 @@ final class RatisServer implements AutoCloseable {
     }
     boolean proven = restartGuard.proven();
     Optional<byte[]> reply =
-        endorses(request) ? Optional.empty() : Optional.of(server.requestVote(request).toByteArray());
+        endorses(request)
+            ? Optional.empty()
+            : Optional.of(server.requestVote(request).toByteArray());
     return Codec.encode(ConsensusRequest.Ballot.class, new ConsensusRequest.Ballot(reply, proven));
   }
 

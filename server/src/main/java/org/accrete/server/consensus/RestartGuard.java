@@ -62,6 +62,7 @@ final class RestartGuard {
 
   /** Whether a leader or candidate of this term is no older than any that was known before. */
   synchronized boolean mayFollow(long term, VoterConfiguration senders) {
-    return witnessed(senders) && senders.all().stream().allMatch(other -> terms.getOrDefault(other, 0L) <= term);
+    return witnessed(senders)
+        && senders.all().stream().allMatch(other -> terms.getOrDefault(other, 0L) <= term);
   }
 }

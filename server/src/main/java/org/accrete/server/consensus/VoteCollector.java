@@ -1,6 +1,5 @@
 package org.accrete.server.consensus;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -8,6 +7,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.accrete.core.env.NodeId;
@@ -48,8 +48,9 @@ final class VoteCollector {
     }
     boolean proven = restartGuard.proven();
     Vote vote = RpcChannel.await(ask(voter, voters, request));
-    RequestVoteReplyProto reply = vote.reply().orElseThrow(() -> new IOException(voter + " can only endorse"));
- if (!vote.granted() || (proven && vote.proven()) || hasLargerQuorum(voter, voters, request)) {
+    RequestVoteReplyProto reply =
+        vote.reply().orElseThrow(() -> new IOException(voter + " can only endorse"));
+    if (!vote.granted() || (proven && vote.proven()) || hasLargerQuorum(voter, voters, request)) {
       return reply;
     }
     throw new IOException("too few coordinators have caught up for " + voter + "'s vote to count");
@@ -89,7 +90,8 @@ final class VoteCollector {
       return new Vote(Optional.empty(), ballot.proven());
     }
     try {
-      return new Vote(Optional.of(RequestVoteReplyProto.parseFrom(ballot.message().get())), ballot.proven());
+      return new Vote(
+          Optional.of(RequestVoteReplyProto.parseFrom(ballot.message().get())), ballot.proven());
     } catch (InvalidProtocolBufferException e) {
       throw new UncheckedIOException(e);
     }

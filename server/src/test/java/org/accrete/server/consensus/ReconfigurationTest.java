@@ -1,16 +1,16 @@
 package org.accrete.server.consensus;
 
-import java.util.stream.Stream;
-import java.nio.file.Files;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.logging.Level;
+import java.util.stream.Stream;
 import org.accrete.control.port.LastSeen;
 import org.accrete.server.process.Logs;
 import org.apache.ratis.util.FileUtils;
