@@ -58,6 +58,12 @@ the check reads only what the query derived anyway, for 6% more traffic. It miss
 two haloes has no parent and is no particle's origin. The variants were scratch files, and the table is all that is
 kept of them.
 
+It is not free in CPU either. Three later pairs of first runs, after the planner's passes had landed, took 20.1 to 20.7 CPU
+seconds without the check and 22.6 to 23.9 with it, about 15% more. Two more pairs, at a higher load, ranged from 6% less
+to 12% more. The exact check of every ancestor cost about the same CPU (21.7 to 23.3) and twice the extra traffic. Dropping
+equal neighbouring rows at the sender took a bare projection from 2.7 CPU seconds to 1.7, but did nothing for `lineage`,
+which scans the index by particle, and was not kept.
+
 The programs over a catalogue check only the haloes that they visit, for the same reason.
 
 ## Not checked
