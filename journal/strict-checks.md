@@ -76,6 +76,12 @@ coordinators itself is still answered by the wrong cluster, so the runner keeps 
 that none can in most stages: the twin's own cause is later than the rewind, so it fires again. But the partition claims to cover a row that it lacks,
 and every argument about recovery rests on that claim. `OutboxTest` holds the rule itself, and a planted flaw may now name a unit test as what catches it.
 
+## Planted flaws that do not depend on luck
+
+Twelve flaws were caught by at most 2 of 8 seeds of their series, half of them by none, and the test searched up to 20,000. Seven now name a unit test, which
+catches them every time. Four have new drills, and most others that used random seeds now use a drill: those catch them in 7 or 8 seeds of 8. The weakest that remain
+are `REWIND_NEEDS_DISCARDED_ROWS` (4 of 16), and two at 3 of 8. The search stops at 300 seeds. `NARROWED_JOIN` stopped catching its flaw when the planner was rebuilt, and we have not found why.
+
 ## The timetable that was changed
 
 On real machines a leader was paused for 67 s just before a restarted coordinator could vote, and everything stalled. The timetable was then

@@ -219,6 +219,30 @@ public final class DrillCluster {
     return ended;
   }
 
+  /** Takes a snapshot, reads it, and has it checked against the earlier ones. */
+  public void takeSnapshot(long query) {
+    await(new QuerySession(timeline, client, monitor, random, status(query)).takeSnapshot());
+  }
+
+  /** Has the list of queries checked. */
+  public void listQueries() {
+    await(new SimulatedOperator(cluster, client, monitor).listQueries());
+  }
+
+  /** Keeps a copy of every disk, for {@link #rollBackCheckpointsOf}. */
+  public void backUpDisks() {
+    injector.backUp();
+  }
+
+  /** The node's backups are left with the checkpoints that they had at the last copy. */
+  public void rollBackCheckpointsOf(NodeId owner) {
+    monitor.observe(new Observation.FaultInjected(Observation.FaultSeverity.OUTAGE, 0));
+    state().view().placement().stream()
+        .filter(replicas -> replicas.owner().equals(owner))
+        .flatMap(replicas -> replicas.backups().stream())
+        .forEach(backup -> injector.rollBackCheckpoints(cluster.machine(backup)));
+  }
+
   /** Repeats the request at random nodes until it is answered. */
   public <T> T ask(Function<ClusterService, CompletableFuture<T>> request) {
     return await(client.call("a request", request));

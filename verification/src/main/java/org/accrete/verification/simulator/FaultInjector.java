@@ -46,6 +46,11 @@ final class FaultInjector {
     cluster.machines.forEach(machine -> backupsOf(machine).add(machine.disk.image()));
   }
 
+  /** Cuts the machine's checkpoint files back to what they held at the last {@link #backUp}. */
+  void rollBackCheckpoints(SimulatedMachine machine) {
+    machine.disk.rollBack(SimulatedMachine.CHECKPOINTS, backupsOf(machine).getLast());
+  }
+
   /** Returns what ends the fault. */
   Runnable inject(FaultType faultType, SimulatedMachine victim) {
     List<SimulatedMachine> host = cluster.onHost(victim.host);

@@ -77,6 +77,10 @@ final class QuerySession {
     return awaitEnd().thenCompose(_ -> conclude()).thenApply(_ -> last);
   }
 
+  CompletableFuture<Void> takeSnapshot() {
+    return fetch("a snapshot of query " + id, service -> service.snapshot(id));
+  }
+
   /** Fetches the result, if there is one. */
   CompletableFuture<Void> fetchResult() {
     return last.state() != QueryState.COMPLETE
@@ -174,7 +178,7 @@ final class QuerySession {
     }
     return client
         .sleep(interval)
-        .thenCompose(_ -> fetch("a snapshot of query " + id, service -> service.snapshot(id)))
+        .thenCompose(_ -> takeSnapshot())
         .handle((_, failure) -> failure != null)
         .thenAccept(refused -> monitor.count("snapshots refused", refused ? 1 : 0))
         .thenCompose(_ -> takeSnapshots(interval, count - 1));

@@ -51,7 +51,6 @@ final class CoordinatorDrills {
     cluster.finish(query);
     NodeId worker = cluster.workers().getFirst();
     cluster.restartCoordinatorsOn(cluster.emptyCoordinatorDisks());
-    cluster.advance(10 * SECOND);
     Refusal.Kind kind =
         cluster.await(
             cluster

@@ -26,6 +26,14 @@ final class CrashDrills {
     injectLate(cluster, () -> FaultType.BLACKOUT);
   }
 
+  /** Nothing has had time to reach a disk unless it was synced before the acknowledgement. */
+  static void justAfterALoad(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
+    cluster.inject(FaultType.BLACKOUT, cluster.workers().getFirst(), SECOND);
+    cluster.finish(query);
+  }
+
   /** The cost is not taken from the cluster's word, but from the same query without the crash. */
   private static void injectLate(DrillCluster cluster, Supplier<FaultType> faultType) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 120);

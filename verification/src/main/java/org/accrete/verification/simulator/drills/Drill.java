@@ -14,6 +14,7 @@ public enum Drill {
   ONE_CRASH(DrillSettings.slow(5), CrashDrills::lateInALongStage),
   ONE_CRASH_SHORT_OF_MEMORY(DrillSettings.slow(5).shortOfMemory(), CrashDrills::lateInALongStage),
   BLACKOUT(DrillSettings.slow(5), CrashDrills::ofEveryMachine),
+  BLACKOUT_AFTER_A_LOAD(DrillSettings.of(4), CrashDrills::justAfterALoad),
   CRASH_AFTER_HANDOVER(DrillSettings.slow(5), CrashDrills::justAfterAHandover),
   INSTANT_RESTART(DrillSettings.slow(5), CrashDrills::overBeforeTheEviction),
   RUN_OF_CRASHES(DrillSettings.slow(5), CrashDrills::throughoutAQuery),
@@ -51,11 +52,14 @@ public enum Drill {
   SNAPSHOT_OF_NOTHING_NEW(DrillSettings.slow(4), SnapshotDrills::askedWhileNothingIsNew),
   SNAPSHOT_AT_A_DEAF_NODE(DrillSettings.slow(5), SnapshotDrills::askedAtADeafNode),
   SNAPSHOT_AND_WRONG_CLOCKS(DrillSettings.slow(4), SnapshotDrills::keptByLeadersWithWrongClocks),
+  SNAPSHOT_AFTER_A_REWIND(DrillSettings.slow(5), RewindDrills::betweenTwoSnapshots),
+  LISTING(DrillSettings.of(3), SnapshotDrills::listedWithACountedRelation),
   SNAPSHOT_WITHOUT_HOLDERS(DrillSettings.slow(6), SnapshotDrills::whoseHoldersAreAway),
 
   SECOND_CRASH(DrillSettings.slow(6), RewindDrills::interruptedByASecondCrash),
   EPOCH_WHILE_REDOING(DrillSettings.slow(5), RewindDrills::interruptedByAnElection),
   DISCARDED_ROWS(DrillSettings.slow(6).shortOfMemory(), RewindDrills::pastDiscardedRows),
+  LATE_BATCHES(DrillSettings.slow(5), RewindDrills::whileBatchesAreInTransit),
   NARROWED_JOIN(DrillSettings.slow(5), RewindDrills::pastFactsThatHaveYetToFire),
 
   ROUNDS_WITH_A_HUB(RecordedFailures.SLOW_WORKERS, RecordedFailures::roundsWithAHub),

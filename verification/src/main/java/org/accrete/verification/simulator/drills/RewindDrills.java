@@ -1,9 +1,11 @@
 package org.accrete.verification.simulator.drills;
 
+import static org.accrete.verification.simulator.world.Timeline.MILLISECOND;
 import static org.accrete.verification.simulator.world.Timeline.SECOND;
 
 import java.util.List;
 import java.util.Map;
+import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.FaultType;
@@ -72,10 +74,38 @@ final class RewindDrills {
     long query =
         cluster.submit(DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 2_000, 1_000), 10));
     List<NodeId> victims = cluster.random().shuffled(cluster.workers());
-    cluster.advance(20 * SECOND);
+    cluster.advance(22 * SECOND);
+    cluster.backUpDisks();
+    cluster.advance(4 * SECOND);
     cluster.inject(FaultType.KILL, victims.get(0), 60 * SECOND);
-    cluster.advance(10 * SECOND);
-    cluster.inject(FaultType.KILL_WITH_STALE_CHECKPOINTS, victims.get(1), 60 * SECOND);
+    cluster.advance(8 * SECOND);
+    cluster.rollBackCheckpointsOf(victims.get(1));
+    cluster.inject(FaultType.KILL, victims.get(1), 60 * SECOND);
+    cluster.finish(query);
+  }
+
+  /** The second snapshot must still show the facts that the crash takes away. */
+  static void betweenTwoSnapshots(DrillCluster cluster) {
+    NodeId victim = cluster.random().pick(cluster.workers());
+    loseCheckpointsOf(cluster, victim, 60 * SECOND);
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 400), 40));
+    cluster.advance(8 * SECOND);
+    cluster.takeSnapshot(query);
+    cluster.inject(FaultType.KILL, victim, 60 * SECOND);
+    cluster.takeSnapshot(query);
+    cluster.finish(query);
+  }
+
+  /** Batches take so long that many arrive in the epoch after their own. */
+  static void whileBatchesAreInTransit(DrillCluster cluster) {
+    cluster.network().delay(frame -> frame.traffic() == Traffic.FACTS ? 300 * MILLISECOND : 0);
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 100), 10));
+    for (int epochs = 0; epochs < 4; epochs++) {
+      cluster.advance(2 * SECOND);
+      cluster.inject(FaultType.KILL, cluster.random().pick(cluster.workers()), SECOND);
+    }
     cluster.finish(query);
   }
 

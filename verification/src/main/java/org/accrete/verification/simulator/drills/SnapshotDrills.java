@@ -10,6 +10,7 @@ import java.util.stream.Stream;
 import org.accrete.control.api.QueryResult;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.verification.programs.Example;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.SimulatedNetwork.BlockedFrames;
@@ -19,6 +20,13 @@ final class SnapshotDrills {
   private static final int REPEATS = 30;
 
   private SnapshotDrills() {}
+
+  /** A relation that is only counted has no rows to fetch. */
+  static void listedWithACountedRelation(DrillCluster cluster) {
+    String text = ".decl a(x: number) .output a a(1). .decl b(x: number) .printsize b b(2).";
+    cluster.finish(cluster.submit(Example.of(text, Map.of())));
+    cluster.listQueries();
+  }
 
   static void askedManyTimesAtOnce(DrillCluster cluster) {
     long query = longQuery(cluster);

@@ -122,6 +122,11 @@ public final class SimulatedDisk implements Disk {
             random.chance(0.35) ? Arrays.copyOf(bytes, random.between(0, bytes.length)) : bytes);
   }
 
+  /** Those of a folder's files that the image has go back to what they were then. */
+  public void rollBack(String folder, NavigableMap<String, byte[]> image) {
+    files.subMap(folder + "/", folder + "0").replaceAll(image::getOrDefault);
+  }
+
   /** The names of all files but the folder's identity. */
   public List<String> names() {
     return files.keySet().stream()

@@ -9,7 +9,7 @@ import org.accrete.verification.simulator.drills.Drill;
 /** Mistakes that are easy to make, as edits to the production sources, and what catches each. */
 enum Flaw {
   IDLE_CHECK_WITHOUT_COUNTS(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.RACING_WAVES),
       edit(
           "StageCoordinator",
           "termination.observe(report.activity().idle(), report.activity().all())",
@@ -24,7 +24,7 @@ enum Flaw {
           "report.activity().idle() && report.activity().all().balanced()")),
 
   SURVIVORS_DO_NOT_FIRE_AGAIN(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.SECOND_CRASH),
       edit(
           "Partition",
           "earliestMissedRewind(rewinds); int earlier",
@@ -36,7 +36,7 @@ enum Flaw {
           "boolean restored; public void restore(CheckpointMetadata metadata) { restored = true;")),
 
   COMBINER_OUTLIVES_ITS_EPOCH(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.SECOND_CRASH),
       edit(
           "ChannelSender",
           "private int generation;",
@@ -52,7 +52,7 @@ enum Flaw {
       edit("ChannelSender", "combiner.close();", "")),
 
   COVERS_BEFORE_DRAINING(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.RACING_WAVES),
       edit(
           "WaveHandler",
           "partition.drained(wave.drained())",
@@ -68,7 +68,7 @@ enum Flaw {
 
   /** Harmless alone, since the engine drains one generation at a time; so that goes too. */
   EARLIER_GENERATIONS_NOT_COUNTED(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.RACING_WAVES),
       edit("GenerationClock", "!draining && nowNanos", "nowNanos"),
       edit(
           "BatchCounter",
@@ -85,14 +85,15 @@ enum Flaw {
       edit("GenerationClock", "older.observe(true, counts)", "counts.balanced()")),
 
   OLD_EPOCHS_MESSAGES_COUNTED(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.LATE_BATCHES),
       edit(
           "Engine",
           "deliver(header.stage(), header.epoch(),",
           "deliver(header.stage(), Math.max(epoch, header.epoch()),")),
 
   PENDING_AGAIN_NOT_CHECKPOINTED(
-      drill(Drill.SECOND_CRASH), edit("FiringQueue", "dirty.mark(fact);", "")),
+      test("StoreStateTest", "aRewindReachesTheBackup"),
+      edit("FiringQueue", "dirty.mark(fact);", "")),
 
   MISSED_REWINDS_FORGOTTEN(
       drill(Drill.SECOND_CRASH),
@@ -103,12 +104,12 @@ enum Flaw {
           "rewinds.getLast().point(); covers = Math.min(covers, point); int earlier")),
 
   NARROWED_ROWS_REMEMBERED_AS_SENT(
-      drill(Drill.NARROWED_JOIN),
+      test("OutboxTest", "aRowThatWentOnlyToRestoredPartitionsDoesNotCountAsSent"),
       edit("Outbox", "cause >= generation && !restricted", "cause >= generation")),
 
   /** After a rewind all cover the same, although some have yet to be sent what they lost. */
   BEHIND_ONLY_WHILE_COVERING_LESS(
-      seeds(RandomScenario::withFaults),
+      test("RewindTest", "aRestoredPartitionStaysBehindThroughLaterRewinds"),
       edit(
           "Rewind",
           "List.copyOf(everRestored)",
@@ -133,7 +134,10 @@ enum Flaw {
       edit("Outbox", "cause >= generation && !restricted", "!restricted")),
 
   BACKLOGS_ARE_NOT_CHECKPOINTED(
-      seeds(n -> RandomScenario.withFaults(28 * n + 24)), edit("Backlog", "cutEnd = size;", "")),
+      test(
+          "IncrementalCheckpointTest",
+          "everyPrefixOfAStreamHoldsAllThatArrivedBeforeItsLastWholeCutBegan"),
+      edit("Backlog", "cutEnd = size;", "")),
 
   A_WORKER_WITH_A_BACKLOG_IS_IDLE(
       seeds(n -> RandomScenario.withFaults(28 * n + 24)),
@@ -147,17 +151,17 @@ enum Flaw {
       drill(Drill.LINKS_SEAL), edit("Partition", "AT_FIXPOINT && uniqueFixpoint", "AT_FIXPOINT")),
 
   PARTS_ARE_NOT_SYNCED(
-      seeds(RandomScenario::withFaults), edit("PartFiles", "disk.sync(name(part));", "")),
+      drill(Drill.BLACKOUT_AFTER_A_LOAD), edit("PartFiles", "disk.sync(name(part));", "")),
 
   SNAPSHOT_IGNORES_ITS_PREDECESSOR(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.SNAPSHOT_AFTER_A_REWIND),
       edit(
           "PartBuilder",
           "for (TableFile file : previous)",
           "for (TableFile file : List.<TableFile>of())")),
 
   COUNTED_RELATION_LISTED_AS_AN_OUTPUT(
-      seeds(RandomScenario::withFaults),
+      drill(Drill.LISTING),
       edit("StatusReporter", "detailed || isOutput(submission, output.relation())", "true")),
 
   SNAPSHOT_GOES_WITH_ITS_HOLDERS(
@@ -169,10 +173,12 @@ enum Flaw {
           "")),
 
   MOVED_ROWS_ARE_NOT_CHECKPOINTED(
-      drill(Drill.RUNS_MERGE), edit("DirtySuffix", "start = Math.min(start, from);", "")),
+      test("StoreStateTest", "aPileThatReordersItsRowsDuringCutsStillSavesEveryOne"),
+      edit("DirtySuffix", "start = Math.min(start, from);", "")),
 
   CHECKPOINT_ENDS_AMONG_MOVED_ROWS(
-      drill(Drill.RUNS_MERGE), edit("DirtySuffix", "cutEnd = to;", "")),
+      test("StoreStateTest", "aPileThatReordersItsRowsDuringCutsStillSavesEveryOne"),
+      edit("DirtySuffix", "cutEnd = to;", "")),
 
   NOTHING_IS_CHECKPOINTED(
       drill(Drill.ONE_CRASH),
@@ -226,7 +232,8 @@ enum Flaw {
       edit("Rebalancer", "towards(aim, now.get(aim.partition()))", "aim")),
 
   HANDOVERS_WAIT_FOR_EACH_OTHER(
-      drill(Drill.PARTITIONS_RETURN), edit("Rebalancer", "handOver(ready);", "")),
+      test("LeaderTermTest", "aHandoverThatIsReadyDoesNotWaitForOneThatNeverIs"),
+      edit("Rebalancer", "handOver(ready);", "")),
 
   WALL_CLOCK_EXPIRES_SNAPSHOTS(
       drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS),
