@@ -2,14 +2,15 @@
 
 A review at `0106c5a` found six ways for one user to stop everyone. We reproduced them, and some twenty relatives,
 on three local nodes of 1,200 MiB and two threads, on a busy machine. While the hostile analyst worked, another
-submitted a tiny query. All figures are from single runs. [docs/limits.md](../docs/limits.md) has today's limits.
+submitted a tiny query. Each figure is from one or two runs. [docs/limits.md](../docs/limits.md) has today's limits.
 
 | hostile request | before | after | the tiny query took |
 | --- | --- | --- | --- |
 | a pattern of 1,818 states on 512 KiB | every query hung, also after `cancel` | fails at once | 0.1 s |
-| the same on 8 KiB, 100,000 times | not tried | runs until cancelled | 0.3 s |
+| the same on 8 KiB, 100,000 times | not tried | runs until cancelled | 0.2 to 0.4 s |
 | 20 rules of 1,024 alternatives | nodes ran out of heap | 8 are taken and 12 told to retry | 0.1 to 0.2 s |
-| 20 `explain`s of that rule | every query hung | refused after 10 s | 0.2 to 0.4 s |
+| 20 rules of 600 atoms, then the leader is killed | not tried | the next leader serves others | 0.1 to 0.8 s |
+| 20 `explain`s of that rule | every query hung | refused after 10 s | 0.2 to 0.8 s |
 | six floods of 160 KB symbols | a node died | each fails alone | |
 | fetching 70,000 rows of 5 KB | a node died | 359 MB in 6 s | |
 | 3,000 rows of one 640 KB symbol | internal error | complete in 1.1 s | |

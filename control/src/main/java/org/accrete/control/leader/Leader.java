@@ -158,7 +158,10 @@ public final class Leader {
       case LeaderRequest.DescribeCluster _ -> DeferredReply.of(new LeaderReply.Cluster(describe()));
       case LeaderRequest.Drain r ->
           done(() -> rebalancer.drain(r.caller(), r.node(), r.draining()));
-      case LeaderRequest.BeginLoad r -> loads.begin(r.caller(), r.load());
+      case LeaderRequest.BeginLoad r -> {
+        queries.checkRoom(r.caller());
+        yield loads.begin(r.caller(), r.load());
+      }
       case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
       case LeaderRequest.RecordBlock r -> done(() -> loads.record(r));
       case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());

@@ -107,6 +107,14 @@ public final class QueryManager {
     }
   }
 
+  /**
+   * Refuses new work of an analyst whose requests take their whole share of the coordinators'
+   * memory.
+   */
+  public void checkRoom(Caller caller) {
+    budget.checkRoom(caller.analyst());
+  }
+
   public DeferredReply submit(Caller caller, QueryRequest request) {
     long atMillis = workingState.millis();
     String name = RequestReceipt.name("submit", caller, request.requestId());

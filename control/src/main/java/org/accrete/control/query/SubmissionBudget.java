@@ -7,6 +7,8 @@ import java.util.Map;
 import java.util.function.ObjLongConsumer;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.RequestReceipt;
 import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
 
@@ -24,6 +26,8 @@ final class SubmissionBudget {
   /** Every node is sent all running stages, in one frame. */
   private static final long RUNNING_STAGE_BYTES = 24 << 20;
 
+  private static final long BYTES_PER_COLUMN = 64;
+
   private final WorkingState workingState;
   private final long capacityBytes;
   private final Map<String, Long> bytesByAnalyst = new HashMap<>();
@@ -35,7 +39,7 @@ final class SubmissionBudget {
     capacityBytes = Math.clamp(memoryBytes / 25, 48L << 20, 512L << 20);
   }
 
-  /** Counts again what each analyst's queries hold, ended or not. */
+  /** Counts again what each analyst's queries hold, ended or not, and their loads and receipts. */
   void recount(Collection<ActiveQuery> unfinished) {
     bytesByAnalyst.clear();
     for (SubmissionEntry each : workingState.state().all(SubmissionEntry.class)) {
@@ -46,6 +50,17 @@ final class SubmissionBudget {
             - unfinished.stream()
                 .mapToLong(query -> workingState.state().recordBytes(query.id()))
                 .sum();
+    for (RequestReceipt receipt : workingState.state().all(RequestReceipt.class)) {
+      charge(receipt.analyst(), receipt.heapBytes());
+    }
+    for (LoadEntry load : workingState.state().all(LoadEntry.class)) {
+      charge(
+          load.caller().analyst(),
+          load.request().relations().stream()
+              .flatMap(heading -> heading.columns().stream())
+              .mapToLong(column -> BYTES_PER_COLUMN + column.length())
+              .sum());
+    }
     unfinished.forEach(query -> charge(query.analyst(), query.compiledBytes()));
   }
 
@@ -66,12 +81,12 @@ final class SubmissionBudget {
     bytesByAnalyst.merge(analyst, bytes, Long::sum);
   }
 
-  /** Refuses a submission unless its analyst may hold more. */
+  /** Refuses a submission or a load unless its analyst may hold more. */
   void checkRoom(String analyst) {
     if (!FairShare.allows(held(analyst), total(), capacityBytes)) {
       throw Refusal.unavailable(
-          ("the programs and facts of your recent queries take %d MiB on the coordinators; wait a"
-                  + " minute, drop some queries, or load the facts into a data set")
+          ("your recent requests, with their programs and facts, take %d MiB on the coordinators;"
+                  + " wait a minute, drop some queries, or load the facts into a data set")
               .formatted(held(analyst) >> 20));
     }
   }

@@ -16,6 +16,15 @@ public record RequestReceipt(@Tag(1) String request, @Tag(2) long id, @Tag(3) lo
     return verb + " " + caller.analyst() + " " + requestId;
   }
 
+  public String analyst() {
+    return request.split(" ", 3)[1];
+  }
+
+  /** Roughly what it takes on the heap, with its key. */
+  public long heapBytes() {
+    return 150L + request.length();
+  }
+
   @Override
   public EntryKey key() {
     return EntryKey.of(EntryKind.RECEIPT, request);

@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
@@ -76,5 +77,22 @@ class SharingTest extends QueryScenario {
     assertEquals(
         Refusal.Kind.BAD_REQUEST,
         cluster.refusal(new LeaderRequest.Submit(LeaderFixture.ADA, bomb)).kind());
+  }
+
+  @Test
+  void loadsThatAreBegunAndAbortedCannotFillTheStateWithReceipts() {
+    int begun = 0;
+    for (; begun < 100; begun++) {
+      LoadRequest load =
+          new LoadRequest(
+              begun + "x".repeat(1_000_000), "other", List.of(LeaderFixture.EDGE), false);
+      if (!(cluster.ask(new LeaderRequest.BeginLoad(LeaderFixture.ADA, load), LeaderReply.class)
+          instanceof LeaderReply.Begun(long id))) {
+        break;
+      }
+      cluster.ask(new LeaderRequest.AbortLoad(LeaderFixture.ADA, id), LeaderReply.Done.class);
+    }
+    assertTrue(begun < 50, begun + " loads were begun");
+    submit(LeaderFixture.BOB, request(REACH));
   }
 }
