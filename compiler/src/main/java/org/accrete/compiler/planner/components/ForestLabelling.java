@@ -194,12 +194,14 @@ final class ForestLabelling {
   private void labelAll(PhysicalPlanBuilder plan) {
     PhysicalPlanBuilder.Shape shape =
         plan.labels(problem.labels().name()).as(problem.labels().role());
-    // An answer is spared the exchange that would let other rules look its vertices up.
+    // An answer is spared the exchange that would let other rules look its vertices up. Its rows
+    // are
+    // grouped by label, which is then stored once for each group.
     boolean stays = shape.role() instanceof Seal.Output;
     long rows = slices.stream().mapToLong(slice -> plan.stats(parents(slice)).rows()).sum();
     int labels =
         stays
-            ? plan.store(shape, Merge.COLLECT, new Route.Anywhere(), List.of(), rows)
+            ? plan.store(shape, Merge.COLLECT, new Route.Anywhere(), SECOND, rows)
             : plan.store(shape, Merge.COLLECT, BY_VERTEX, FIRST, rows);
     Step take = emit(labels, VERTEX, LABEL);
 
