@@ -121,7 +121,7 @@ public final class Engine implements Network.Receiver {
             (to, reply) ->
                 network.send(
                     to, Traffic.CHECKPOINTS, Codec.encode(CheckpointMessage.class, reply)));
-    receiverWaker = scheduler.start("keeper", checkpointReceiver);
+    receiverWaker = scheduler.start("checkpoint-receiver", checkpointReceiver);
   }
 
   /** Takes the latest orders, which must come in the order in which they were committed. */

@@ -26,10 +26,10 @@ import org.jspecify.annotations.Nullable;
 /**
  * Checkpoint streams as files, fsynced only in the background.
  *
- * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each piece is checksummed
- * together with its position, and a stream takes no more pieces after a failed write or a restart,
+ * <p>Invariant: a reader sees an unbroken prefix of what was appended. Each chunk is checksummed
+ * together with its position, and a stream takes no more chunks after a failed write or a restart,
  * when its end may have been lost. The format version and the build are checksummed too, so a node
- * finds no pieces in a stream that it could misread, and recomputes them.
+ * finds no chunks in a stream that it could misread, and recomputes them.
  */
 final class DiskCheckpoints implements CheckpointStorage {
   private static final String FOLDER = "checkpoints";
@@ -49,7 +49,7 @@ final class DiskCheckpoints implements CheckpointStorage {
   private final BackgroundSync backgroundSync;
   private final byte[] build;
 
-  /** Where each stream's next piece goes. */
+  /** Where each stream's next chunk goes. */
   private final NavigableMap<Stream, Long> ends =
       new ConcurrentSkipListMap<>(
           Comparator.comparingLong(Stream::stage)
@@ -72,7 +72,7 @@ final class DiskCheckpoints implements CheckpointStorage {
   }
 
   @Override
-  public void append(Stream stream, byte[] piece) throws IOException {
+  public void append(Stream stream, byte[] chunk) throws IOException {
     Long known = ends.get(stream);
     long end = known == null ? 0 : known;
     if (end == CLOSED) {
@@ -80,10 +80,10 @@ final class DiskCheckpoints implements CheckpointStorage {
     }
     ends.put(stream, CLOSED);
     ByteBuffer header =
-        ByteBuffer.allocate(HEADER_BYTES).putInt(piece.length).putInt(checksum(end, piece));
+        ByteBuffer.allocate(HEADER_BYTES).putInt(chunk.length).putInt(checksum(end, chunk));
     writer.write(name(stream), end, MemorySegment.ofArray(header.array()));
-    writer.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(piece));
-    ends.put(stream, end + HEADER_BYTES + piece.length);
+    writer.write(name(stream), end + HEADER_BYTES, MemorySegment.ofArray(chunk));
+    ends.put(stream, end + HEADER_BYTES + chunk.length);
     backgroundSync.syncLater(name(stream));
   }
 
@@ -108,7 +108,7 @@ final class DiskCheckpoints implements CheckpointStorage {
 
   @Override
   public Iterator<byte[]> read(Stream stream) {
-    return new Pieces(name(stream));
+    return new Chunks(name(stream));
   }
 
   @Override
@@ -130,12 +130,12 @@ final class DiskCheckpoints implements CheckpointStorage {
         .forEach(this::delete);
   }
 
-  private int checksum(long position, byte[] piece) {
+  private int checksum(long position, byte[] chunk) {
     CRC32C checksum = new CRC32C();
     checksum.update(FORMAT_VERSION);
     checksum.update(build);
     checksum.update(ByteBuffer.allocate(Long.BYTES).putLong(position).array());
-    checksum.update(piece);
+    checksum.update(chunk);
     return (int) checksum.getValue();
   }
 
@@ -150,19 +150,19 @@ final class DiskCheckpoints implements CheckpointStorage {
         Long.parseLong(name.group(3)));
   }
 
-  private final class Pieces implements Iterator<byte[]> {
+  private final class Chunks implements Iterator<byte[]> {
     private final String name;
     private long position;
     private byte @Nullable [] upcoming;
 
-    Pieces(String name) {
+    Chunks(String name) {
       this.name = name;
     }
 
     @Override
     public boolean hasNext() {
       if (upcoming == null && position != CLOSED) {
-        upcoming = readPiece();
+        upcoming = readChunk();
         position = upcoming == null ? CLOSED : position + HEADER_BYTES + upcoming.length;
       }
       return upcoming != null;
@@ -173,12 +173,12 @@ final class DiskCheckpoints implements CheckpointStorage {
       if (!hasNext()) {
         throw new NoSuchElementException();
       }
-      byte[] piece = requireNonNull(upcoming);
+      byte[] chunk = requireNonNull(upcoming);
       upcoming = null;
-      return piece;
+      return chunk;
     }
 
-    private byte @Nullable [] readPiece() {
+    private byte @Nullable [] readChunk() {
       try {
         ByteBuffer header = ByteBuffer.allocate(HEADER_BYTES);
         disk.read(name, position, MemorySegment.ofArray(header.array()));
@@ -186,9 +186,9 @@ final class DiskCheckpoints implements CheckpointStorage {
         if (length < 0 || length > Math.min(Network.MAX_FRAME_BYTES, disk.size(name) - position)) {
           return null;
         }
-        byte[] piece = new byte[length];
-        disk.read(name, position + HEADER_BYTES, MemorySegment.ofArray(piece));
-        return header.getInt() == checksum(position, piece) ? piece : null;
+        byte[] chunk = new byte[length];
+        disk.read(name, position + HEADER_BYTES, MemorySegment.ofArray(chunk));
+        return header.getInt() == checksum(position, chunk) ? chunk : null;
       } catch (IOException tornOrDeleted) {
         return null;
       }

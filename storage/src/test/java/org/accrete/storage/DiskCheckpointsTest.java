@@ -31,23 +31,23 @@ class DiskCheckpointsTest {
   private CheckpointStorage checkpoints;
 
   @BeforeEach
-  void appendThreePieces() throws IOException {
+  void appendThreeChunks() throws IOException {
     disk = new FlakyDisk(folder);
     backgroundSync = new BackgroundSync(disk, () -> nowNanos, background::add);
     checkpoints = new DiskCheckpoints(disk, disk::write, backgroundSync, "this");
-    for (String piece : List.of("first", "", "third")) {
-      checkpoints.append(STREAM, piece.getBytes(UTF_8));
+    for (String chunk : List.of("first", "", "third")) {
+      checkpoints.append(STREAM, chunk.getBytes(UTF_8));
     }
   }
 
   @Test
-  void streamsOutliveARestartButTakeNoMorePieces() throws IOException {
+  void streamsOutliveARestartButTakeNoMoreChunks() throws IOException {
     Stream earlier = new Stream(5, 3, 9);
     checkpoints.append(earlier, new byte[1]);
     checkpoints.append(new Stream(5, 4, 1), new byte[1]);
     checkpoints = new DiskCheckpoints(disk, disk::write, backgroundSync, "this");
     assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
-    assertEquals(List.of("first", "", "third"), pieces());
+    assertEquals(List.of("first", "", "third"), chunks());
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
   }
 
@@ -85,33 +85,33 @@ class DiskCheckpointsTest {
   @Test
   void anotherBuildReadsNothing() {
     checkpoints = new DiskCheckpoints(disk, disk::write, backgroundSync, "next");
-    assertEquals(List.of(), pieces());
+    assertEquals(List.of(), chunks());
   }
 
   @Test
   void anyDamageLeavesAPrefix() throws IOException {
     Path file = folder.resolve(disk.list("checkpoints").getFirst());
     byte[] whole = Files.readAllBytes(file);
-    List<String> all = pieces();
+    List<String> all = chunks();
     for (int at = 0; at < whole.length; at++) {
       byte[] flipped = whole.clone();
       flipped[at] ^= 0x40;
       byte[] torn = Arrays.copyOf(whole, at);
       for (byte[] damaged : List.of(flipped, torn, Arrays.copyOf(torn, whole.length))) {
         Files.write(file, damaged);
-        assertTrue(pieces().size() < all.size());
-        assertEquals(all.subList(0, pieces().size()), pieces());
+        assertTrue(chunks().size() < all.size());
+        assertEquals(all.subList(0, chunks().size()), chunks());
       }
     }
   }
 
   @Test
-  void aRefusedPieceLeavesNoGap() {
+  void aRefusedChunkLeavesNoGap() {
     disk.full = true;
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
     disk.full = false;
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
-    assertEquals(3, pieces().size());
+    assertEquals(3, chunks().size());
   }
 
   @Test
@@ -122,9 +122,9 @@ class DiskCheckpointsTest {
     assertEquals(1, disk.list("checkpoints").size());
   }
 
-  private List<String> pieces() {
-    List<String> pieces = new ArrayList<>();
-    checkpoints.read(STREAM).forEachRemaining(piece -> pieces.add(new String(piece, UTF_8)));
-    return pieces;
+  private List<String> chunks() {
+    List<String> chunks = new ArrayList<>();
+    checkpoints.read(STREAM).forEachRemaining(chunk -> chunks.add(new String(chunk, UTF_8)));
+    return chunks;
   }
 }

@@ -10,7 +10,7 @@ import java.util.HexFormat;
 public final class Digest {
   private Digest() {}
 
-  /** One row's share. Pass a symbol as {@link Hashing#bytes} of its bytes. */
+  /** One row's term of the sum. Pass a symbol as {@link Hashing#bytes} of its bytes. */
   public static long ofRow(long... values) {
     long hash = Hashing.SEED;
     for (long value : values) {

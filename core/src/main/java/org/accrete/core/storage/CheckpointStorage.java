@@ -11,16 +11,16 @@ import java.util.Set;
  */
 public interface CheckpointStorage {
   /**
-   * A series of pieces that describes one partition of one stage. Later streams have higher ids.
+   * A series of chunks that describes one partition of one stage. Later streams have higher ids.
    */
   record Stream(long stage, int partition, long id) {}
 
-  void append(Stream stream, byte[] piece) throws IOException;
+  void append(Stream stream, byte[] chunk) throws IOException;
 
   /** The partition's streams, lowest id first, including those from before a restart. */
   List<Stream> streams(long stage, int partition);
 
-  /** Reads lazily, and ends quietly at the first piece that is torn, corrupt or deleted. */
+  /** Reads lazily, and ends quietly at the first chunk that is torn, corrupt or deleted. */
   Iterator<byte[]> read(Stream stream);
 
   void delete(Stream stream);

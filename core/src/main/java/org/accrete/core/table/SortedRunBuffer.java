@@ -13,8 +13,8 @@ import org.accrete.core.memory.Rows;
 /**
  * Rows that are only kept to be grouped. Whenever enough have arrived, and while they are still in
  * the processor's cache, they are sorted into bins by their keys' hashes and packed as a {@link
- * BinnedRun}. So {@link RowGrouper} finds each bin in a few long pieces, and no row is copied to
- * deal it.
+ * BinnedRun}. So {@link RowGrouper} finds each bin in a few long runs, and no row is copied to deal
+ * it.
  *
  * <p>Rows that are not yet in a {@linkplain #sortedRows sorted run} change places among themselves.
  */

@@ -1,11 +1,13 @@
 package org.accrete.runtime.assignment;
 
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.Memory;
@@ -29,11 +31,11 @@ import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A partition in a worker's care, from taking it over to giving it up: restoring it, streaming its
+ * A partition that a worker owns, from taking it over to giving it up: restoring it, streaming its
  * checkpoints, taking its snapshots and sealing it.
  */
 public final class OwnedPartition implements AutoCloseable {
-  /** In generations. */
+  /** Generations for which a partition at the fixpoint begins no checkpoint. */
   private static final int SEALING_GRACE = 20;
 
   public final Partition partition;
@@ -49,7 +51,7 @@ public final class OwnedPartition implements AutoCloseable {
   private final PartPublisher publisher;
   private final PartitionSealer sealer;
 
-  /** The nodes that have followed it since the stage began. */
+  /** The nodes that have been its backups since the stage began. */
   private final List<NodeId> originalBackups = new ArrayList<>();
 
   private StageAssignment assignment;
@@ -149,6 +151,16 @@ public final class OwnedPartition implements AutoCloseable {
     return whole ? Optional.of(opened) : Optional.empty();
   }
 
+  /** How many facts each of the plan's stores holds, in all these partitions together. */
+  public static List<Long> rowsByStore(Collection<OwnedPartition> partitions, StagePlan plan) {
+    return IntStream.range(0, plan.stores().size())
+        .mapToObj(store ->
+            partitions.stream()
+                .mapToLong(owned -> owned.partition.stores().get(store).facts().size())
+                .sum())
+        .toList();
+  }
+
   public void update(StageAssignment latest) {
     if (latest.epoch() != assignment.epoch()) {
       snapshot = null;
@@ -182,7 +194,7 @@ public final class OwnedPartition implements AutoCloseable {
     return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
   }
 
-  public void watchInput() {
+  public void requireIntactInputIfWritten() {
     inputs.forEach(InputPart::requireIntactIfWritten);
   }
 
@@ -205,7 +217,7 @@ public final class OwnedPartition implements AutoCloseable {
 
   /** The rows that a turn could deal with. */
   public long waiting(boolean mayFire) {
-    return partition.backlogRows() + (mayFire ? partition.pending() : 0);
+    return partition.backlogs().rowsToMerge() + (mayFire ? partition.pending() : 0);
   }
 
   public boolean pageIn() {
@@ -217,7 +229,7 @@ public final class OwnedPartition implements AutoCloseable {
   }
 
   /** The stage has reached its fixpoint: starts sealing, at once or else in its next turn. */
-  public Optional<SealJob> seal(boolean inTurn) {
+  public void seal(boolean inTurn) {
     if (partition.state() == PartitionState.RUNNING) {
       partition.moveTo(PartitionState.AT_FIXPOINT);
       postponeCheckpoints(SEALING_GRACE);
@@ -232,6 +244,9 @@ public final class OwnedPartition implements AutoCloseable {
       beginSealing();
     }
     sealer.job().ifPresent(job -> job.republish(context.scheduler().nanos()));
+  }
+
+  public Optional<SealJob> sealJob() {
     return sealer.job();
   }
 
@@ -258,7 +273,7 @@ public final class OwnedPartition implements AutoCloseable {
   }
 
   /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
-  public Optional<SealJob> snapshot(StageOrder.Snapshot request) {
+  public void beginSnapshot(StageOrder.Snapshot request) {
     if (snapshot == null || snapshotTable != request.firstTable()) {
       requireIntactInput();
       snapshotTable = request.firstTable();
@@ -274,7 +289,11 @@ public final class OwnedPartition implements AutoCloseable {
                       publisher))
               .orElse(null);
     }
-    return Optional.ofNullable(snapshot);
+  }
+
+  /** The snapshot that was ordered with this {@code firstTable}, if it has begun. */
+  public Optional<SealJob> snapshotJob(long firstTable) {
+    return Optional.ofNullable(snapshot).filter(_ -> snapshotTable == firstTable);
   }
 
   /** Until a wave says that they are worth their cost. */

@@ -116,28 +116,29 @@ public final class StageAssignment {
   }
 
   private int[] assignToWorkers(NodeId self, @Nullable StageAssignment before) {
-    int[] dealt = new int[orders.placement().size()];
-    Arrays.fill(dealt, ELSEWHERE);
+    int[] workers = new int[orders.placement().size()];
+    Arrays.fill(workers, ELSEWHERE);
     int[] owned =
-        IntStream.range(0, dealt.length)
+        IntStream.range(0, workers.length)
             .filter(partition -> orders.placement().get(partition).owner().equals(self))
             .toArray();
     int[] loads = new int[inboxes.size()];
     for (int partition : owned) {
       if (before != null && before.workerOf[partition] != ELSEWHERE) {
-        dealt[partition] = before.workerOf[partition];
-        loads[dealt[partition]]++;
+        workers[partition] = before.workerOf[partition];
+        loads[workers[partition]]++;
       }
     }
     for (int partition : owned) {
-      if (dealt[partition] == ELSEWHERE) {
-        dealt[partition] = 0;
+      if (workers[partition] == ELSEWHERE) {
+        workers[partition] = 0;
         for (int worker = 1; worker < loads.length; worker++) {
-          dealt[partition] = loads[worker] < loads[dealt[partition]] ? worker : dealt[partition];
+          workers[partition] =
+              loads[worker] < loads[workers[partition]] ? worker : workers[partition];
         }
-        loads[dealt[partition]]++;
+        loads[workers[partition]]++;
       }
     }
-    return dealt;
+    return workers;
   }
 }

@@ -13,7 +13,10 @@ import org.accrete.core.routing.RoutingPolicy;
  * level needs credit only of lower ones.
  */
 final class CreditWindows {
-  /** Through relays, credit takes four rested links to come back, so this many are on their way. */
+  /**
+   * Through relays, credit comes back over four links that each gather writes, so windows are this
+   * much wider.
+   */
   private static final int RELAYED_CREDITS = 4;
 
   private record CreditKey(int member, int worker, int level) {}

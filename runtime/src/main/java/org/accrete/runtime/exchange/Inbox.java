@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * because the senders' {@link CreditWindows} bound it.
  */
 public final class Inbox {
-  /** The lane that all the stores' channels share. Each exchange's channel is a lane of its own. */
+  /** The queue that all the stores' channels share. Each exchange's channel has one of its own. */
   public static final int STORES = -1;
 
   private final Queue<Batch> forStores = new ConcurrentLinkedQueue<>();
@@ -28,8 +28,8 @@ public final class Inbox {
   }
 
   /** The next batch for the {@link #STORES}, or of an exchange's channel. */
-  public @Nullable Batch poll(int lane) {
-    return (lane == STORES ? forStores : byChannel.get(lane)).poll();
+  public @Nullable Batch poll(int channel) {
+    return (channel == STORES ? forStores : byChannel.get(channel)).poll();
   }
 
   /** The next batch that is only passing, to be merged with others and sent on. */

@@ -15,7 +15,7 @@ import org.accrete.runtime.progress.termination.BatchCounter;
  */
 public final class Outbox implements AutoCloseable {
   /**
-   * The channels of the stage, and then a twin of each that leads to the {@link RelayPartitions}.
+   * The channels of the stage, and then a copy of each that leads to the {@link RelayPartitions}.
    */
   private final List<Channel> channels;
 
@@ -166,9 +166,8 @@ public final class Outbox implements AutoCloseable {
     return frameWriter.flush();
   }
 
-  /** Flushes first, so that no consequence hides from the count in a buffer. */
-  public BatchCounter flushAndCount() {
-    flush();
+  /** Rows that are still buffered are in no batch, so {@link #flush} before reading it. */
+  public BatchCounter batchCounter() {
     return batchCounter;
   }
 

@@ -24,7 +24,7 @@ final class SignedKernels {
       case POWER -> ExpressionKernel.checked(SignedKernels::power);
       case ABS ->
           ExpressionKernel.checked(
-              (value, _, row, faults) -> product(value, value < 0 ? -1 : 1, row, faults));
+              (value, _, row, errors) -> product(value, value < 0 ? -1 : 1, row, errors));
       case NEGATE ->
           ExpressionKernel.checked((value, _, row, errors) -> product(value, -1, row, errors));
       default -> throw ExpressionKernel.undefined(operator);

@@ -5,7 +5,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.Pager;
 
-/** Counts the memory of one worker's share of one stage, towards the stage's quota. */
+/** Counts the memory that one worker uses for one stage, towards the stage's quota. */
 public final class MemoryAccount implements Memory {
   private final Memory memory;
   private final AtomicLong bytes = new AtomicLong();

@@ -16,7 +16,7 @@ public final class MemoryAdmission {
     this.pager = pager;
   }
 
-  /** Joins the line if need be, and says whether the turn may begin. */
+  /** Joins the queue if need be, and says whether the turn may begin. */
   public synchronized boolean admits(Object residency, long bytes) {
     queue.putIfAbsent(residency, bytes);
     long ahead = 0;

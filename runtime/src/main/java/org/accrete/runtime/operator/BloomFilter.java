@@ -22,7 +22,7 @@ final class BloomFilter {
   BloomFilter(TableFile file, long[] block, PartitionContext partition) {
     int logWords = KeyColumns.bitsFor(file.groups());
     logBits = logWords + LOG_BITS_PER_KEY;
-    words = partition.newSpan();
+    words = partition.newWorkArray();
     words.reserve(1 << logWords);
     int column = 0;
     while (!file.isKey(column)) {

@@ -92,8 +92,8 @@ public final class FragmentedPlan {
 
   /**
    * Whether this channel is an exchange's or a materialization point's. Its rows normally pass
-   * straight through, but it too has a store under its number, in which rows that would take too
-   * long are materialized as facts.
+   * straight through, but it has a backlog, in which rows that would take too long are parked as
+   * facts.
    */
   public boolean isIntermediate(int channel) {
     return channel >= plan.stores().size();

@@ -37,9 +37,9 @@ final class GroupHashTable {
     this.file = file;
     this.column = column;
     this.block = block;
-    values = partition.newSpan();
-    slots = partition.newSpan();
-    nextWithSameValue = partition.newSpan();
+    values = partition.newWorkArray();
+    slots = partition.newWorkArray();
+    nextWithSameValue = partition.newWorkArray();
   }
 
   /** Makes this the group that is searched, and returns how many rows that took. */

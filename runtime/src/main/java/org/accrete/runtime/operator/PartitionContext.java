@@ -19,8 +19,8 @@ public interface PartitionContext {
 
   Optional<HeavyHitterSketch> heavyHitters(int store);
 
-  /** Room to work in, which lasts as long as the partition. */
-  NativeArray newSpan();
+  /** An array to work in, which lasts as long as the partition. */
+  NativeArray newWorkArray();
 
   void record(EvaluationError error);
 

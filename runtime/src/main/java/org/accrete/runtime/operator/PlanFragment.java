@@ -30,9 +30,7 @@ public record PlanFragment(
     int exitLevel,
     Optional<MaterializationPoint> materializationPoint) {
 
-  /**
-   * The rows about to enter {@code step} may be materialized in the store numbered {@code channel}.
-   */
+  /** The rows about to enter {@code step} may be parked in the backlog of {@code channel}. */
   public record MaterializationPoint(int step, int channel) {}
 
   PlanFragment with(MaterializationPoint added) {

@@ -14,7 +14,7 @@ final class StoreJoin extends ExpandingOperator {
   private final int[] next;
   private final int[] facts;
   private @Nullable StoreIndex index;
-  private @Nullable HeavyHitterSketch watch;
+  private @Nullable HeavyHitterSketch sketch;
 
   StoreJoin(RowVector input, RowVector output, Collection<Integer> carried, Step.ProbeStore step) {
     super(input, output, carried);
@@ -27,7 +27,7 @@ final class StoreJoin extends ExpandingOperator {
   @Override
   public void open(PartitionContext partition) {
     index = partition.lookup(step.store(), step.lookup());
-    watch = partition.heavyHitters(step.store()).orElse(null);
+    sketch = partition.heavyHitters(step.store()).orElse(null);
     index.first(keys, input.rows, next);
     current = 0;
   }
@@ -50,8 +50,8 @@ final class StoreJoin extends ExpandingOperator {
     for (Binding binding : step.bindings()) {
       index.facts().gather(binding.column(), facts, count, output.register(binding.register()));
     }
-    if (watch != null) {
-      watch.joining(index, facts, count);
+    if (sketch != null) {
+      sketch.joining(index, facts, count);
     }
     return count;
   }

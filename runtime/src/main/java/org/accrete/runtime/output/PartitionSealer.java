@@ -55,7 +55,7 @@ public final class PartitionSealer implements AutoCloseable {
    * waiting, because its stores are still being read.
    */
   public boolean reopenForWaitingRows() {
-    if (!partition.isFrozen() || partition.backlogRows() == 0) {
+    if (!partition.isFrozen() || partition.backlogs().rowsToMerge() == 0) {
       return false;
     } else if (isReading()) {
       return true;

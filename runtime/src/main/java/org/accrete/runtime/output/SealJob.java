@@ -34,7 +34,7 @@ public final class SealJob {
   private final Map<Integer, Supplier<CompletableFuture<WrittenTable>>> builders = new TreeMap<>();
   private final Map<Integer, CompletableFuture<WrittenTable>> results = new TreeMap<>();
   private final Set<Integer> unconfirmed = new TreeSet<>();
-  private OptionalLong renewingSinceNanos = OptionalLong.empty();
+  private OptionalLong republishingSinceNanos = OptionalLong.empty();
 
   private SealJob(List<Store> stores, int partition, PartPublisher publisher) {
     this.stores = stores;
@@ -116,9 +116,9 @@ public final class SealJob {
     return seal.role() instanceof Seal.Visible && seal.reduction().isEmpty();
   }
 
-  private void start(int store, Supplier<CompletableFuture<WrittenTable>> recipe) {
-    builders.put(store, recipe);
-    results.put(store, recipe.get());
+  private void start(int store, Supplier<CompletableFuture<WrittenTable>> builder) {
+    builders.put(store, builder);
+    results.put(store, builder.get());
   }
 
   /**
@@ -126,7 +126,7 @@ public final class SealJob {
    * replacement, which repair will bring.
    */
   public void markUnconfirmed() {
-    renewingSinceNanos = OptionalLong.empty();
+    republishingSinceNanos = OptionalLong.empty();
     results.forEach((store, result) -> {
       boolean isIndex = stores.get(store).seal().orElseThrow().role() instanceof Seal.Cached;
       if (isIndex ? result.isCompletedExceptionally() : result.isDone()) {
@@ -135,20 +135,20 @@ public final class SealJob {
     });
   }
 
-  /** Publishes doubted parts again: from this node's copy, or failing that from the facts. */
+  /** Publishes unconfirmed parts again: from this node's copy, or failing that from the facts. */
   public void republish(long nowNanos) {
     // The copy is first asked for here, however long the recovery took.
-    renewingSinceNanos = OptionalLong.of(renewingSinceNanos.orElse(nowNanos));
-    boolean overdue = nowNanos - renewingSinceNanos.getAsLong() > COPY_WAIT_NANOS;
-    builders.forEach((store, recipe) -> {
+    republishingSinceNanos = OptionalLong.of(republishingSinceNanos.orElse(nowNanos));
+    boolean overdue = nowNanos - republishingSinceNanos.getAsLong() > COPY_WAIT_NANOS;
+    builders.forEach((store, builder) -> {
       CompletableFuture<WrittenTable> result = results.get(store);
       if (result == null || !unconfirmed.contains(store)) {
         return;
       }
       boolean rebuild = result.isCompletedExceptionally() || overdue;
-      (rebuild ? Optional.of(recipe.get()) : publisher.republish(result.resultNow()))
-          .ifPresent(renewed -> {
-            results.put(store, renewed);
+      (rebuild ? Optional.of(builder.get()) : publisher.republish(result.resultNow()))
+          .ifPresent(republished -> {
+            results.put(store, republished);
             unconfirmed.remove(store);
           });
     });

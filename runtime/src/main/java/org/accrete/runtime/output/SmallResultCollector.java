@@ -60,8 +60,8 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
 
   /** Completes once every table is durable. Fails if any rows were left out. */
   public CompletableFuture<StageOutput> publish(
-      StageOrder order, int partitions, StageOutput picked) {
-    if (picked.inlineRows().stream().anyMatch(rows -> rows.block().length == 0)) {
+      StageOrder order, int partitions, StageOutput collected) {
+    if (collected.inlineRows().stream().anyMatch(rows -> rows.block().length == 0)) {
       return CompletableFuture.failedFuture(new IllegalArgumentException("the rows are too wide"));
     }
     PartPublisher publisher =
@@ -73,7 +73,7 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
     for (int index : sealed(order.plan().stores()).toArray()) {
       Store store = order.plan().stores().get(index);
       List<StageOutput.InlineRows> own =
-          picked.inlineRows().stream().filter(each -> each.store() == index).toList();
+          collected.inlineRows().stream().filter(each -> each.store() == index).toList();
       CompletableFuture<WrittenTable> result =
           own.isEmpty()
               ? PartPublisher.NOTHING
@@ -82,7 +82,7 @@ public record SmallResultCollector(PartStorage parts, Memory memory, int fewRows
       results.add(result.thenAccept(table -> written.put(index, table)));
     }
     return CompletableFuture.allOf(results.toArray(CompletableFuture[]::new))
-        .thenApply(_ -> new StageOutput(written, List.of(), picked.errors()));
+        .thenApply(_ -> new StageOutput(written, List.of(), collected.errors()));
   }
 
   private TableImage seal(Store store, List<StageOutput.InlineRows> inlineRows, int partition) {

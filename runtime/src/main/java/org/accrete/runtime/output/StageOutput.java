@@ -12,7 +12,7 @@ import org.accrete.runtime.port.StageDecisions.WrittenTable;
 
 /**
  * What some partitions have made durable, by store, or left to the {@link SmallResultCollector},
- * and the faults that they met.
+ * and the evaluation errors that they met.
  */
 public record StageOutput(
     Map<Integer, WrittenTable> stores, List<InlineRows> inlineRows, Set<EvaluationError> errors) {
@@ -27,12 +27,12 @@ public record StageOutput(
     other.stores.forEach((store, written) -> bothStores.merge(store, written, StageOutput::join));
     int tables = bothStores.size();
     bothStores.replaceAll((_, written) -> written.asOneOf(tables));
-    Set<EvaluationError> bothFaults = new LinkedHashSet<>(errors);
-    bothFaults.addAll(other.errors);
+    Set<EvaluationError> bothErrors = new LinkedHashSet<>(errors);
+    bothErrors.addAll(other.errors);
     return new StageOutput(
         bothStores,
         Stream.concat(inlineRows.stream(), other.inlineRows.stream()).toList(),
-        bothFaults);
+        bothErrors);
   }
 
   private static WrittenTable join(WrittenTable left, WrittenTable right) {

@@ -12,7 +12,7 @@ import org.accrete.runtime.state.SequentialPending;
  * @param covers every consequence of a firing up to this generation that was meant for the
  *     partition is in it
  * @param discardedUpTo rows of exchanges that were fired up to this generation are missing
- * @param marks of each origin that is fired by a cursor, in order
+ * @param marks of each firing source that has a cursor, in order
  * @param merged for each store, how many of its backlog's rows in this stream no longer wait
  */
 public record CheckpointMetadata(

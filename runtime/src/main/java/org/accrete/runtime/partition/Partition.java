@@ -6,7 +6,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -20,8 +19,6 @@ import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.TableFile;
-import org.accrete.runtime.exchange.Batch;
-import org.accrete.runtime.exchange.Channel;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.operator.PartitionContext;
 import org.accrete.runtime.port.Rewind;
@@ -53,8 +50,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final Map<Long, List<TableFile>> inputs;
   private final List<StoreState> stores = new ArrayList<>();
 
-  /** By channel: for the stores, and then for the exchanges and materialisation points. */
-  private final List<Backlog> backlogs = new ArrayList<>();
+  private final PartitionBacklogs backlogs;
 
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
@@ -95,16 +91,14 @@ public final class Partition implements PartitionContext, AutoCloseable {
                   new StoreIndex((Rows) state.facts(), store.readTypes(), columns, scratch))
               .toList());
     }
-    for (Channel channel : fragmentedPlan.channels()) {
-      backlogs.add(new Backlog(channel.types(), backlogMemory, scratch));
-    }
+    backlogs = new PartitionBacklogs(fragmentedPlan, backlogMemory, scratch);
     for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
       firingSources.add(
           firingSource.source() instanceof Source.Fired fired
                   && !fragmentedPlan.isIntermediate(fired.store())
               ? stores.get(fired.store()).pending()
               : new SequentialPending(
-                  feed(firingSource.source(), firingSource.deferred(), scratch, symbols)));
+                  factSource(firingSource.source(), firingSource.deferred(), scratch, symbols)));
     }
   }
 
@@ -113,7 +107,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
         .map(file -> new DenseOption(file, probe.storeColumns(), probe.table().key()));
   }
 
-  private FactSource feed(
+  private FactSource factSource(
       Source source, List<Binding> deferred, ScratchBuffers scratch, SymbolDictionary symbols) {
     return switch (source) {
       case Source.Scan scan ->
@@ -127,12 +121,12 @@ public final class Partition implements PartitionContext, AutoCloseable {
       case Source.LocalComponents localComponents -> {
         List<FactSource> links =
             localComponents.links().stream()
-                .map(each -> feed(each, List.of(), scratch, symbols))
+                .map(each -> factSource(each, List.of(), scratch, symbols))
                 .toList();
         forests.add(new SpanningForestSource(localComponents, links, scratch));
         yield forests.getLast();
       }
-      case Source.Fired parked -> backlogs.get(parked.store());
+      case Source.Fired parked -> backlogs.byChannel().get(parked.store());
     };
   }
 
@@ -153,45 +147,28 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   @Override
   public void appendToBacklog(int channel, long[][] columns, int count) {
-    backlogs.get(channel).add(columns, count);
+    backlogs.byChannel().get(channel).add(columns, count);
   }
 
-  /** Keeps a batch as it is, to be merged or joined onward later. */
-  public void appendToBacklog(Batch batch) {
-    backlogs.get(batch.channel()).add(batch.rows(), batch.columns());
+  public PartitionBacklogs backlogs() {
+    return backlogs;
   }
 
   /** Merges about so many of the rows that wait for the stores, and says how many. */
   public int mergeBacklog(int budgetRows) {
-    int rows = 0;
-    for (int number = 0; number < stores.size() && !isFrozen(); number++) {
-      int store = number;
-      while (rows < budgetRows && backlogs.get(store).waiting() > 0) {
-        rows += backlogs.get(store).take((columns, count) -> merge(store, columns, count));
-      }
-    }
-    return rows;
-  }
-
-  /** The rows that wait to be merged. */
-  public long backlogRows() {
-    return sumOfStoreBacklogs(Backlog::waiting);
-  }
-
-  public long backlogBytes() {
-    return sumOfStoreBacklogs(Backlog::bytes);
+    return isFrozen() ? 0 : backlogs.mergeInto(this::merge, budgetRows);
   }
 
   /** The facts that wait to be fired. */
   public long pending() {
     long pending = 0;
-    for (PendingFacts origin : firingSources) {
-      pending += origin.count();
+    for (PendingFacts source : firingSources) {
+      pending += source.count();
     }
     return pending;
   }
 
-  /** What is pending at each of the plan's origins. */
+  /** What is pending at each of the plan's firing sources. */
   public List<PendingFacts> firingSources() {
     return firingSources;
   }
@@ -227,7 +204,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   }
 
   @Override
-  public NativeArray newSpan() {
+  public NativeArray newWorkArray() {
     arrays.add(new NativeArray(memory));
     return arrays.getLast();
   }
@@ -270,9 +247,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return state == PartitionState.AT_FIXPOINT || state == PartitionState.SEALING;
   }
 
-  /**
-   * Whether the partition is known to hold its share of the fixpoint, and so needs nothing more.
-   */
+  /** Whether the partition is known to hold its part of the fixpoint, and so needs nothing more. */
   public boolean isFinished() {
     return covers == Generation.EVERYTHING;
   }
@@ -307,20 +282,20 @@ public final class Partition implements PartitionContext, AutoCloseable {
     int ahead = Math.max(point, Math.min(earlier, rewinds.getLast().ahead()));
     covers = covers(rewinds);
     attempt = rewinds.size() - 1;
-    return firingSources.stream().mapToLong(origin -> origin.rewind(point, ahead)).sum();
+    return firingSources.stream().mapToLong(source -> source.rewind(point, ahead)).sum();
   }
 
   /** Whether undergoing those rewinds would go through all the facts of some store. */
   public boolean rewindScansFacts(List<Rewind> rewinds) {
     return firingSources.stream()
-        .anyMatch(origin -> origin.rewindScansFacts(earliestMissedRewind(rewinds)));
+        .anyMatch(source -> source.rewindScansFacts(earliestMissedRewind(rewinds)));
   }
 
   /** Puts restored facts that are pending in order now, which otherwise the rewind would do. */
   public void requeue() {
     firingSources.stream()
-        .filter(origin -> origin.rewindScansFacts(Generation.EVERYTHING))
-        .forEach(origin -> origin.rewind(Generation.EVERYTHING, Generation.EVERYTHING));
+        .filter(source -> source.rewindScansFacts(Generation.EVERYTHING))
+        .forEach(source -> source.rewind(Generation.EVERYTHING, Generation.EVERYTHING));
   }
 
   private int earliestMissedRewind(List<Rewind> rewinds) {
@@ -336,15 +311,14 @@ public final class Partition implements PartitionContext, AutoCloseable {
    * must be saved by its store.
    */
   public List<Checkpointed> checkpointed() {
-    return Stream.<Checkpointed>concat(backlogs.stream(), stores.stream()).toList();
+    return Stream.<Checkpointed>concat(backlogs.byChannel().stream(), stores.stream()).toList();
   }
 
   /** Whether most of the rows in its checkpoint have been merged, and would be restored in vain. */
   public boolean hasOutlivedCheckpoint() {
     long kept =
-        stores.stream().mapToLong(store -> store.facts().size()).sum()
-            + backlogs.stream().mapToLong(Backlog::waiting).sum();
-    return sumOfStoreBacklogs(Backlog::savedAndTaken) > 2 * kept;
+        stores.stream().mapToLong(store -> store.facts().size()).sum() + backlogs.waitingRows();
+    return backlogs.mergedSinceSaved().stream().mapToLong(Long::longValue).sum() > 2 * kept;
   }
 
   public CheckpointMetadata metadata() {
@@ -354,7 +328,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
         discardedUpTo,
         new LinkedHashSet<>(errors),
         cursors().stream().map(SequentialPending::marks).toList(),
-        backlogs.stream().limit(stores.size()).map(Backlog::savedAndTaken).toList());
+        backlogs.mergedSinceSaved());
   }
 
   public void restore(CheckpointMetadata metadata) {
@@ -366,23 +340,12 @@ public final class Partition implements PartitionContext, AutoCloseable {
     for (int i = 0; i < cursors.size(); i++) {
       cursors.get(i).restore(metadata.marks().get(i));
     }
-    for (int store = 0; store < stores.size(); store++) {
-      backlogs.get(store).discard(metadata.merged().get(store));
-    }
+    backlogs.discardMerged(metadata.merged());
   }
 
   /** The size of the facts and backlogs alone. */
   public long factBytes() {
-    return stores.stream().mapToLong(store -> store.facts().bytes()).sum()
-        + backlogs.stream().mapToLong(Backlog::bytes).sum();
-  }
-
-  private long sumOfStoreBacklogs(ToLongFunction<Backlog> measure) {
-    long sum = 0;
-    for (int store = 0; store < stores.size(); store++) {
-      sum += measure.applyAsLong(backlogs.get(store));
-    }
-    return sum;
+    return stores.stream().mapToLong(store -> store.facts().bytes()).sum() + backlogs.bytes();
   }
 
   private List<SequentialPending> cursors() {
@@ -404,7 +367,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public void close() {
     arrays.forEach(NativeArray::close);
     stores.forEach(StoreState::close);
-    backlogs.forEach(Backlog::close);
+    backlogs.close();
     forests.forEach(SpanningForestSource::close);
     indexes.forEach(each -> each.forEach(StoreIndex::close));
   }

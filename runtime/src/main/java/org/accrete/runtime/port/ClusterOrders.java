@@ -13,7 +13,7 @@ import org.accrete.core.storage.Replicas;
  * <p>The epoch must rise whenever the leader, the members or an owner changes, a member restarts,
  * or a frame between members may have been lost. Backups may change within an epoch.
  *
- * @param leader conducts the waves; one of the members
+ * @param leader sends the waves; one of the members
  * @param members the nodes that take part in this epoch, in the same order everywhere
  * @param placement by partition; its length never changes while any table exists
  */

@@ -36,7 +36,7 @@ public record StageProgress(
     SEALING
   }
 
-  /** One node's share of the stage so far. */
+  /** What one node has done for the stage so far. */
   public record NodeLoad(NodeId node, long joined, long merged, long busyNanos, long pending) {}
 
   /** Whether facts that a rewind made pending are still to be fired again. */

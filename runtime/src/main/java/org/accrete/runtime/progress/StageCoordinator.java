@@ -167,7 +167,7 @@ final class StageCoordinator {
       checkpointPolicy.observe(order, report.workload(), nowNanos);
       switch (phase) {
         case RECOVERING -> chooseRewind(report, nowNanos);
-        case RUNNING -> watch(wave, report, nowNanos);
+        case RUNNING -> watchForFixpoint(wave, report, nowNanos);
         case SEALING -> seal(wave, report, nowNanos);
       }
     }
@@ -180,7 +180,7 @@ final class StageCoordinator {
     pacer.delay(nowNanos, SECOND_NANOS);
   }
 
-  private void watch(Wave wave, WaveReport report, long nowNanos) {
+  private void watchForFixpoint(Wave wave, WaveReport report, long nowNanos) {
     if (termination.observe(report.activity().idle(), report.activity().all())) {
       conclude(wave, report, nowNanos);
       return;

@@ -23,7 +23,7 @@ import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One node's place in the waves. It passes each to its workers and to the nodes below, and passes
+ * One node's part in the waves. It passes each to its workers and to the nodes below, and passes
  * the sum of their reports up. On the leader it also runs a {@link StageCoordinator} for each
  * stage.
  *
@@ -140,7 +140,7 @@ public final class WaveAgent implements Agent {
     metricsByStage.keySet().retainAll(coordinated);
     progress.keySet().retainAll(coordinated);
     if (!stages.isEmpty()) {
-      tree = WaveTree.around(self, current);
+      tree = WaveTree.of(self, current);
     }
     if (!coordinated.isEmpty()) {
       stages.forEach(stage -> coordinate(current, stage));

@@ -24,7 +24,7 @@ record WaveTree(Optional<NodeId> parent, List<NodeId> children, int answering) {
   /** Three levels reach 1,000 nodes. */
   private static final int MOST_CHILDREN = 16;
 
-  static WaveTree around(NodeId self, ClusterOrders orders) {
+  static WaveTree of(NodeId self, ClusterOrders orders) {
     Set<NodeId> owners = orders.owners();
     List<NodeId> places = new ArrayList<>(orders.members());
     Collections.rotate(places, -places.indexOf(orders.leader()));

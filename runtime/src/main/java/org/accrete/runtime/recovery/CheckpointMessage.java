@@ -32,7 +32,7 @@ public sealed interface CheckpointMessage {
    */
   record StatusRequest(Stream stream, int sent, long atNanos) implements FromOwner {}
 
-  /** The answer to a reminder: the backup had only {@code stored} chunks when it came. */
+  /** The answer to a status request: the backup had only {@code stored} chunks when it came. */
   record Missing(Stream stream, int stored, StatusRequest request) implements CheckpointMessage {}
 
   /** The backup has the stream's first {@code chunks} chunks. */

@@ -82,7 +82,7 @@ public final class CheckpointReceiver implements Agent {
     }
   }
 
-  /** Whether this node has caught up with the partition since it began to follow it. */
+  /** Whether this node has caught up with the partition since it became its backup. */
   public boolean holds(long stage, int partition) {
     return caughtUp.contains(new Slot(stage, partition));
   }

@@ -15,52 +15,53 @@ import org.accrete.runtime.state.Checkpointed;
  *
  * <p>The metadata is taken when the checkpoint begins and written when it ends, after every change
  * made up to that beginning. So any prefix of a stream is a sound state that covers what its last
- * metadata says. A store's share of the checkpoint begins only when the backlogs' have ended.
+ * metadata says. The stores are saved only after all the backlogs have been.
  */
 final class IncrementalCheckpoint {
-  private static final int STANDING = -1;
+  /** Each section starts with the number of its state, or with this. */
+  private static final int METADATA = -1;
 
-  private final List<Checkpointed> parts;
+  private final List<Checkpointed> states;
   private final CheckpointMetadata metadata;
-  private int part;
-  private boolean partBegun;
+  private int state;
+  private boolean stateBegun;
 
   IncrementalCheckpoint(Partition partition) {
-    parts = partition.checkpointed();
+    states = partition.checkpointed();
     metadata = partition.metadata();
   }
 
   /** Writes about {@code chunkBytes}, and says whether that closed the checkpoint. */
   boolean writeChunk(ByteSink out, int chunkBytes) {
-    while (part < parts.size()) {
+    while (state < states.size()) {
       if (out.size() >= chunkBytes) {
         return false;
-      } else if (!partBegun) {
-        parts.get(part).beginCheckpoint();
-        partBegun = true;
+      } else if (!stateBegun) {
+        states.get(state).beginCheckpoint();
+        stateBegun = true;
       }
       int start = out.size();
-      if (!parts.get(part).save(out.putInt(part))) {
+      if (!states.get(state).save(out.putInt(state))) {
         out.truncate(start);
-        part++;
-        partBegun = false;
+        state++;
+        stateBegun = false;
       }
     }
-    out.putInt(STANDING).put(Codec.encode(CheckpointMetadata.class, metadata));
+    out.putInt(METADATA).put(Codec.encode(CheckpointMetadata.class, metadata));
     return true;
   }
 
   static void apply(byte[] chunk, Partition partition) {
     ByteBuffer in = ColumnCodec.reader(chunk);
-    List<Checkpointed> parts = partition.checkpointed();
+    List<Checkpointed> states = partition.checkpointed();
     while (in.hasRemaining()) {
-      int part = in.getInt();
-      if (part == STANDING) {
+      int state = in.getInt();
+      if (state == METADATA) {
         byte[] rest = new byte[in.remaining()];
         in.get(rest);
         partition.restore(Codec.decode(CheckpointMetadata.class, rest));
       } else {
-        parts.get(part).restore(in);
+        states.get(state).restore(in);
       }
     }
   }

@@ -4,11 +4,11 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 
 /**
- * How many facts one worker must fire to make up for each rewind of a stage. They are paid oldest
- * first, so a later epoch neither forgives an earlier fault nor is charged to it.
+ * How many facts one worker must fire to make up for each rewind of a stage. Firings count towards
+ * the oldest rewind first, so each fault is charged with its own replay.
  */
 public final class ReplayProgress {
-  /** It is paid once {@code paid} reaches {@code due}. */
+  /** It is over once {@code factsFired} reaches {@code due}. */
   private record Replay(long afterEpoch, long due) {}
 
   /** At most one for each of the stage's rewinds. */
@@ -34,7 +34,7 @@ public final class ReplayProgress {
     replays.clear();
   }
 
-  /** Nothing is owed for this epoch, or for any before it. */
+  /** Nothing that was lost in this epoch, or in any before it, is still to be fired again. */
   public long redoneEpoch() {
     return replays.isEmpty() ? Long.MAX_VALUE : replays.getFirst().afterEpoch;
   }

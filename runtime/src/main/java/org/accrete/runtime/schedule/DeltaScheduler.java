@@ -49,21 +49,21 @@ public final class DeltaScheduler {
   }
 
   private static final class Firing {
-    final SourceState origin;
+    final SourceState source;
     final Partition partition;
     final int facts;
     int started;
     long work;
     OptionalLong heavySinceNanos = OptionalLong.empty();
 
-    Firing(SourceState origin, Partition partition, int facts) {
-      this.origin = origin;
+    Firing(SourceState source, Partition partition, int facts) {
+      this.source = source;
       this.partition = partition;
       this.facts = facts;
     }
 
     PendingFacts pending() {
-      return partition.firingSources().get(origin.number);
+      return partition.firingSources().get(source.number);
     }
   }
 
@@ -109,7 +109,7 @@ public final class DeltaScheduler {
         stores.add(new SourceState(number, started, new long[types.size()][vectorRows]));
         stores.getLast().debouncer =
             HubDetector.of(fragmentedPlan.plan(), firingSource, types, vectorRows)
-                .map(gauge -> new HotKeyDebouncer(gauge, partitions.size(), clock))
+                .map(detector -> new HotKeyDebouncer(detector, partitions.size(), clock))
                 .orElse(null);
         if (AdditiveRecursion.feeds(fragmentedPlan.plan(), fromStore.store())) {
           partitions.forEach(
@@ -177,30 +177,30 @@ public final class DeltaScheduler {
     return false;
   }
 
-  private boolean begin(SourceState origin, List<Partition> among) {
-    HotKeyDebouncer debouncer = origin.debouncer;
+  private boolean begin(SourceState source, List<Partition> among) {
+    HotKeyDebouncer debouncer = source.debouncer;
     if (debouncer != null) {
       debouncer.release();
     }
     Partition best = null;
-    long bestUrgency = 0;
+    long bestPriority = 0;
     for (Partition partition : among) {
-      PendingFacts pending = partition.firingSources().get(origin.number);
-      if (pending.isDue() && (best == null || pending.priority() < bestUrgency)) {
+      PendingFacts pending = partition.firingSources().get(source.number);
+      if (pending.isDue() && (best == null || pending.priority() < bestPriority)) {
         best = partition;
-        bestUrgency = pending.priority();
+        bestPriority = pending.priority();
       }
     }
     if (best != null) {
-      if (origin.chains.isEmpty()) {
-        origin.fragments.stream().map(chainOf).forEach(origin.chains::add);
+      if (source.chains.isEmpty()) {
+        source.fragments.stream().map(chainOf).forEach(source.chains::add);
       }
-      PendingFacts pending = best.firingSources().get(origin.number);
-      int facts = pending.take(origin.limit, origin.facts);
+      PendingFacts pending = best.firingSources().get(source.number);
+      int facts = pending.take(source.limit, source.facts);
       if (debouncer != null && pending instanceof FiringQueue firingQueue) {
-        facts = debouncer.deferHotKeys(best, firingQueue, origin.facts, facts);
+        facts = debouncer.deferHotKeys(best, firingQueue, source.facts, facts);
       }
-      firing = new Firing(origin, best, facts);
+      firing = new Firing(source, best, facts);
     }
     return best != null;
   }
@@ -218,13 +218,13 @@ public final class DeltaScheduler {
     return nowNanos - current.heavySinceNanos.getAsLong() >= overdueNanos;
   }
 
-  /** Takes the firing through its origin's chains, one after another. */
+  /** Takes the firing through its source's chains, one after another. */
   private int advance(int budgetRows) {
     Firing current = firing;
     if (current == null) {
       return 0;
     }
-    List<OperatorChain> chains = current.origin.chains;
+    List<OperatorChain> chains = current.source.chains;
     if (current.started > 0 && !chains.get(current.started - 1).isDone()) {
       outbox.restrictToRestored(current.pending().takenOnlyForRestored());
       int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
@@ -237,13 +237,13 @@ public final class DeltaScheduler {
     } else if (current.started < chains.size() && current.facts > 0) {
       chains
           .get(current.started++)
-          .start(current.origin.facts, current.facts, current.partition, current.pending());
+          .start(current.source.facts, current.facts, current.partition, current.pending());
       return 1;
     }
     current.pending().fired(outbox.generation());
     fired += current.facts;
     long fitting = (long) current.facts * firingRows / (current.work + 1);
-    current.origin.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.origin.limit));
+    current.source.limit = Math.clamp(fitting, 1, Math.min(vectorRows, 8 * current.source.limit));
     firing = null;
     FactSource.Preparation preparation = current.pending().preparation();
     chains.getFirst().countJoined(preparation.joined());

@@ -10,8 +10,8 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.state.FiringQueue;
 
 /**
- * Keeps a hub from firing until its value has stood for a while. Priority cannot do that: an owner
- * with nothing else pending would fire each passing value, and set the whole cluster joining.
+ * Keeps a hub from firing until its value has been stable for a while. Priority cannot do that: an
+ * owner with nothing else pending would fire each passing value, and set the whole cluster joining.
  *
  * <p>The wait is a fraction of what the firing will cost, and longer for a hub that has fired in
  * vain before. A waiting fact is unstamped and counts as pending, so neither termination nor
@@ -27,7 +27,7 @@ final class HotKeyDebouncer {
   private static final long LONGEST_WAIT_NANOS = 2_000_000_000L;
 
   /** Any further facts about hubs fire at once. */
-  private static final int MOST_WATCHED = 4096;
+  private static final int MOST_TRACKED = 4096;
 
   private record FactId(int partition, int fact) {}
 
@@ -38,7 +38,7 @@ final class HotKeyDebouncer {
     long dueNanos;
     int doublings;
     boolean waits;
-    boolean hasStood;
+    boolean waitedOut;
 
     DeferredFact(FiringQueue firingQueue, int fact) {
       this.firingQueue = firingQueue;
@@ -46,15 +46,15 @@ final class HotKeyDebouncer {
     }
   }
 
-  private final HubDetector gauge;
+  private final HubDetector detector;
   private final int partitions;
   private final LongSupplier clock;
   private final Map<FactId, DeferredFact> deferredFacts = new HashMap<>();
   private final List<DeferredFact> waiting = new ArrayList<>();
 
   /** The worker has this many {@code partitions}, and so as many slices of each hub. */
-  HotKeyDebouncer(HubDetector gauge, int partitions, LongSupplier clock) {
-    this.gauge = gauge;
+  HotKeyDebouncer(HubDetector detector, int partitions, LongSupplier clock) {
+    this.detector = detector;
     this.partitions = partitions;
     this.clock = clock;
   }
@@ -65,10 +65,10 @@ final class HotKeyDebouncer {
 
   /** Removes the hubs that must wait from the facts just taken, and says how many facts remain. */
   int deferHotKeys(Partition partition, FiringQueue firingQueue, long[][] facts, int count) {
-    gauge.consider(facts, count);
+    detector.consider(facts, count);
     int left = count;
     for (int at = count - 1; at >= 0; at--) {
-      if (gauge.isHub(at) && mustWait(partition, firingQueue, facts, at)) {
+      if (detector.isHub(at) && mustWait(partition, firingQueue, facts, at)) {
         firingQueue.defer(at, facts);
         left--;
       }
@@ -85,7 +85,7 @@ final class HotKeyDebouncer {
     for (DeferredFact deferred : waiting) {
       if (nowNanos - deferred.dueNanos >= 0) {
         deferred.waits = false;
-        deferred.hasStood = true;
+        deferred.waitedOut = true;
         deferred.firingQueue.resume(deferred.fact);
       }
     }
@@ -94,19 +94,19 @@ final class HotKeyDebouncer {
 
   private boolean mustWait(Partition partition, FiringQueue firingQueue, long[][] facts, int at) {
     FactId factId = new FactId(partition.number(), firingQueue.taken(at));
-    if (deferredFacts.size() >= MOST_WATCHED && !deferredFacts.containsKey(factId)) {
+    if (deferredFacts.size() >= MOST_TRACKED && !deferredFacts.containsKey(factId)) {
       return false;
     }
     DeferredFact deferred =
         deferredFacts.computeIfAbsent(factId, _ -> new DeferredFact(firingQueue, factId.fact()));
     long value = facts[facts.length - 1][at];
-    boolean settled = deferred.hasStood && deferred.value == value;
-    deferred.hasStood = false;
-    if (settled) {
+    boolean isStable = deferred.waitedOut && deferred.value == value;
+    deferred.waitedOut = false;
+    if (isStable) {
       deferred.doublings = Math.min(deferred.doublings + 2, MOST_DOUBLINGS);
       return false;
     }
-    long rows = (long) gauge.sliceRows(partition, facts, at) * partitions;
+    long rows = (long) detector.sliceRows(partition, facts, at) * partitions;
     long waitNanos =
         Math.min((rows * WAIT_NANOS_PER_ROW) << deferred.doublings, LONGEST_WAIT_NANOS);
     deferred.value = value;

@@ -14,11 +14,11 @@ public final class LongQueryThrottle {
   private static final int STEP_DIVISOR = 16;
   private static final int MOST_REST_TO_WORK = 3;
 
-  /** Shorter spells than this would be spent mostly on going to sleep. */
-  private static final long SPELL_NANOS = 300_000;
+  /** Shorter bursts of work than this would be spent mostly on going to sleep. */
+  private static final long BURST_NANOS = 300_000;
 
   /** One slow step, such as a table's doubling, earns no more rest than this. */
-  private static final long LONGEST_SPELL_NANOS = 10 * SPELL_NANOS;
+  private static final long LONGEST_BURST_NANOS = 10 * BURST_NANOS;
 
   private final int stepRows;
   private long workedNanos;
@@ -48,11 +48,11 @@ public final class LongQueryThrottle {
    */
   public void worked(long fromNanos, long toNanos, int lightStages, int heavyStages) {
     workedNanos += toNanos - fromNanos;
-    if (workedNanos >= SPELL_NANOS) {
+    if (workedNanos >= BURST_NANOS) {
       restFromNanos = toNanos;
-      long spellNanos = Math.min(workedNanos, LONGEST_SPELL_NANOS);
+      long burstNanos = Math.min(workedNanos, LONGEST_BURST_NANOS);
       restForNanos =
-          Math.min(spellNanos * lightStages / heavyStages, spellNanos * MOST_REST_TO_WORK);
+          Math.min(burstNanos * lightStages / heavyStages, burstNanos * MOST_REST_TO_WORK);
       workedNanos = 0;
     }
   }

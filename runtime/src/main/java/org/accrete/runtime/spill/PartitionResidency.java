@@ -11,7 +11,7 @@ import org.accrete.runtime.assignment.WorkerContext;
  */
 final class PartitionResidency implements AutoCloseable {
   /** A disk reads a chunk in order while it finds the scattered pages of this many rows. */
-  private static final int ROWS_PER_PIECE = 4;
+  private static final int ROWS_PER_CHUNK = 4;
 
   /** Longer turns page less often, but fire more facts that another partition will better. */
   private static final int WORK_TO_PAGING_IN = 3;
@@ -39,7 +39,7 @@ final class PartitionResidency implements AutoCloseable {
     others = all.stream().filter(each -> each != owned).toList();
     inPlace =
         !owned.awaitsSealing()
-            && owned.waiting(true) * (context.limits().checkpointChunkBytes() / ROWS_PER_PIECE)
+            && owned.waiting(true) * (context.limits().checkpointChunkBytes() / ROWS_PER_CHUNK)
                 < owned.workingSet.bytes();
     phase = inPlace ? Phase.WORKING : Phase.CLEARING;
     sinceNanos = context.scheduler().nanos();
@@ -86,7 +86,7 @@ final class PartitionResidency implements AutoCloseable {
         if (!inPlace) {
           owned.beginSealing();
         }
-        if (owned.partition.backlogRows() > 0 || (!inPlace && owned.isBeingSealed())) {
+        if (owned.partition.backlogs().rowsToMerge() > 0 || (!inPlace && owned.isBeingSealed())) {
           sinceNanos = nowNanos;
         } else if (owned.waiting(true) == 0 || nowNanos - sinceNanos >= lengthNanos) {
           phase = inPlace ? Phase.OVER : Phase.PAGING_OUT;

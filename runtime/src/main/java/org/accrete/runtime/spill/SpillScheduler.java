@@ -17,8 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Decides which of a worker's partitions may work. Usually all may. Once memory is short, they take
- * turns to {@link PartitionResidency} it, and what arrives meanwhile waits on disk, so that the
- * disk is only read and written in order.
+ * turns in it (see {@link PartitionResidency}), and what arrives meanwhile waits on disk, so that
+ * the disk is only read and written in order.
  *
  * <p>What waits is in its partition's backlog, so generations drain and checkpoints follow as
  * quickly as ever. Batches for stores are left in transit only while the backlogs are full. That
@@ -43,7 +43,7 @@ public final class SpillScheduler implements AutoCloseable {
   private final boolean onlyAppends;
   private final List<Partition> partitions;
 
-  /** The next to be visited first. */
+  /** The partition whose turn is next comes first. */
   private final Deque<OwnedPartition> queue;
 
   private boolean begun;
@@ -105,14 +105,14 @@ public final class SpillScheduler implements AutoCloseable {
     if (!begun) {
       return false;
     }
-    long footprintBytes = 0;
+    long workingSetBytes = 0;
     long backlogBytes = 0;
     for (OwnedPartition each : queue) {
-      footprintBytes += each.workingSet.bytes();
-      backlogBytes += each.partition.backlogBytes();
+      workingSetBytes += each.workingSet.bytes();
+      backlogBytes += each.partition.backlogs().bytesToMerge();
     }
     long leastBytes = (long) LEAST_BACKLOG_CREDITS * context.limits().creditBytes();
-    return backlogBytes > Math.max(leastBytes, footprintBytes);
+    return backlogBytes > Math.max(leastBytes, workingSetBytes);
   }
 
   /** Moves the turns on, and returns the work that this was. */

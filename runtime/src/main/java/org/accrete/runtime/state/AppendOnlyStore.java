@@ -9,7 +9,7 @@ import org.accrete.core.table.SortedRunBuffer;
 /**
  * Rows that nothing reads until they are sealed, which is also when their repeats go.
  *
- * <p>The unsaved rows are a suffix. When the pile reorders its last rows, all of those count as
+ * <p>The unsaved rows are a suffix. When the buffer reorders its last rows, all of those count as
  * unsaved again, so a checkpoint may hold a row twice but never misses one.
  */
 final class AppendOnlyStore implements StoreState {
@@ -29,10 +29,10 @@ final class AppendOnlyStore implements StoreState {
 
   @Override
   public void merge(long[][] columns, int count) {
-    int settled = buffer.sortedRows();
+    int sorted = buffer.sortedRows();
     buffer.append(columns, count);
-    if (buffer.sortedRows() > settled) {
-      unsaved.reordered(settled, buffer.sortedRows());
+    if (buffer.sortedRows() > sorted) {
+      unsaved.reordered(sorted, buffer.sortedRows());
     }
   }
 
@@ -43,12 +43,12 @@ final class AppendOnlyStore implements StoreState {
 
   @Override
   public PendingFacts pending() {
-    throw new IllegalStateException("a pile's rows do not fire");
+    throw new IllegalStateException("the rows of an append-only store do not fire");
   }
 
   @Override
   public void beginCheckpoint() {
-    unsaved.beginCut();
+    unsaved.beginCheckpoint();
   }
 
   @Override

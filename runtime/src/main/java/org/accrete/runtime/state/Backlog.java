@@ -23,7 +23,7 @@ import org.jspecify.annotations.Nullable;
  * memory is short. They are checkpointed, so they hold no generation open.
  *
  * <p>Rows for a store are {@link #take}n and merged, and then need not be kept. Rows of an exchange
- * are fired like any other feed's, and stay until every checkpoint is past their firing.
+ * are fired like any other source's, and stay until every checkpoint is past their firing.
  */
 public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   private static final int CHUNK_BYTES_PER_VECTOR_ROW = 256;
@@ -45,7 +45,7 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
     }
   }
 
-  /** Stands at one batch. Moving on to the next is cheap. */
+  /** A cursor at one batch. Moving on to the next is cheap. */
   private final class Reader {
     private @Nullable Chunk chunk;
     private long offset;
@@ -95,7 +95,7 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
   private long bytes;
   private long taken;
   private long saved;
-  private long cutEnd;
+  private long checkpointEnd;
   private long savedAndTaken;
 
   public Backlog(List<Type> types, Memory memory, ScratchBuffers scratch) {
@@ -186,12 +186,12 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
 
   @Override
   public void beginCheckpoint() {
-    cutEnd = size;
+    checkpointEnd = size;
   }
 
   @Override
   public boolean save(ByteSink out) {
-    if (saved >= cutEnd) {
+    if (saved >= checkpointEnd) {
       return false;
     }
     MemorySegment batch = saver.seek(saved);
@@ -207,7 +207,7 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
 
   /** Among many partitions a batch has few rows, and its headers would outweigh them. */
   private void saveCoalesced(ByteSink out) {
-    int rows = (int) Math.min(scratch.vectorRows, cutEnd - saved);
+    int rows = (int) Math.min(scratch.vectorRows, checkpointEnd - saved);
     long[][] columns = new long[types.size()][rows];
     for (int at = 0; at < rows; ) {
       at += saver.read(saved + at, rows - at, columns, at);

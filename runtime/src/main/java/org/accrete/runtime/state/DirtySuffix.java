@@ -11,7 +11,7 @@ final class DirtySuffix {
   private final List<Type> types;
   private final ScratchBuffers scratch;
   private int start;
-  private int cutEnd;
+  private int checkpointEnd;
 
   DirtySuffix(RowList rows, List<Type> types, ScratchBuffers scratch) {
     this.rows = rows;
@@ -19,13 +19,13 @@ final class DirtySuffix {
     this.scratch = scratch;
   }
 
-  void beginCut() {
-    cutEnd = rows.size();
+  void beginCheckpoint() {
+    checkpointEnd = rows.size();
   }
 
   /** Appends a count and that many rows, at most a vector. False if the checkpoint has no more. */
   boolean save(ByteSink out) {
-    int count = Math.min(scratch.vectorRows, cutEnd - start);
+    int count = Math.min(scratch.vectorRows, checkpointEnd - start);
     if (count <= 0) {
       return false;
     }
@@ -47,8 +47,8 @@ final class DirtySuffix {
    */
   void reordered(int from, int to) {
     start = Math.min(start, from);
-    if (cutEnd > from) {
-      cutEnd = to;
+    if (checkpointEnd > from) {
+      checkpointEnd = to;
     }
   }
 }

@@ -26,7 +26,9 @@ public interface FactSource {
     return Preparation.NONE;
   }
 
-  /** Whether reading on would free memory, so that it should go before other partitions' feeds. */
+  /**
+   * Whether reading on would free memory, so that it should go before other partitions' sources.
+   */
   default boolean holdsMemory() {
     return false;
   }

@@ -158,7 +158,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /**
    * Leaves a fact out of the firing, and moves the last one taken into its place. It stays unfired
-   * and uncounted until it improves, is {@link #resume} or meets a rewind.
+   * and uncounted until it improves, is {@linkplain #resume resumed} or meets a rewind.
    */
   public void defer(int at, long[][] columns) {
     taken[at] = taken[--takenCount];
@@ -167,7 +167,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
   }
 
-  /** Only between firings, when a fact that is marked as firing can only have been set aside. */
+  /** Only between firings, when a fact that is marked as firing can only have been deferred. */
   public void resume(int fact) {
     if (stamps.getInt(fact) == FIRING) {
       improved(fact);

@@ -15,7 +15,9 @@ public interface PendingFacts {
     return count() > 0;
   }
 
-  /** Among partitions, the one with the lowest urgency fires first. Only asked if facts pend. */
+  /**
+   * Among partitions, the one with the lowest number fires first. Only asked if facts are pending.
+   */
   long priority();
 
   /** Copies up to {@code limit} of the best pending facts, and says how many. */
@@ -40,7 +42,10 @@ public interface PendingFacts {
     return false;
   }
 
-  /** Whether the facts that were last taken are all known to be such. */
+  /**
+   * Whether the facts that were last taken were all stamped no later than a rewind's {@code ahead},
+   * so that only restored partitions lack their consequences.
+   */
   default boolean takenOnlyForRestored() {
     return false;
   }

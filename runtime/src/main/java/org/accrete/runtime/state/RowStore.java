@@ -69,7 +69,7 @@ final class RowStore implements StoreState, FactSource {
 
   @Override
   public void beginCheckpoint() {
-    unsaved.beginCut();
+    unsaved.beginCheckpoint();
   }
 
   @Override

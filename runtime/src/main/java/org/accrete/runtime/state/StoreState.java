@@ -7,7 +7,7 @@ import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Store;
 
 /**
- * One partition's share of a {@link Store}. Merging is idempotent and commutative, so a row may
+ * One partition's rows of a {@link Store}. Merging is idempotent and commutative, so a row may
  * arrive twice, late or out of order.
  */
 public sealed interface StoreState extends Checkpointed, AutoCloseable

@@ -28,6 +28,7 @@ import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.runtime.progress.PassProgress;
+import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
 import org.accrete.runtime.recovery.ReplayProgress;
@@ -57,7 +58,7 @@ final class EpochEvaluation implements AutoCloseable {
 
   private static final int ROWS_COPIED_PER_ROW_MERGED = 16;
 
-  /** An exchange's channel, and the batch that is passing through its segment. */
+  /** An exchange's channel, and the batch that is passing through its fragment. */
   private static final class ExchangeReader {
     final int channel;
     final OperatorChain chain;
@@ -92,8 +93,9 @@ final class EpochEvaluation implements AutoCloseable {
   private final HeapBudget.Account heap;
   private long heapBytes;
   private long firedAndReported;
+  private FrontierStats frontier = FrontierStats.NONE;
 
-  /** The partitions have undergone the rewind, and the {@code arrears} include it. */
+  /** The partitions have undergone the rewind, and {@code replay} includes it. */
   EpochEvaluation(
       WorkerContext context,
       StageAssignment assignment,
@@ -245,7 +247,7 @@ final class EpochEvaluation implements AutoCloseable {
 
   /** Returns the work, which is only a copy. */
   private int appendToBacklog(Batch batch) {
-    destination(batch).appendToBacklog(batch);
+    destination(batch).backlogs().append(batch);
     outbox.consumed(batch);
     return 1 + batch.rows() / ROWS_COPIED_PER_ROW_MERGED;
   }
@@ -316,17 +318,33 @@ final class EpochEvaluation implements AutoCloseable {
         columns.duplicate().order(columns.order()), outbox.channelOf(batch).types(), batch.rows());
   }
 
-  /** Moves on to a wave's generation, and answers the wave. */
-  WorkerActivity answer(int generation, int drained, long nowNanos) {
-    if (generation > outbox.generation()) {
-      draining = generation - 1;
+  /** Moves on to a wave's generation and horizon. */
+  void apply(Wave wave, long nowNanos) {
+    if (wave.generation() > outbox.generation()) {
+      draining = wave.generation() - 1;
       drainingSinceNanos = nowNanos;
     }
+    overdue = wave.drained() < draining && nowNanos - drainingSinceNanos > overdueNanos;
+    outbox.enterGeneration(wave.generation());
+    // No consequence may hide in a buffer while the wave counts batches.
+    outbox.flush();
+    updateReplayProgress();
+    if (deltaScheduler.pending() == 0) {
+      replay.finish();
+    }
+    frontier = setHorizon(wave.horizon());
+  }
 
-    overdue = drained < draining && nowNanos - drainingSinceNanos > overdueNanos;
-    outbox.enterGeneration(generation);
-    BatchCounter batchCounter = outbox.flushAndCount();
-    return new WorkerActivity(pending() == 0, batchCounter.all(), batchCounter.before(generation));
+  /** Only directly after {@link #apply}, when nothing is buffered. */
+  WorkerActivity activity(int generation) {
+    BatchCounter batches = outbox.batchCounter();
+    return new WorkerActivity(pending() == 0, batches.all(), batches.before(generation));
+  }
+
+  EvaluationStatus status() {
+    PassProgress pass =
+        PassProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingTimer.nanos());
+    return new EvaluationStatus(pending(), replay.redoneEpoch(), frontier, pass);
   }
 
   /** Whether memory is so short that the partitions must be sealed one after another. */
@@ -335,28 +353,16 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   /** Partitions that take turns in memory must make the most of each, so they have no horizon. */
-  FrontierStats setHorizon(long horizon) {
-    FrontierStats frontier =
+  private FrontierStats setHorizon(long horizon) {
+    FrontierStats sinceLastWave =
         deltaScheduler.setHorizon(spillScheduler.hasBegun() ? Long.MAX_VALUE : horizon);
-    return spillScheduler.hasBegun() ? FrontierStats.NONE : frontier;
+    return spillScheduler.hasBegun() ? FrontierStats.NONE : sinceLastWave;
   }
 
   /** The facts that wait to be fired, and the rows that wait to be merged. */
-  long pending() {
-    return deltaScheduler.pending() + partitions.stream().mapToLong(Partition::backlogRows).sum();
-  }
-
-  /** Brings the arrears up to date, and says up to which epoch they are paid. */
-  long redoneEpoch() {
-    updateReplayProgress();
-    if (deltaScheduler.pending() == 0) {
-      replay.finish();
-    }
-    return replay.redoneEpoch();
-  }
-
-  PassProgress passProgress() {
-    return PassProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingTimer.nanos());
+  private long pending() {
+    return deltaScheduler.pending()
+        + partitions.stream().mapToLong(partition -> partition.backlogs().rowsToMerge()).sum();
   }
 
   private void updateReplayProgress() {

@@ -15,6 +15,7 @@ import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageFailure;
+import org.accrete.runtime.port.StageProgress.Phase;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 import org.accrete.runtime.recovery.CheckpointMessage;
@@ -24,7 +25,7 @@ import org.accrete.runtime.state.ScratchBuffers;
 import org.jspecify.annotations.Nullable;
 
 /**
- * One worker's share of one stage, through all its epochs. In each it first gets its partitions
+ * One worker's part in one stage, through all its epochs. In each it first gets its partitions
  * ready, and then, once the rewind is committed, evaluates.
  *
  * <p>Whatever goes wrong in here fails this stage and leaves the worker and its other stages alone.
@@ -42,8 +43,10 @@ final class StageTask implements AutoCloseable {
   private final Map<Integer, OwnedPartition> partitions = new TreeMap<>();
   private final ReplayProgress replay = new ReplayProgress();
   private final OutOfCoreRecovery recovery;
+  private final FailureDiagnoser diagnoser;
   private final WaveHandler waveHandler;
-  private final long bornNanos;
+  private final WaveReporter waveReporter;
+  private final long startedNanos;
   private StageAssignment assignment;
   private List<Integer> assigned;
   private boolean charged;
@@ -56,14 +59,16 @@ final class StageTask implements AutoCloseable {
     this.worker = worker;
     this.assignment = assignment;
     this.buffer = buffer;
-    bornNanos = context.scheduler().nanos();
+    startedNanos = context.scheduler().nanos();
     assigned = assignment.partitionsOf(worker);
     memory = new MemoryAccount(context.memory());
     scratch = new ScratchBuffers(memory, assignment.symbols, context.limits().vectorRows());
     counters =
         new WorkCounters(assignment.order.plan().pipelines().size(), context.scheduler()::nanos);
     recovery = new OutOfCoreRecovery(memory.pager(), partitions.values());
-    waveHandler = new WaveHandler(context, partitions.values(), counters, memory);
+    diagnoser = new FailureDiagnoser(context, partitions.values());
+    waveHandler = new WaveHandler(context, partitions.values(), diagnoser);
+    waveReporter = new WaveReporter(context, partitions.values(), counters, memory);
   }
 
   StageAssignment assignment() {
@@ -95,7 +100,7 @@ final class StageTask implements AutoCloseable {
   /** Whether the stage is young and has done little here, as a lookup has. */
   boolean isLight(long nowNanos) {
     return counters.effort < context.limits().stepRows()
-        && nowNanos - bornNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
+        && nowNanos - startedNanos < LIGHT_GENERATIONS * context.limits().generationNanos();
   }
 
   int step(int budgetRows) {
@@ -113,9 +118,20 @@ final class StageTask implements AutoCloseable {
     } else if (evaluation == null) {
       step(context.limits().stepRows());
     }
-    WaveReport report =
-        guarded(() -> waveHandler.answer(wave, assignment, isReady(), evaluation), WaveReport.NONE);
+    WaveReport report = guarded(() -> applyAndReport(wave), WaveReport.NONE);
     return failure == null ? report : WaveReport.failed(failure);
+  }
+
+  /** A task that is not ready for the wave's phase answers for no partition. */
+  private WaveReport applyAndReport(Wave wave) {
+    EpochEvaluation current = evaluation;
+    if (wave.phase() == Phase.RECOVERING) {
+      return isReady() ? waveReporter.recovering(wave, assignment) : WaveReport.NONE;
+    } else if (current == null) {
+      return WaveReport.NONE;
+    }
+    WaveReport problems = waveHandler.apply(wave, assignment, current);
+    return problems.plus(waveReporter.evaluating(wave, assignment, current));
   }
 
   void receive(NodeId from, CheckpointMessage reply) {
@@ -176,12 +192,12 @@ final class StageTask implements AutoCloseable {
     try {
       return action.get();
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
-      failure = waveHandler.diagnose(e, assignment);
+      failure = diagnoser.diagnose(e, assignment);
       try {
         // A block that changed under a probe can cause any failure at all.
         partitions.values().forEach(OwnedPartition::requireIntactInput);
       } catch (InputPart.Overwritten damage) {
-        failure = waveHandler.diagnose(damage, assignment);
+        failure = diagnoser.diagnose(damage, assignment);
       }
 
       buffer.truncate(0);

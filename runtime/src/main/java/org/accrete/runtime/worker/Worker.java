@@ -24,7 +24,8 @@ import org.accrete.runtime.schedule.LongQueryThrottle;
  * One thread's worth of evaluation. It alone touches its partitions, so nothing in them is locked.
  *
  * <p>It shares its time between analysts, and each analyst's between their stages: the stage that
- * has had least goes next. A stage that has been idle gains no claim by it, but it does go first.
+ * has virtualTime least goes next. A stage that has been idle gains no claim by it, but it does go
+ * first.
  */
 public final class Worker implements Agent {
 
@@ -37,9 +38,9 @@ public final class Worker implements Agent {
     final StageTask task;
     long virtualTime;
 
-    ScheduledTask(StageTask task, long had) {
+    ScheduledTask(StageTask task, long virtualTime) {
       this.task = task;
-      this.virtualTime = had;
+      this.virtualTime = virtualTime;
     }
   }
 
@@ -56,9 +57,9 @@ public final class Worker implements Agent {
   private final List<ScheduledTask> tasks = new ArrayList<>();
   private volatile Map<Long, StageAssignment> latest = Map.of();
   private Map<Long, StageAssignment> applied = Map.of();
-  private volatile long stageInHand = NO_STAGE;
+  private volatile long currentStage = NO_STAGE;
   private volatile long stuckStage = NO_STAGE;
-  private long served;
+  private long lastVirtualTime;
   private boolean resting;
 
   public Worker(WorkerContext context, int number, Consumer<Echo> echoes) {
@@ -75,7 +76,7 @@ public final class Worker implements Agent {
 
   @Override
   public void onStuck() {
-    stuckStage = stageInHand;
+    stuckStage = currentStage;
   }
 
   public void offer(Wave wave) {
@@ -90,7 +91,7 @@ public final class Worker implements Agent {
       return;
     }
     mailbox.add(() -> {
-      stageInHand = wave.id().stage();
+      currentStage = wave.id().stage();
       ScheduledTask scheduled = byStage.get(wave.id().stage());
       echoes.accept(
           new Echo(wave.id(), scheduled == null ? WaveReport.NONE : scheduled.task.answer(wave)));
@@ -108,7 +109,7 @@ public final class Worker implements Agent {
 
   @Override
   public int step() {
-    stageInHand = NO_STAGE;
+    currentStage = NO_STAGE;
     int work = 0;
     for (Runnable message; (message = mailbox.poll()) != null; work++) {
       adoptLatest();
@@ -135,7 +136,7 @@ public final class Worker implements Agent {
       light += scheduled.task.isLight(nowNanos) ? 1 : 0;
     }
     for (ScheduledTask scheduled : tasks) {
-      scheduled.virtualTime = Math.max(scheduled.virtualTime, served);
+      scheduled.virtualTime = Math.max(scheduled.virtualTime, lastVirtualTime);
 
       boolean yields =
           light > 0
@@ -146,14 +147,14 @@ public final class Worker implements Agent {
         continue;
       }
       long fromNanos = context.scheduler().nanos();
-      stageInHand = scheduled.task.assignment().order.id();
+      currentStage = scheduled.task.assignment().order.id();
       int work = scheduled.task.step(yields ? throttle.stepRows() : context.limits().stepRows());
       if (work > 0) {
         long toNanos = context.scheduler().nanos();
         if (yields) {
           throttle.worked(nowNanos, toNanos, light, tasks.size() - light);
         }
-        served = scheduled.virtualTime;
+        lastVirtualTime = scheduled.virtualTime;
         // One stage's rows may cost a hundred times another's, so all but lookups pay by time.
         long nanos = scheduled.task.isLight(nowNanos) ? 0 : toNanos - fromNanos;
         long cost = work + Math.min(nanos, LONGEST_CHARGE_NANOS);
@@ -191,7 +192,9 @@ public final class Worker implements Agent {
         byStage
             .computeIfAbsent(
                 stage,
-                _ -> new ScheduledTask(new StageTask(context, number, assignment, buffer), served))
+                _ ->
+                    new ScheduledTask(
+                        new StageTask(context, number, assignment, buffer), lastVirtualTime))
             .task
             .update(assignment));
     tasks.clear();

@@ -3,6 +3,7 @@ package org.accrete.runtime.harness;
 import java.lang.foreign.Arena;
 import java.lang.foreign.MemorySegment;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.Pager;
 
 /** Memory that is short when a test says so. It fills what is freed with rubbish. */
@@ -10,12 +11,16 @@ final class FakeMemory implements Memory, Pager {
   private static final byte RUBBISH = 0x5A;
 
   boolean isShort;
+  boolean isExhausted;
   int blocksInUse;
   int blocksPagedOut;
   int blocksPagedIn;
 
   @Override
   public MemorySegment allocate(long bytes) {
+    if (isExhausted) {
+      throw new MemoryExhausted("no memory left");
+    }
     blocksInUse++;
     return Arena.ofAuto().allocate(bytes, Long.BYTES);
   }

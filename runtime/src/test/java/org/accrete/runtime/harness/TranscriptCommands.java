@@ -71,6 +71,7 @@ final class TranscriptCommands {
       case "damage-edges" ->
           cluster.tables.parts(edgeTable).forEach(cluster.node(new NodeId(rest))::damage);
       case "shorten-memory" -> cluster.nodes().forEach(node -> node.memory.isShort = true);
+      case "exhaust-memory" -> cluster.node(new NodeId(rest)).memory.isExhausted = true;
       case "paging" -> printPaging();
       case "run" -> run(rest);
       case "recover" -> recover();

@@ -24,7 +24,7 @@ class WaveTreeTest {
     Set<NodeId> reached = new HashSet<>();
     assertEquals(depth, depthBelow(leader, orders, reached));
     assertEquals(Set.copyOf(members), reached);
-    assertEquals(children, WaveTree.around(leader, orders).children().size());
+    assertEquals(children, WaveTree.of(leader, orders).children().size());
   }
 
   @Test
@@ -32,18 +32,16 @@ class WaveTreeTest {
     List<NodeId> members = nodes(24);
     List<NodeId> owners = members.subList(8, 24);
     ClusterOrders orders = orders(members.getFirst(), members, owners);
-    List<WaveTree> trees = members.stream().map(node -> WaveTree.around(node, orders)).toList();
+    List<WaveTree> trees = members.stream().map(node -> WaveTree.of(node, orders)).toList();
     assertEquals(23, trees.stream().mapToInt(tree -> tree.children().size()).sum());
     for (NodeId node : members) {
-      WaveTree tree = WaveTree.around(node, orders);
+      WaveTree tree = WaveTree.of(node, orders);
       assertEquals(owners.contains(node), tree.parent().isPresent());
       assertEquals(
           trees.stream().filter(other -> other.parent().equals(Optional.of(node))).count(),
           tree.answering());
     }
-    members
-        .subList(1, 8)
-        .forEach(idle -> assertEquals(WaveTree.NONE, WaveTree.around(idle, orders)));
+    members.subList(1, 8).forEach(idle -> assertEquals(WaveTree.NONE, WaveTree.of(idle, orders)));
   }
 
   private static List<NodeId> nodes(int count) {
@@ -59,8 +57,8 @@ class WaveTreeTest {
   private static int depthBelow(NodeId node, ClusterOrders orders, Set<NodeId> reached) {
     reached.add(node);
     int depth = 0;
-    for (NodeId child : WaveTree.around(node, orders).children()) {
-      assertEquals(Optional.of(node), WaveTree.around(child, orders).parent());
+    for (NodeId child : WaveTree.of(node, orders).children()) {
+      assertEquals(Optional.of(node), WaveTree.of(child, orders).parent());
       depth = Math.max(depth, 1 + depthBelow(child, orders, reached));
     }
     return depth;

@@ -24,11 +24,11 @@ import org.accrete.runtime.recovery.CheckpointMessage.StatusRequest;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.junit.jupiter.api.Test;
 
-/** A cut of one piece has been sent, and its follower has said nothing for half a minute. */
+/** A checkpoint of one chunk has been sent, and its backup has said nothing for half a minute. */
 class CheckpointSenderTest {
   private static final long SECOND = 1_000_000_000;
-  private static final NodeId FOLLOWER = new NodeId("follower:1");
-  private static final NodeId REPLACEMENT = new NodeId("follower:2");
+  private static final NodeId BACKUP = new NodeId("backup:1");
+  private static final NodeId REPLACEMENT = new NodeId("backup:2");
 
   private final List<CheckpointMessage> sent = new ArrayList<>();
   private final Partition partition;
@@ -58,13 +58,13 @@ class CheckpointSenderTest {
     partition.drained(1);
     checkpointSender =
         new CheckpointSender(1, partition, 1024, nowNanos, (_, message) -> sent.add(message));
-    checkpointSender.setBackups(1, List.of(FOLLOWER), false);
+    checkpointSender.setBackups(1, List.of(BACKUP), false);
     pass(30);
   }
 
   @Test
-  void aFollowerThatWasOnlySlowGetsThePieceOnce() {
-    answerReminders(1);
+  void aBackupThatWasOnlySlowGetsTheChunkOnce() {
+    answerStatusRequests(1);
     int messages = sent.size();
     pass(30);
 
@@ -73,12 +73,12 @@ class CheckpointSenderTest {
   }
 
   @Test
-  void aLostPieceIsRepeatedOnceHoweverManyRemindersHadQueuedUp() {
-    answerReminders(0);
+  void aLostChunkIsRepeatedOnceHoweverManyStatusRequestsHadQueuedUp() {
+    answerStatusRequests(0);
     assertEquals(2, sentOf(Chunk.class).size());
 
     pass(3);
-    answerReminders(0);
+    answerStatusRequests(0);
     assertEquals(3, sentOf(Chunk.class).size());
   }
 
@@ -89,30 +89,30 @@ class CheckpointSenderTest {
     pass(30);
     assertFalse(checkpointSender.lags(nowNanos));
 
-    confirmAndCutAgain(REPLACEMENT);
+    confirmAndCheckpointAgain(REPLACEMENT);
     assertTrue(checkpointSender.lags(nowNanos));
   }
 
   @Test
-  void aFollowerHasCaughtUpWithAQuickFirstCutButNotWithASlowOne() {
-    assertEquals(Chunk.Effect.CATCHES_UP, lastPiece().effect());
+  void aBackupHasCaughtUpWithAQuickFirstCheckpointButNotWithASlowOne() {
+    assertEquals(Chunk.Effect.CATCHES_UP, lastChunk().effect());
     for (long row = 0; row < 1_000; row++) {
       partition.merge(0, new long[][] {{Long.reverse(row) + row}}, 1);
     }
     checkpointSender.setBackups(2, List.of(REPLACEMENT), true);
-    for (pass(1); lastPiece().effect() == Chunk.Effect.NONE; pass(1)) {
+    for (pass(1); lastChunk().effect() == Chunk.Effect.NONE; pass(1)) {
       confirm(REPLACEMENT);
     }
-    assertEquals(Chunk.Effect.COMPLETES_CHECKPOINT, lastPiece().effect());
+    assertEquals(Chunk.Effect.COMPLETES_CHECKPOINT, lastChunk().effect());
 
-    confirmAndCutAgain(REPLACEMENT);
-    assertEquals(Chunk.Effect.CATCHES_UP, lastPiece().effect());
+    confirmAndCheckpointAgain(REPLACEMENT);
+    assertEquals(Chunk.Effect.CATCHES_UP, lastChunk().effect());
   }
 
   @Test
-  void withoutWholeCopiesAStreamGoesOnButNoneBegins() {
+  void withoutFullCheckpointsAStreamGoesOnButNoneBegins() {
     checkpointSender.skipFullCheckpoints();
-    confirmAndCutAgain(FOLLOWER);
+    confirmAndCheckpointAgain(BACKUP);
     assertEquals(2, sentOf(Chunk.class).size());
 
     checkpointSender.setBackups(2, List.of(REPLACEMENT), true);
@@ -120,25 +120,25 @@ class CheckpointSenderTest {
     assertEquals(2, sentOf(Chunk.class).size());
   }
 
-  private Chunk lastPiece() {
+  private Chunk lastChunk() {
     return sentOf(Chunk.class).getLast();
   }
 
-  private void confirm(NodeId follower) {
-    Chunk last = lastPiece();
+  private void confirm(NodeId backup) {
+    Chunk last = lastChunk();
     checkpointSender.receive(
-        follower, new CheckpointMessage.Stored(last.stream(), last.number() + 1), nowNanos);
+        backup, new CheckpointMessage.Stored(last.stream(), last.number() + 1), nowNanos);
   }
 
-  private void confirmAndCutAgain(NodeId follower) {
-    confirm(follower);
+  private void confirmAndCheckpointAgain(NodeId backup) {
+    confirm(backup);
     partition.drained(partition.covers() + 1);
     pass(30);
   }
 
-  private void answerReminders(int stored) {
+  private void answerStatusRequests(int stored) {
     for (StatusRequest request : sentOf(StatusRequest.class)) {
-      checkpointSender.receive(FOLLOWER, new Missing(request.stream(), stored, request), nowNanos);
+      checkpointSender.receive(BACKUP, new Missing(request.stream(), stored, request), nowNanos);
     }
   }
 

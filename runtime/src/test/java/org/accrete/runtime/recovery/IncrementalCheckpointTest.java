@@ -34,17 +34,17 @@ final class IncrementalCheckpointTest {
   private long arrived;
 
   @Test
-  void everyPrefixOfAStreamHoldsAllThatArrivedBeforeItsLastWholeCutBegan() {
+  void everyPrefixOfAStreamHoldsAllThatArrivedBeforeItsLastWholeCheckpointBegan() {
     Random random = new Random(1);
     long covered = 0;
-    for (int cuts = 0; cuts < 60; cuts++) {
+    for (int checkpoints = 0; checkpoints < 60; checkpoints++) {
       arrive(random.nextInt(12));
       long begunAt = arrived;
       IncrementalCheckpoint checkpoint = new IncrementalCheckpoint(partition);
       for (boolean closed = false; !closed; ) {
         arrive(random.nextInt(2));
         partition.mergeBacklog(random.nextInt(6) == 0 ? random.nextInt(40 * VECTOR) : 0);
-        closed = writePiece(checkpoint);
+        closed = writeChunk(checkpoint);
         covered = closed ? begunAt : covered;
         assertEquals(covered, restoredRows().filter(below(covered)).count());
       }
@@ -52,13 +52,13 @@ final class IncrementalCheckpointTest {
   }
 
   @Test
-  void rowsThatWereMergedBeforeTheLastCutDoNotWaitAgainAfterARestore() {
+  void rowsThatWereMergedBeforeTheLastCheckpointDoNotWaitAgainAfterARestore() {
     arrive(100);
-    writeCut();
+    writeCheckpoint();
     partition.mergeBacklog(30 * VECTOR);
-    writeCut();
+    writeCheckpoint();
     try (Partition restored = restored()) {
-      assertEquals(70 * VECTOR, restored.backlogRows());
+      assertEquals(70 * VECTOR, restored.backlogs().rowsToMerge());
     }
   }
 
@@ -67,7 +67,7 @@ final class IncrementalCheckpointTest {
     for (int batch = 0; batch < 100; batch++) {
       partition.appendToBacklog(0, new long[1][VECTOR], VECTOR);
     }
-    writeCut();
+    writeCheckpoint();
     assertFalse(partition.hasOutlivedCheckpoint());
     partition.mergeBacklog(Integer.MAX_VALUE);
     assertTrue(partition.hasOutlivedCheckpoint());
@@ -80,23 +80,23 @@ final class IncrementalCheckpointTest {
     }
   }
 
-  private void writeCut() {
+  private void writeCheckpoint() {
     IncrementalCheckpoint checkpoint = new IncrementalCheckpoint(partition);
     for (boolean closed = false; !closed; ) {
-      closed = writePiece(checkpoint);
+      closed = writeChunk(checkpoint);
     }
   }
 
-  private boolean writePiece(IncrementalCheckpoint checkpoint) {
-    ByteSink piece = new ByteSink();
-    boolean closed = checkpoint.writeChunk(piece, 64);
-    stream.add(piece.take());
+  private boolean writeChunk(IncrementalCheckpoint checkpoint) {
+    ByteSink chunk = new ByteSink();
+    boolean closed = checkpoint.writeChunk(chunk, 64);
+    stream.add(chunk.take());
     return closed;
   }
 
   private Partition restored() {
     Partition restored = empty();
-    stream.forEach(piece -> IncrementalCheckpoint.apply(piece, restored));
+    stream.forEach(chunk -> IncrementalCheckpoint.apply(chunk, restored));
     return restored;
   }
 

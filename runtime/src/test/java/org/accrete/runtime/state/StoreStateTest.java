@@ -199,13 +199,13 @@ class StoreStateTest {
   }
 
   @Test
-  void aPileThatReordersItsRowsDuringCutsStillSavesEveryOne() {
+  void anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne() {
     List<Type> types = List.of(Type.NUMBER, Type.NUMBER);
     StoreState store = new AppendOnlyStore(types, List.of(0), scratch);
     StoreState backup = new AppendOnlyStore(types, List.of(0), scratch);
     Random random = new Random(1);
     long merged = 0;
-    for (int cut = 0; cut < 60; cut++) {
+    for (int checkpoint = 0; checkpoint < 60; checkpoint++) {
       long due = merged;
       store.beginCheckpoint();
       for (ByteSink out = new ByteSink(); merged == due || store.save(out); ) {
@@ -223,7 +223,7 @@ class StoreStateTest {
           .forEachBlock(
               0,
               (rows, count) -> Arrays.stream(rows[1], 0, count).forEach(v -> saved.set((int) v)));
-      assertTrue(saved.nextClearBit(0) >= due, "cut " + cut);
+      assertTrue(saved.nextClearBit(0) >= due, "checkpoint " + checkpoint);
     }
   }
 

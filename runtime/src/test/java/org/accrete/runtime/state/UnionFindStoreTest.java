@@ -93,18 +93,18 @@ class UnionFindStoreTest {
   }
 
   @Test
-  void aCutConnectsAllThatWasMergedBeforeItThoughParentsChangeMeanwhile() {
+  void aCheckpointConnectsAllThatWasMergedBeforeItThoughParentsChangeMeanwhile() {
     StoreState store = StoreState.of(Merge.LINK, TYPES, true, scratch);
     StoreState backup = StoreState.of(Merge.LINK, TYPES, true, scratch);
     List<Link> merged = new ArrayList<>();
-    for (int cut = 0; cut < 20; cut++) {
+    for (int checkpoint = 0; checkpoint < 20; checkpoint++) {
       List<Link> due = List.copyOf(merged);
       store.beginCheckpoint();
       ByteSink out = new ByteSink();
       for (boolean more = true; more; ) {
         // Few keys at a time, and parents that are never seen again, so no loss is made good.
         for (int i = 0; i < 8; i++) {
-          merged.add(new Link(2 * cut + random.nextInt(4), 100 + merged.size()));
+          merged.add(new Link(2 * checkpoint + random.nextInt(4), 100 + merged.size()));
           merge(store, merged.getLast());
         }
         more = store.save(out);

@@ -60,7 +60,7 @@ enum Flaw {
 
   DRAINS_WHILE_A_SENDER_BUFFERS(
       seeds(n -> RandomScenario.withFaults(4 * n)),
-      edit("Outbox", "flush(); return batchCounter;", "return batchCounter;"),
+      edit("EpochEvaluation", "outbox.flush(); updateReplayProgress();", "updateReplayProgress();"),
       edit(
           "EpochEvaluation",
           "new WorkerActivity(pending() == 0,",
@@ -136,8 +136,8 @@ enum Flaw {
   BACKLOGS_ARE_NOT_CHECKPOINTED(
       test(
           "IncrementalCheckpointTest",
-          "everyPrefixOfAStreamHoldsAllThatArrivedBeforeItsLastWholeCutBegan"),
-      edit("Backlog", "cutEnd = size;", "")),
+          "everyPrefixOfAStreamHoldsAllThatArrivedBeforeItsLastWholeCheckpointBegan"),
+      edit("Backlog", "checkpointEnd = size;", "")),
 
   A_WORKER_WITH_A_BACKLOG_IS_IDLE(
       seeds(n -> RandomScenario.withFaults(28 * n + 24)),
@@ -173,12 +173,12 @@ enum Flaw {
           "")),
 
   MOVED_ROWS_ARE_NOT_CHECKPOINTED(
-      test("StoreStateTest", "aPileThatReordersItsRowsDuringCutsStillSavesEveryOne"),
+      test("StoreStateTest", "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
       edit("DirtySuffix", "start = Math.min(start, from);", "")),
 
   CHECKPOINT_ENDS_AMONG_MOVED_ROWS(
-      test("StoreStateTest", "aPileThatReordersItsRowsDuringCutsStillSavesEveryOne"),
-      edit("DirtySuffix", "cutEnd = to;", "")),
+      test("StoreStateTest", "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
+      edit("DirtySuffix", "checkpointEnd = to;", "")),
 
   NOTHING_IS_CHECKPOINTED(
       drill(Drill.ONE_CRASH),
@@ -219,7 +219,7 @@ enum Flaw {
   CHUNKS_ARE_REPEATED_BLINDLY(
       drill(Drill.SLOW_BACKUP),
       edit(
-          "CheckpointSender",
+          "ChunkWindow",
           "requestStatus(unconfirmed.getLast().stream(), nowNanos);",
           "storedByBackup.keySet().forEach(to -> unconfirmed.forEach(each -> send(to, each)));")),
 
@@ -263,7 +263,7 @@ enum Flaw {
 
   MISSING_CHUNKS_ARE_NOT_SENT_AGAIN(
       transcript("checkpoint-lost-on-the-way"),
-      edit("CheckpointSender", "resend(from, missing.request(), nowNanos);", "")),
+      edit("ChunkWindow", "resend(from, missing.request(), nowNanos);", "")),
 
   A_REFUSED_STREAM_IS_NOT_REPLACED(
       transcript("checkpoint-refused"),

@@ -1,0 +1,15 @@
+package org.accrete.runtime.worker;
+
+import org.accrete.runtime.progress.PassProgress;
+import org.accrete.runtime.state.FrontierStats;
+
+/**
+ * How far an {@link EpochEvaluation} has got.
+ *
+ * @param pending the facts that wait to be fired, and the rows that wait to be merged
+ * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
+ */
+record EvaluationStatus(long pending, long redoneEpoch, FrontierStats frontier, PassProgress pass) {
+  static final EvaluationStatus NOT_BEGUN =
+      new EvaluationStatus(0, Long.MAX_VALUE, FrontierStats.NONE, PassProgress.NONE);
+}
