@@ -275,6 +275,8 @@ public final class OwnedPartition implements AutoCloseable {
   /** Starts the snapshot if that has not begun, unless its predecessor is not on this node yet. */
   public void beginSnapshot(StageOrder.Snapshot request) {
     if (snapshot == null || snapshotTable != request.firstTable()) {
+      // If this one cannot begin, the last one must not pass for it.
+      snapshot = null;
       requireIntactInput();
       snapshotTable = request.firstTable();
       snapshot =

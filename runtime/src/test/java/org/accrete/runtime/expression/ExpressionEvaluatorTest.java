@@ -64,7 +64,7 @@ final class ExpressionEvaluatorTest {
   }
 
   @Test
-  void aFallbackFaultsOnlyWhereItIsNeeded() {
+  void aFallbackFailsOnlyWhereItIsNeeded() {
     Expression quotient = apply(ScalarOperator.DIVIDE, number(6), X);
     Expression overflow = apply(ScalarOperator.SUBTRACT, X, number(Long.MIN_VALUE));
     assertEquals(
@@ -86,7 +86,7 @@ final class ExpressionEvaluatorTest {
   }
 
   @Test
-  void aBatchForgetsTheFaultsOfTheOneBefore() {
+  void aBatchForgetsTheErrorsOfTheOneBefore() {
     ExpressionEvaluator evaluator =
         ExpressionEvaluator.of(
             apply(ScalarOperator.DIVIDE, number(6), X), expressionRows.symbols, 3);

@@ -38,7 +38,7 @@ final class IntegerArithmeticTest {
           .toArray();
 
   @Test
-  void resultsAreExactOrFault() {
+  void resultsAreExactOrErrors() {
     for (Type type : List.of(Type.NUMBER, Type.UNSIGNED)) {
       check(ScalarOperator.ADD, type, BigInteger::add);
       check(ScalarOperator.SUBTRACT, type, BigInteger::subtract);

@@ -173,11 +173,15 @@ enum Flaw {
           "")),
 
   MOVED_ROWS_ARE_NOT_CHECKPOINTED(
-      test("StoreStateTest", "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
+      test(
+          "StoreStateTest",
+          "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
       edit("DirtySuffix", "start = Math.min(start, from);", "")),
 
   CHECKPOINT_ENDS_AMONG_MOVED_ROWS(
-      test("StoreStateTest", "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
+      test(
+          "StoreStateTest",
+          "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
       edit("DirtySuffix", "checkpointEnd = to;", "")),
 
   NOTHING_IS_CHECKPOINTED(
@@ -272,6 +276,11 @@ enum Flaw {
   FAILED_PARTS_ARE_NOT_WRITTEN_AGAIN(
       transcript("seal-on-a-full-disk"),
       edit("OwnedPartition", "sealer.job().ifPresent(SealJob::markUnconfirmed);", "")),
+
+  /** This one was made. */
+  A_FAILED_SNAPSHOT_LEAVES_THE_LAST_ONE(
+      transcript("snapshot-refused-in-a-lost-wave"),
+      edit("OwnedPartition", "snapshot = null; requireIntactInput();", "requireIntactInput();")),
 
   INPUT_IS_NOT_WATCHED(
       transcript("input-damaged-while-it-is-read"),
