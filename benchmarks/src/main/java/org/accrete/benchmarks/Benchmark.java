@@ -1,5 +1,6 @@
 package org.accrete.benchmarks;
 
+import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -79,6 +80,10 @@ public final class Benchmark implements Callable<Integer> {
       BenchmarkCluster testbed = BenchmarkCluster.open(options, temporary, terminal);
       if (losing) {
         testbed.requireLosable();
+      }
+      if (!options.comparisons.isEmpty()) {
+        new OptimiserBenchmark(testbed.client(), terminal, options.rows, options.repeats).run(options.comparisons, options.programs);
+        return 0;
       }
       if (!options.scenarios.isEmpty()) {
         for (ContentionScenario scenario : options.scenarios) {

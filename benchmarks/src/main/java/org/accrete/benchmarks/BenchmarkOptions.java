@@ -1,5 +1,6 @@
 package org.accrete.benchmarks;
 
+import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +34,16 @@ final class BenchmarkOptions {
       paramLabel = "NAME",
       description = "Instead of the workloads, any of ${COMPLETION-CANDIDATES}.")
   List<ContentionScenario> scenarios = List.of();
+
+  @Option(
+      names = "--optimiser",
+      split = ",",
+      paramLabel = "NAME",
+      description = "Instead of the workloads: respellings of each program, or its passes off in turn.")
+  List<OptimiserBenchmark.Comparison> comparisons = List.of();
+
+  @Option(names = "--programs", paramLabel = "PATTERN", description = "For --optimiser: only those that match.")
+  String programs = ".*";
 
   @Option(
       names = "--rows",

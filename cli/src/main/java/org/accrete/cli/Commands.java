@@ -1,5 +1,6 @@
 package org.accrete.cli;
 
+import org.accrete.cli.command.data.ViewsCommand;
 import java.time.Duration;
 import java.util.List;
 import org.accrete.cli.command.OptionConverters;
@@ -48,6 +49,7 @@ final class Commands {
           GenerateCommand.class,
           DatasetsCommand.class,
           DropCommand.class,
+ ViewsCommand.class,
           QueryCommand.class,
           ShellCommand.class,
           PreviewCommand.class,

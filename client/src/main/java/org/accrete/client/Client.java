@@ -1,5 +1,6 @@
 package org.accrete.client;
 
+import org.accrete.client.api.ViewInfo;
 import static org.accrete.client.ClusterConnection.escape;
 
 import java.time.Duration;
@@ -102,6 +103,16 @@ public final class Client {
   /** Queries that are already reading the relation go on. */
   public void drop(String dataset, String relation) {
     deleteOnce(path(dataset, relation));
+  }
+
+  /** The materialised views and indexes that are cached for a data set. */
+  public List<ViewInfo> views(String dataset) {
+    return connection.call(ApiRequest.get("datasets/" + escape(dataset) + "/views"), ViewInfo.Listing.class).views();
+  }
+
+  /** Drops the view with this id, or "all". */
+  public void dropViews(String dataset, String id) {
+    deleteOnce("datasets/" + escape(dataset) + "/views/" + escape(id));
   }
 
   /** Some rows of a stored relation, as text. No query is run. */

@@ -11,12 +11,12 @@ import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.direct.OutputDigest;
 
 /** Rows in which each column follows from the row's number: an input, or an expected answer. */
-record FormulaRelation(Heading heading, long rows, List<LongUnaryOperator> columns)
+public record FormulaRelation(Heading heading, long rows, List<LongUnaryOperator> columns)
     implements RowSource {
   private static final int SPLIT_ROWS = 1 << 17;
 
   /** The declaration is the relation's name and its columns' names, with spaces between. */
-  static FormulaRelation of(String declaration, long rows, LongUnaryOperator... columns) {
+  public static FormulaRelation of(String declaration, long rows, LongUnaryOperator... columns) {
     List<String> names = List.of(declaration.split(" ", -1));
     String[] columnNames = names.stream().skip(1).toArray(String[]::new);
     return new FormulaRelation(
@@ -24,7 +24,7 @@ record FormulaRelation(Heading heading, long rows, List<LongUnaryOperator> colum
   }
 
   /** A different, random-looking number for each. */
-  static long scatter(long number) {
+  public static long scatter(long number) {
     return Hashing.extend(Hashing.SEED, number);
   }
 

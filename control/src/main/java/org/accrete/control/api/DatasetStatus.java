@@ -7,10 +7,21 @@ import org.accrete.core.table.Part;
 /**
  * A data set.
  *
- * @param indexes how many tables are kept for queries over it
+ * @param views the tables that are cached for queries over it
  */
 public record DatasetStatus(
-    String name, String owner, List<Relation> relations, int indexes, long indexBytes) {
+    String name, String owner, List<Relation> relations, List<View> views) {
+  /** A materialised view or an index, by its table's id. */
+  public record View(long id, String description, List<String> relations, long rows, long bytes) {}
+
+  public int indexes() {
+    return views.size();
+  }
+
+  public long indexBytes() {
+    return views.stream().mapToLong(View::bytes).sum();
+  }
+
 
   /**
    * One relation.
@@ -33,6 +44,6 @@ public record DatasetStatus(
   }
 
   public DatasetStatus with(List<Relation> others) {
-    return new DatasetStatus(name, owner, others, indexes, indexBytes);
+    return new DatasetStatus(name, owner, others, views);
   }
 }

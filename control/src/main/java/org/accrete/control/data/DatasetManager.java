@@ -1,5 +1,7 @@
 package org.accrete.control.data;
 
+import java.util.Comparator;
+import org.accrete.compiler.planner.stage.StageBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -190,6 +192,21 @@ public final class DatasetManager {
     }
   }
 
+  /** Drops one cached table, or else all. A stage that is reading one goes on. */
+  public void dropViews(Caller caller, String requestId, String name, Optional<Long> id) {
+    String request = RequestReceipt.name("drop views", caller, requestId);
+    if (state.find(RequestReceipt.class, request).isEmpty()) {
+      DatasetEntry dataset = named(name);
+      caller.mustOwn(dataset.owner(), "data set " + name);
+      List<CachedIndex> chosen = keptFrom(dataset.tables()).stream().filter(cached -> id.isEmpty() || id.get() == cached.table()).toList();
+      if (id.isPresent() && chosen.isEmpty()) {
+        throw Refusal.notFound("data set " + name + " has no view " + id.get());
+      }
+      chosen.forEach(workingState::remove);
+      workingState.put(new RequestReceipt(request, 0, workingState.millis()));
+    }
+  }
+
   /** Where a relation's rows are. It has no digest, since loaded rows may repeat. */
   public QueryResult.Relation locate(String name, String relation) {
     DatasetEntry.StoredRelation stored = stored(named(name), relation);
@@ -204,11 +221,17 @@ public final class DatasetManager {
   }
 
   DatasetStatus status(DatasetEntry dataset) {
-    List<Long> kept = keptFrom(dataset.tables()).stream().map(CachedIndex::table).toList();
+    List<DatasetStatus.View> views = keptFrom(dataset.tables()).stream().map(cached -> status(cached, dataset)).sorted(Comparator.comparingLong(DatasetStatus.View::id)).toList();
     List<DatasetStatus.Relation> relations =
         dataset.relations().stream().map(this::status).toList();
     return new DatasetStatus(
-        dataset.name(), dataset.owner(), relations, kept.size(), total(kept, Part::bytes));
+        dataset.name(), dataset.owner(), relations, views);
+  }
+
+  private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {
+    List<String> relations = dataset.relations().stream().filter(stored -> !Collections.disjoint(stored.tables(), cached.sources())).map(stored -> stored.heading().relation()).toList();
+    List<Long> table = List.of(cached.table());
+    return new DatasetStatus.View(cached.table(), StageBuilder.describeCached(cached.name()), relations, total(table, Part::rows), total(table, Part::bytes));
   }
 
   private DatasetStatus.Relation status(DatasetEntry.StoredRelation stored) {

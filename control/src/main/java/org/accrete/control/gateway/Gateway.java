@@ -147,6 +147,11 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
+  public CompletableFuture<Void> dropViews(Caller caller, String requestId, String dataset, Optional<Long> id) {
+    return order(new LeaderRequest.DropViews(caller, requestId, dataset, id));
+  }
+
+  @Override
   public CompletableFuture<QueryResult.Relation> storedRelation(String dataset, String relation) {
     return ask(
         new LeaderRequest.LocateRelation(dataset, relation),

@@ -1,5 +1,8 @@
 package org.accrete.server.routes;
 
+import org.accrete.control.api.DatasetStatus;
+import java.util.Optional;
+import org.accrete.client.api.ViewInfo;
 import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
@@ -33,6 +36,8 @@ final class ClusterRoutes {
     routeTable.add("GET", "/api/v1/datasets/{dataset}", this::dataset);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}", this::drop);
     routeTable.add("DELETE", "/api/v1/datasets/{dataset}/relations/{relation}", this::dropRelation);
+    routeTable.add("GET", "/api/v1/datasets/{dataset}/views", this::views);
+    routeTable.add("DELETE", "/api/v1/datasets/{dataset}/views/{view}", this::dropViews);
   }
 
   /** The first table waits for the expected nodes, or its files would all have to move. */
@@ -59,11 +64,29 @@ final class ClusterRoutes {
   }
 
   private DatasetInfo dataset(RouteRequest request) {
+    return ClusterViews.dataset(named(request));
+  }
+
+  private DatasetStatus named(RouteRequest request) {
     String name = request.text("dataset");
-    return datasets().stream()
+    return await(service.datasets()).stream()
         .filter(dataset -> dataset.name().equals(name))
         .findFirst()
         .orElseThrow(() -> Refusal.notFound("there is no data set " + name));
+  }
+
+  private ViewInfo.Listing views(RouteRequest request) {
+    return new ViewInfo.Listing(named(request).views().stream().map(view -> new ViewInfo(view.id(), view.description(), view.relations(), view.rows(), view.bytes())).toList());
+  }
+
+  private Object dropViews(RouteRequest request) {
+    String view = request.text("view");
+    if (!view.matches("all|\\d{1,18}")) {
+      throw Refusal.notFound("there is no view " + view + "; give one's id, or all");
+    }
+    Optional<Long> id = Optional.of(view).filter(text -> !text.equals("all")).map(Long::valueOf);
+    await(service.dropViews(request.caller(), requestId(request), request.text("dataset"), id));
+    return RouteTable.DONE;
   }
 
   private Object dropRelation(RouteRequest request) {

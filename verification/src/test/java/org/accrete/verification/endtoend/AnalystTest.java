@@ -142,6 +142,19 @@ class AnalystTest {
         shell.json("query shortest-paths --dataset growing").at("/outputs/distance/rows").asInt());
   }
 
+  @Test
+  void whatIsCachedCanBeListedAndDropped() throws Exception {
+    shell.json("generate graph --rows 200K --dataset cached");
+    JsonNode outputs = shell.json("query shortest-paths --dataset cached").get("outputs");
+    JsonNode index = shell.json("views cached").at("/views/0");
+    assertEquals("index by column 1", index.get("description").asText());
+    assertEquals("edge", index.at("/relations/0").asText());
+    shell.run("views cached --drop 999999").expect(2, "no view 999999");
+    assertFalse(shell.json("views cached --drop " + index.get("id")).findValues("id").contains(index.get("id")));
+    assertEquals(outputs.findValues("digest"), shell.json("query shortest-paths --dataset cached").get("outputs").findValues("digest"));
+    assertEquals(0, shell.json("views cached --drop all").get("views").size());
+  }
+
   private static JsonNode edgesOf(String dataset) throws Exception {
     for (JsonNode listed : shell.json("datasets").get("datasets")) {
       if (listed.get("name").asText().equals(dataset)) {

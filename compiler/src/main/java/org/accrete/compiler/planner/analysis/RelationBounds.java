@@ -16,11 +16,11 @@ import org.accrete.core.plan.Store.Merge;
 
 /**
  * Bounds on every column of every relation, from the inputs' exact least and greatest values. They
- * hold for each row that is ever derived, including those that a better one later replaces.
+ * hold for final rows, which are all that an evaluation error can count on.
  */
 final class RelationBounds {
   /** No table holds this many rows, so no count is larger. */
-  static final Interval COUNTS = Interval.between(0, 0x1p52);
+  static final Interval COUNTS = Interval.between(0, 0x1p48);
 
   private final Map<String, RelationStats> inputs;
   private final Map<String, List<Interval>> derived = new HashMap<>();
@@ -74,33 +74,65 @@ final class RelationBounds {
         derived.put(definition.name(), after);
       }
     }
+    if (stratum.size() == 1 && stratum.getFirst().merge() == Merge.MIN) {
+      narrowPathLengths(stratum.getFirst());
+    }
   }
 
-  private static Interval widened(Interval old, Interval grown, Type type) {
-    Interval all = Interval.of(type);
-    return new Interval(
-        grown.low() < old.low() ? Math.min(all.low(), grown.low()) : old.low(),
-        grown.high() > old.high() ? Math.max(all.high(), grown.high()) : old.high(),
-        false);
-  }
-
-  private List<Interval> step(Definition definition) {
-    List<Interval> columns =
-        new ArrayList<>(Collections.nCopies(definition.types().size(), Interval.EMPTY));
-    for (Clause clause : definition.clauses()) {
-      ClauseBounds bounds = of(clause.body());
-      for (int column = 0; column < columns.size(); column++) {
-        columns.set(column, columns.get(column).union(bounds.of(clause.head().at(column))));
+  /**
+   * A {@code min} that grows by non-negative steps is a shortest path. That visits no key twice, so
+   * it is at most its start plus the longest step for each key. Doubling that covers rounding.
+   */
+  private void narrowPathLengths(Definition relation) {
+    int value = relation.types().size() - 1;
+    double start = 0;
+    double longest = 0;
+    for (Clause clause : relation.clauses()) {
+      List<Goal.Match> recursive = clause.matches(List.of(relation.name()));
+      Register result = clause.head().at(value);
+      if (recursive.isEmpty()) {
+        start = Math.max(start, of(clause.body()).of(result).high());
+        continue;
+      } else if (recursive.size() > 1 || !addsToPrevious(clause, recursive.getFirst().atom(), value)) {
+        return;
       }
+      ClauseBounds.Columns fromZero =
+          (name, column) -> name.equals(relation.name()) && column == value ? Interval.between(0, 0) : of(name, column);
+      Interval step = new ClauseBounds(withoutTests(clause), fromZero).of(result);
+      if (step.low() < 0) {
+        return;
+      }
+      longest += Math.max(0, step.high()) * mostSteps(clause, relation);
     }
-    if (definition.method() instanceof Definition.GroupBy(int groups, var function, _)) {
-      boolean counts = function == Reduction.Function.COUNT;
-      columns.subList(groups, columns.size()).clear();
-      columns.add(counts ? COUNTS : Interval.of(definition.sealedTypes().get(groups)));
-      columns.add(counts ? Interval.between(0, 0) : COUNTS);
-    } else if (definition.merge() == Merge.COUNT) {
-      columns.set(columns.size() - 1, COUNTS);
+    List<Interval> columns = Objects.requireNonNull(derived.get(relation.name()));
+    columns.set(value, columns.get(value).intersection(Interval.between(Double.NEGATIVE_INFINITY, 2 * (start + longest))));
+  }
+
+  /** Whether the head's value is the atom's plus something that does not depend on it. */
+  private static boolean addsToPrevious(Clause clause, Atom previous, int value) {
+    if (!previous.columns().contains(value)) {
+      return false;
     }
-    return columns;
+    Register old = previous.at(value);
+    List<Goal> using = withoutTests(clause).stream().filter(goal -> goal.reads().contains(old)).toList();
+    return using.size() == 1
+        && using.getFirst() instanceof Goal.Define(Register sum, Expression expression)
+        && clause.head().has(value, sum)
+        && LinearForm.of(expression).filter(form -> form.coefficient(old) == 1).isPresent();
+  }
+
+  private static List<Goal> withoutTests(Clause clause) {
+    return clause.body().stream().filter(goal -> !(goal instanceof Goal.Test)).toList();
+  }
+
+  /** If one input gives all that a step changes of the key, a path uses each of its rows once. */
+  private double mostSteps(Clause clause, Definition relation) {
+    List<Integer> invariant = new LogicalProgram.Stratum(List.of(relation)).invariantColumns();
+    List<Register> changed = clause.head().at(Lists.without(relation.keyColumns(), invariant));
+    return clause.atoms().stream()
+        .filter(atom -> inputs.containsKey(atom.relation()) && atom.variables().containsAll(changed))
+        .mapToDouble(atom -> (double) Objects.requireNonNull(inputs.get(atom.relation())).rows())
+        .min()
+        .orElse(COUNTS.high());
   }
 }

@@ -1,5 +1,7 @@
 package org.accrete.compiler.planner.statistics;
 
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -73,6 +75,14 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
     }
     String columns = name.substring(identity.length() + 1, name.indexOf(' ', identity.length()));
     return Optional.of(Arrays.stream(columns.split(",")).map(Integer::valueOf).toList());
+  }
+
+  /** The relation's columns by which the table of this name is probed, if it is an index. */
+  public static Optional<List<Integer>> keyIn(String name) {
+    Matcher key = Pattern.compile("/[\\d,]* by ([\\d,]*) ").matcher(name);
+    return key.find()
+        ? Optional.of(Arrays.stream(key.group(1).split(",")).filter(each -> !each.isEmpty()).map(Integer::valueOf).toList())
+        : Optional.empty();
   }
 
   /** The relation that a table of this name belongs to. */
