@@ -1,6 +1,5 @@
 package org.accrete.benchmarks;
 
-import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
 import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Path;
@@ -13,6 +12,7 @@ import org.accrete.benchmarks.BenchmarkOptions.PeerSystem;
 import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.contention.ContentionScenario;
 import org.accrete.benchmarks.contention.ScenarioContext;
+import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.cli.terminal.CommandFailure;
@@ -82,7 +82,8 @@ public final class Benchmark implements Callable<Integer> {
         testbed.requireLosable();
       }
       if (!options.comparisons.isEmpty()) {
-        new OptimiserBenchmark(testbed.client(), terminal, options.rows, options.repeats).run(options.comparisons, options.programs);
+        new OptimiserBenchmark(testbed.client(), terminal, options.rows, options.repeats)
+            .run(options.comparisons, options.programs);
         return 0;
       }
       if (!options.scenarios.isEmpty()) {

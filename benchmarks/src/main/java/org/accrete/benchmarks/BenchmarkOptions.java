@@ -1,12 +1,12 @@
 package org.accrete.benchmarks;
 
-import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import org.accrete.benchmarks.TimedRun.Phase;
 import org.accrete.benchmarks.contention.ContentionScenario;
+import org.accrete.benchmarks.optimiser.OptimiserBenchmark;
 import org.accrete.cli.command.OptionConverters;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
@@ -39,10 +39,14 @@ final class BenchmarkOptions {
       names = "--optimiser",
       split = ",",
       paramLabel = "NAME",
-      description = "Instead of the workloads: respellings of each program, or its passes off in turn.")
+      description =
+          "Instead of the workloads: respellings of each program, or its passes off in turn.")
   List<OptimiserBenchmark.Comparison> comparisons = List.of();
 
-  @Option(names = "--programs", paramLabel = "PATTERN", description = "For --optimiser: only those that match.")
+  @Option(
+      names = "--programs",
+      paramLabel = "PATTERN",
+      description = "For --optimiser: only those that match.")
   String programs = ".*";
 
   @Option(

@@ -2,6 +2,7 @@ package org.accrete.benchmarks;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -52,6 +53,16 @@ class BenchmarkTest {
         0,
         "--rows 20k --nodes 2 --threads 1 --memory 512M --loss none --repeats 1"
             + " --scenarios hubs,waste,lookups,crowd,wide-rows");
+  }
+
+  /** The comparison stops the command at the first variant whose answer differs. */
+  @Test
+  void respellingsAndPassesChangeNoAnswer() {
+    benchmark(
+        0,
+        "--rows 20k --nodes 2 --threads 1 --memory 512M --loss none --repeats 1 --optimiser"
+            + " respellings,passes --programs lineage|progenitors|cited-by-few|cliques");
+    assertTrue(out.toString(UTF_8).contains("without magic-sets"), out.toString(UTF_8));
   }
 
   @Test

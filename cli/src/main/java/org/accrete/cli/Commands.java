@@ -1,6 +1,5 @@
 package org.accrete.cli;
 
-import org.accrete.cli.command.data.ViewsCommand;
 import java.time.Duration;
 import java.util.List;
 import org.accrete.cli.command.OptionConverters;
@@ -16,6 +15,7 @@ import org.accrete.cli.command.data.DatasetsCommand;
 import org.accrete.cli.command.data.DropCommand;
 import org.accrete.cli.command.data.GenerateCommand;
 import org.accrete.cli.command.data.LoadCommand;
+import org.accrete.cli.command.data.ViewsCommand;
 import org.accrete.cli.command.query.CancelCommand;
 import org.accrete.cli.command.query.CheckCommand;
 import org.accrete.cli.command.query.DemoCommand;
@@ -49,7 +49,7 @@ final class Commands {
           GenerateCommand.class,
           DatasetsCommand.class,
           DropCommand.class,
- ViewsCommand.class,
+          ViewsCommand.class,
           QueryCommand.class,
           ShellCommand.class,
           PreviewCommand.class,

@@ -1,6 +1,5 @@
 package org.accrete.client;
 
-import org.accrete.client.api.ViewInfo;
 import static org.accrete.client.ClusterConnection.escape;
 
 import java.time.Duration;
@@ -19,6 +18,7 @@ import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.client.api.SnapshotInfo;
+import org.accrete.client.api.ViewInfo;
 import org.accrete.core.query.QueryState;
 import org.jspecify.annotations.Nullable;
 
@@ -107,7 +107,9 @@ public final class Client {
 
   /** The materialised views and indexes that are cached for a data set. */
   public List<ViewInfo> views(String dataset) {
-    return connection.call(ApiRequest.get("datasets/" + escape(dataset) + "/views"), ViewInfo.Listing.class).views();
+    return connection
+        .call(ApiRequest.get("datasets/" + escape(dataset) + "/views"), ViewInfo.Listing.class)
+        .views();
   }
 
   /** Drops the view with this id, or "all". */

@@ -1,19 +1,24 @@
 package org.accrete.benchmarks.optimiser;
 
-import org.accrete.benchmarks.contention.FormulaRelation;
-import org.accrete.workloads.GeneratorSpec;
-import org.accrete.core.rows.Heading;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
-import org.accrete.compiler.planner.logical.Lists;
-import java.util.function.LongUnaryOperator;
 import java.util.Map;
-import org.accrete.core.rows.RowSource;
+import java.util.function.LongUnaryOperator;
+import org.accrete.benchmarks.contention.FormulaRelation;
+import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RowSource;
+import org.accrete.workloads.GeneratorSpec;
+
 /** The data sets on which the optimiser is measured, and the programs that run on each. */
 enum BenchmarkData {
   GRAPH("breadth-first components shortest-paths shortest-routes keyed-components existence-test"),
   UNIVERSE("lineage merger-counts nearby-snapshots"),
-  CATALOGUE("progenitors main-branch merger-tree formation-time mergers infall forests ex-situ particle-lineage from-galacticus"),
+  CATALOGUE(
+      "progenitors main-branch merger-tree formation-time mergers infall forests ex-situ"
+          + " particle-lineage from-galacticus"),
   PARTICLES("descendants sublink-trees gadget4-trees overlap-trees"),
   CITATIONS("transitive-closure cited-by-few"),
   FAMILIES("same-generation"),
@@ -37,15 +42,15 @@ enum BenchmarkData {
   /** Programs whose work dwarfs their input get a fraction of the rows. */
   List<RowSource> sources(long rows) {
     return switch (this) {
-      case GRAPH -> Lists.plus(generated("graph", rows), FormulaRelation.of("target vertex", 20, row -> row * 977));
+      case GRAPH -> withSample(generated("graph", rows), "target vertex");
       case UNIVERSE -> new GeneratorSpec("universe", 1, rows, Map.of("snapshots", "100")).sources();
       case CATALOGUE -> catalogue(rows / SNAPSHOTS, rows / SNAPSHOTS / PARTICLES_PER_HALO);
       case PARTICLES -> particles(rows / SNAPSHOTS / PARTICLES_PER_HALO);
-      case CITATIONS -> Lists.plus(generated("citations", rows / 20), FormulaRelation.of("pick paper", 20, row -> row * 97));
+      case CITATIONS -> withSample(generated("citations", rows / 10), "pick paper");
       case FAMILIES -> generated("families", rows / 50);
       case POINTERS -> generated("pointers", rows / 10);
-      case CLASSES -> SyntheticProgram.relations(rows / 100);
-      case COMMUNITIES -> List.of(communities(rows / 10));
+      case CLASSES -> SyntheticProgram.relations(rows / 20);
+      case COMMUNITIES -> List.of(communities(rows / 3));
     };
   }
 
@@ -53,24 +58,71 @@ enum BenchmarkData {
     return new GeneratorSpec(kind, 1, rows, Map.of()).sources();
   }
 
-  /** Halo i of each snapshot descends to halo i of the next, but one in 16 merges into a lower one. */
+  /** Adds a relation of twenty values from the first column of the first. */
+  private static List<RowSource> withSample(List<RowSource> sources, String declaration) {
+    List<long[]> columns = new ArrayList<>();
+    sources
+        .getFirst()
+        .read(0, block -> columns.add(Arrays.copyOf(block.columns()[0], block.rows())));
+    long[] values = columns.getFirst();
+    return Lists.plus(
+        sources,
+        FormulaRelation.of(declaration, 20, row -> values[(int) (row * values.length / 20)]));
+  }
+
+  /**
+   * Halo i of each snapshot descends to halo i of the next, but one in 16 merges into a lower one.
+   */
   private static List<RowSource> catalogue(long width, long populated) {
     long haloes = width * SNAPSHOTS;
     LongUnaryOperator snapshot = id -> id / width;
     LongUnaryOperator descendant =
-        id -> id / width == SNAPSHOTS - 1 ? -1 : id + width - (random(id, 16) == 0 ? Math.min(id % width, 1 + random(~id, 8)) : 0);
-    LongUnaryOperator mass = id -> bits((1 + id / width) * (100.0 + random(id % width, 400)) + random(id, 50));
-    LongUnaryOperator host = id -> random(id % width, 5) == 0 && id / width > 40 && id % width > 0 ? id - 1 : id;
+        id ->
+            id / width == SNAPSHOTS - 1
+                ? -1
+                : id + width - (random(id, 16) == 0 ? Math.min(id % width, 1 + random(~id, 8)) : 0);
+    LongUnaryOperator mass =
+        id -> bits((1 + id / width) * (100.0 + random(id % width, 400)) + random(id, 50));
+    LongUnaryOperator host =
+        id -> random(id % width, 5) == 0 && id / width > 40 && id % width > 0 ? id - 1 : id;
     long particles = populated * PARTICLES_PER_HALO;
     return List.of(
-        withFloats("halo id descendant snapshot mass host", "mass", haloes, id -> id, descendant, snapshot, mass, host),
-        withFloats("node id descendant redshift mass host", "redshift mass", haloes, id -> id, descendant, id -> bits((double) (SNAPSHOTS - id / width)), mass, host),
+        withFloats(
+            "halo id descendant snapshot mass host",
+            "mass",
+            haloes,
+            id -> id,
+            descendant,
+            snapshot,
+            mass,
+            host),
+        withFloats(
+            "node id descendant redshift mass host",
+            "redshift mass",
+            haloes,
+            id -> id,
+            descendant,
+            id -> bits((double) (SNAPSHOTS - id / width)),
+            mass,
+            host),
         withFloats("stellar halo mass", "mass", haloes, id -> id, mass),
-        withFloats("velocity halo vmax", "vmax", haloes, id -> id, id -> bits((double) random(id, 300))),
+        withFloats(
+            "velocity halo vmax", "vmax", haloes, id -> id, id -> bits((double) random(id, 300))),
         scale(),
         FormulaRelation.of("galaxy halo", populated / 4, row -> (SNAPSHOTS - 1) * width + row * 4),
-        FormulaRelation.of("member particle snapshot halo", particles * SNAPSHOTS, row -> row / SNAPSHOTS, row -> row % SNAPSHOTS, row -> home(row, width)),
-        withFloats("star particle snapshot mass", "mass", particles / 2, row -> row * 2, row -> random(row, SNAPSHOTS), _ -> bits(1)));
+        FormulaRelation.of(
+            "member particle snapshot halo",
+            particles * SNAPSHOTS,
+            row -> row / SNAPSHOTS,
+            row -> row % SNAPSHOTS,
+            row -> home(row, width)),
+        withFloats(
+            "star particle snapshot mass",
+            "mass",
+            particles / 2,
+            row -> row * 2,
+            row -> random(row, SNAPSHOTS),
+            _ -> bits(1)));
   }
 
   private static List<RowSource> particles(long width) {
@@ -80,8 +132,22 @@ enum BenchmarkData {
     LongUnaryOperator halo = row -> home(row, width);
     return List.of(
         FormulaRelation.of("member particle snapshot halo", rows, particle, snapshot, halo),
-        FormulaRelation.of("ranked particle snapshot halo rank", rows, particle, snapshot, halo, row -> 1 + row / SNAPSHOTS % PARTICLES_PER_HALO),
-        withFloats("catalogue halo snapshot particles mass host", "mass", width * SNAPSHOTS, id -> id, id -> id / width, _ -> PARTICLES_PER_HALO, id -> bits(1.0 + random(id, 99)), id -> id),
+        FormulaRelation.of(
+            "ranked particle snapshot halo rank",
+            rows,
+            particle,
+            snapshot,
+            halo,
+            row -> 1 + row / SNAPSHOTS % PARTICLES_PER_HALO),
+        withFloats(
+            "catalogue halo snapshot particles mass host",
+            "mass",
+            width * SNAPSHOTS,
+            id -> id,
+            id -> id / width,
+            _ -> PARTICLES_PER_HALO,
+            id -> bits(1.0 + random(id, 99)),
+            id -> id),
         scale());
   }
 
@@ -92,14 +158,21 @@ enum BenchmarkData {
   }
 
   private static RowSource scale() {
-    return withFloats("scale snapshot factor", "factor", SNAPSHOTS, row -> row, row -> bits((row + 1.0) / SNAPSHOTS));
+    return withFloats(
+        "scale snapshot factor",
+        "factor",
+        SNAPSHOTS,
+        row -> row,
+        row -> bits((row + 1.0) / SNAPSHOTS));
   }
 
   /** Edges to higher ids: most within a group of 64 vertices, and the rest from a few hubs. */
   private static RowSource communities(long edges) {
-    long vertices = edges / 12;
-    LongUnaryOperator from = row -> row % 8 == 0 ? random(row, 1 + random(~row, 400)) : random(row, vertices);
-    LongUnaryOperator to = row -> from.applyAsLong(row) + 1 + random(row + edges, row % 8 == 0 ? vertices : 64);
+    long vertices = edges / 24;
+    LongUnaryOperator from =
+        row -> row % 8 == 0 ? random(row, 1 + random(~row, 400)) : random(row, vertices);
+    LongUnaryOperator to =
+        row -> from.applyAsLong(row) + 1 + random(row + edges, row % 8 == 0 ? vertices : 64);
     return FormulaRelation.of("link from to", edges, from, to);
   }
 
@@ -111,9 +184,14 @@ enum BenchmarkData {
     return Double.doubleToLongBits(value);
   }
 
-  private static RowSource withFloats(String declaration, String floats, long rows, LongUnaryOperator... columns) {
+  private static RowSource withFloats(
+      String declaration, String floats, long rows, LongUnaryOperator... columns) {
     Heading numbers = FormulaRelation.of(declaration, rows, columns).heading();
-    List<Type> types = numbers.columns().stream().map(name -> List.of(floats.split(" ")).contains(name) ? Type.FLOAT : Type.NUMBER).toList();
-    return new FormulaRelation(new Heading(numbers.relation(), numbers.columns(), types), rows, List.of(columns));
+    List<Type> types =
+        numbers.columns().stream()
+            .map(name -> List.of(floats.split(" ")).contains(name) ? Type.FLOAT : Type.NUMBER)
+            .toList();
+    return new FormulaRelation(
+        new Heading(numbers.relation(), numbers.columns(), types), rows, List.of(columns));
   }
 }

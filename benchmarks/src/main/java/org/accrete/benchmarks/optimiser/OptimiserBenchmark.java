@@ -1,28 +1,30 @@
 package org.accrete.benchmarks.optimiser;
 
-import java.util.function.BinaryOperator;
-import org.accrete.client.Client;
-import java.util.Collections;
-import org.accrete.cli.terminal.CommandFailure;
-import java.util.Comparator;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Pattern;
-import org.accrete.client.api.ProgramText;
-import org.accrete.core.query.QueryState;
-import org.accrete.client.api.QueryStatus;
-import org.accrete.client.api.QuerySubmission;
-import org.accrete.server.library.RuleLibrary;
-import org.accrete.cli.terminal.Terminal;
 import java.util.TreeMap;
 import java.util.UUID;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.function.BinaryOperator;
+import java.util.regex.Pattern;
+import org.accrete.cli.terminal.CommandFailure;
+import org.accrete.cli.terminal.Terminal;
+import org.accrete.client.Client;
+import org.accrete.client.api.ProgramText;
+import org.accrete.client.api.QueryStatus;
+import org.accrete.client.api.QuerySubmission;
+import org.accrete.core.query.QueryState;
+import org.accrete.server.library.RuleLibrary;
+
 /**
  * Runs variants of each program that must all give the same answer, and compares their seconds and
  * their joins. Every run is a first run, with nothing cached; of several, the quickest counts.
@@ -43,7 +45,8 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
 
   public void run(List<Comparison> comparisons, String pattern) throws IOException {
     for (BenchmarkData data : BenchmarkData.values()) {
-      List<String> programs = data.programs().stream().filter(name -> name.matches(pattern)).toList();
+      List<String> programs =
+          data.programs().stream().filter(name -> name.matches(pattern)).toList();
       if (programs.isEmpty()) {
         continue;
       }
@@ -76,11 +79,14 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
         .matcher(client.explain(submission(text, dataset)))
         .results()
         .map(found -> found.group(1))
-        .forEach(pass -> variants.put("without " + pass, text + "\n.pragma \"disable-passes\" \"" + pass + "\"\n"));
+        .forEach(pass ->
+            variants.put(
+                "without " + pass, text + "\n.pragma \"disable-passes\" \"" + pass + "\"\n"));
     return variants;
   }
 
-  private void compare(String program, Map<String, String> variants, Comparison comparison, String dataset) {
+  private void compare(
+      String program, Map<String, String> variants, Comparison comparison, String dataset) {
     // Once more than the others, to have the code compiled.
     Outcome first = runOnce(variants.values().iterator().next(), dataset);
     Map<String, Outcome> outcomes = new LinkedHashMap<>();
@@ -88,10 +94,23 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
       variants.forEach((variant, text) -> {
         if (!outcomes.containsKey(variant) || outcomes.get(variant).answer().isPresent()) {
           Outcome outcome = runOnce(text, dataset);
-          if (outcome.answer().isPresent() && first.answer().isPresent() && !outcome.answer().equals(first.answer())) {
-            throw new CommandFailure(CommandFailure.FAILED, program + ", " + variant + ": got " + outcome.answer() + " for " + first.answer() + ":\n" + text);
+          if (outcome.answer().isPresent()
+              && first.answer().isPresent()
+              && !outcome.answer().equals(first.answer())) {
+            throw new CommandFailure(
+                CommandFailure.FAILED,
+                program
+                    + ", "
+                    + variant
+                    + ": got "
+                    + outcome.answer()
+                    + " for "
+                    + first.answer()
+                    + ":\n"
+                    + text);
           }
-          outcomes.merge(variant, outcome, BinaryOperator.minBy(Comparator.comparingDouble(Outcome::seconds)));
+          outcomes.merge(
+              variant, outcome, BinaryOperator.minBy(Comparator.comparingDouble(Outcome::seconds)));
         }
       });
     }
@@ -107,10 +126,25 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
         String.format(
             Locale.ROOT,
             "%-19s %-32s %6.2f s %6.2fx %,15d joins %7.2fx%s",
-            program, variant, outcome.seconds(), outcome.seconds() / base.seconds(), outcome.joins(), (outcome.joins() + 1.0) / (base.joins() + 1),
+            program,
+            variant,
+            outcome.seconds(),
+            outcome.seconds() / base.seconds(),
+            outcome.joins(),
+            (outcome.joins() + 1.0) / (base.joins() + 1),
             outcome.answer().isPresent() ? "" : "  stopped unfinished");
     terminal.result(
-        Map.of("program", program, "variant", variant, "seconds", outcome.seconds(), "joins", outcome.joins(), "finished", outcome.answer().isPresent()),
+        Map.of(
+            "program",
+            program,
+            "variant",
+            variant,
+            "seconds",
+            outcome.seconds(),
+            "joins",
+            outcome.joins(),
+            "finished",
+            outcome.answer().isPresent()),
         line);
   }
 
@@ -118,16 +152,30 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
     client.dropViews(dataset, "all");
     QueryStatus status = client.await(client.submit(submission(text, dataset)).id(), _ -> {});
     client.forget(status.id());
-    if (status.state() != QueryState.COMPLETE && !String.valueOf(status.reason()).matches("(?s).*(time limit|quota).*")) {
+    if (status.state() != QueryState.COMPLETE
+        && !String.valueOf(status.reason()).matches("(?s).*(time limit|quota).*")) {
       throw new CommandFailure(CommandFailure.FAILED, status.reason() + ":\n" + text);
     }
     Map<String, Object> answer = new TreeMap<>(status.sizes());
-    status.outputs().forEach((name, output) -> answer.put(name, List.of(output.rows(), output.digest())));
-    return new Outcome(status.seconds(), status.tuplesJoined(), Optional.of(answer).filter(_ -> status.state() == QueryState.COMPLETE));
+    status
+        .outputs()
+        .forEach((name, output) -> answer.put(name, List.of(output.rows(), output.digest())));
+    return new Outcome(
+        status.seconds(),
+        status.tuplesJoined(),
+        Optional.of(answer).filter(_ -> status.state() == QueryState.COMPLETE));
   }
 
   private static QuerySubmission submission(String text, String dataset) {
-    return new QuerySubmission(UUID.randomUUID().toString(), new ProgramText("program.dl", text), dataset, List.of(), null, null, TIME_LIMIT_SECONDS, null);
+    return new QuerySubmission(
+        UUID.randomUUID().toString(),
+        new ProgramText("program.dl", text),
+        dataset,
+        List.of(),
+        null,
+        null,
+        TIME_LIMIT_SECONDS,
+        null);
   }
 
   /** One of the library's programs, or else of the benchmarks' own. */
@@ -137,7 +185,8 @@ public record OptimiserBenchmark(Client client, Terminal terminal, long rows, in
       return example.get().text();
     }
     String path = "/org/accrete/benchmarks/programs/" + name + ".dl";
-    try (InputStream in = Objects.requireNonNull(OptimiserBenchmark.class.getResourceAsStream(path), path)) {
+    try (InputStream in =
+        Objects.requireNonNull(OptimiserBenchmark.class.getResourceAsStream(path), path)) {
       return new String(in.readAllBytes(), UTF_8);
     }
   }

@@ -1,27 +1,29 @@
 package org.accrete.benchmarks.optimiser;
 
+import static java.util.Map.entry;
+import static java.util.stream.Collectors.joining;
+
 import java.util.ArrayList;
-import org.accrete.compiler.Compiler;
-import org.accrete.compiler.program.Fact;
 import java.util.List;
-import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.program.Literal;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
+import org.accrete.compiler.Compiler;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.program.Fact;
+import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
-import org.accrete.core.plan.ScalarOperator;
 import org.accrete.compiler.program.SourcePosition;
-import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.compiler.program.Term;
+import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
-import static java.util.stream.Collectors.joining;
-import static java.util.Map.entry;
+import org.accrete.core.plan.ScalarOperator;
+
 /** A checked program taken apart, so that it can be changed and written out again. */
 record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
   private static final Map<ScalarOperator, String> INFIX =
@@ -45,7 +47,10 @@ record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
   }
 
   static Relation relation(String name, List<Type> types, Relation.Mark mark) {
-    List<Relation.Column> columns = Lists.upTo(types.size()).stream().map(at -> new Relation.Column("c" + at, types.get(at))).toList();
+    List<Relation.Column> columns =
+        Lists.upTo(types.size()).stream()
+            .map(at -> new Relation.Column("c" + at, types.get(at)))
+            .toList();
     return new Relation(name, columns, mark, List.of(), List.of(), false, Optional.empty());
   }
 
@@ -63,7 +68,11 @@ record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
 
   /** This with some rules in place of others, if that is a valid program. */
   Optional<Spelling> replacing(List<Rule> old, List<Rule> replacements, List<Relation> added) {
-    Spelling changed = new Spelling(Lists.concat(relations, added), Lists.concat(Lists.without(rules, old), replacements), facts);
+    Spelling changed =
+        new Spelling(
+            Lists.concat(relations, added),
+            Lists.concat(Lists.without(rules, old), replacements),
+            facts);
     try {
       Compiler.compile("program.dl", changed.text());
       return Optional.of(changed);
@@ -77,13 +86,20 @@ record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
     StringBuilder text = new StringBuilder();
     for (Relation relation : relations) {
       String name = plain(relation.name());
-      List<String> columns = new ArrayList<>(relation.columns().stream().map(column -> plain(column.name()) + ": " + lowerCase(column.type())).toList());
+      List<String> columns =
+          new ArrayList<>(
+              relation.columns().stream()
+                  .map(column -> plain(column.name()) + ": " + lowerCase(column.type()))
+                  .toList());
       if (relation.mark() != Relation.Mark.NONE) {
         columns.add(lowerCase(relation.mark()) + " " + columns.removeLast());
       }
       text.append(".decl %s(%s)\n".formatted(name, String.join(", ", columns)));
       text.append(relation.isInput() ? ".input " + name + "\n" : "");
-      text.append(relation.isRequired() ? (relation.isOutput() ? ".output " : ".printsize ") + name + "\n" : "");
+      text.append(
+          relation.isRequired()
+              ? (relation.isOutput() ? ".output " : ".printsize ") + name + "\n"
+              : "");
     }
     facts.forEach(fact -> text.append(call(plain(fact.relation()), fact.values())).append(".\n"));
     for (Rule rule : rules) {
@@ -97,7 +113,8 @@ record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
   private static String withWildcards(String rule) {
     return Pattern.compile("\\bunnamed_\\w+")
         .matcher(rule)
-        .replaceAll(found -> rule.split("\\b" + found.group() + "\\b", -1).length == 2 ? "_" : found.group());
+        .replaceAll(found ->
+            rule.split("\\b" + found.group() + "\\b", -1).length == 2 ? "_" : found.group());
   }
 
   private String text(List<Literal> body) {
@@ -113,9 +130,17 @@ record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
               .collect(joining(", ", "!" + plain(relation) + "(", ")"));
       case Literal.Equality(Term left, Term right) -> text(left) + " = " + text(right);
       case Literal.Test(Term condition) -> text(condition).replaceAll("^\\((.*)\\)$", "$1");
-      case Literal.Range range -> text(range.result()) + " = " + call("range", range.terms().subList(1, range.terms().size()));
+      case Literal.Range range ->
+          text(range.result())
+              + " = "
+              + call("range", range.terms().subList(1, range.terms().size()));
       case Literal.Aggregate aggregate ->
-          "%s = %s %s : { %s }".formatted(text(aggregate.result()), lowerCase(aggregate.function()), aggregate.value().map(Spelling::text).orElse(""), text(aggregate.body()));
+          "%s = %s %s : { %s }"
+              .formatted(
+                  text(aggregate.result()),
+                  lowerCase(aggregate.function()),
+                  aggregate.value().map(Spelling::text).orElse(""),
+                  text(aggregate.body()));
     };
   }
 
@@ -123,10 +148,15 @@ record Spelling(List<Relation> relations, List<Rule> rules, List<Fact> facts) {
     return switch (term) {
       case Term.Variable(String name, _) -> (name.contains("#") ? "unnamed_" : "") + plain(name);
       case Term.Text(String text) -> '"' + text + '"';
-      case Term.Constant(long bits, Type type) -> Values.print(type, bits, new SymbolDictionary()).replaceAll("^-?\\d+$", type == Type.FLOAT ? "$0.0" : "$0");
+      case Term.Constant(long bits, Type type) ->
+          Values.print(type, bits, new SymbolDictionary())
+              .replaceAll("^-?\\d+$", type == Type.FLOAT ? "$0.0" : "$0");
       case Term.Apply(var operator, var operands, _) when INFIX.containsKey(operator) ->
-          operands.stream().map(Spelling::text).collect(joining(" " + INFIX.get(operator) + " ", "(", ")"));
-      case Term.Apply(var operator, var operands, _) -> call(operator == ScalarOperator.NEGATE ? "-" : lowerCase(operator), operands);
+          operands.stream()
+              .map(Spelling::text)
+              .collect(joining(" " + INFIX.get(operator) + " ", "(", ")"));
+      case Term.Apply(var operator, var operands, _) ->
+          call(operator == ScalarOperator.NEGATE ? "-" : lowerCase(operator), operands);
     };
   }
 

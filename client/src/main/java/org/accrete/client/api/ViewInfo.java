@@ -1,6 +1,7 @@
 package org.accrete.client.api;
 
 import java.util.List;
+
 /**
  * A materialised view or an index: a table that a query derived from a data set alone, and that is
  * cached for later ones.

@@ -63,7 +63,8 @@ public interface ClusterService {
       Caller caller, String requestId, String dataset, String relation);
 
   /** Drops one of the tables that are cached for a data set, or else all. No answer changes. */
-  CompletableFuture<Void> dropViews(Caller caller, String requestId, String dataset, Optional<Long> id);
+  CompletableFuture<Void> dropViews(
+      Caller caller, String requestId, String dataset, Optional<Long> id);
 
   /**
    * A stored relation's parts as they are now. They can be read until it is dropped or replaced.

@@ -9,8 +9,7 @@ import org.accrete.core.table.Part;
  *
  * @param views the tables that are cached for queries over it
  */
-public record DatasetStatus(
-    String name, String owner, List<Relation> relations, List<View> views) {
+public record DatasetStatus(String name, String owner, List<Relation> relations, List<View> views) {
   /** A materialised view or an index, by its table's id. */
   public record View(long id, String description, List<String> relations, long rows, long bytes) {}
 
@@ -21,7 +20,6 @@ public record DatasetStatus(
   public long indexBytes() {
     return views.stream().mapToLong(View::bytes).sum();
   }
-
 
   /**
    * One relation.

@@ -1,9 +1,8 @@
 package org.accrete.control.data;
 
-import java.util.Comparator;
-import org.accrete.compiler.planner.stage.StageBuilder;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
@@ -15,6 +14,7 @@ import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryResult;
@@ -198,7 +198,10 @@ public final class DatasetManager {
     if (state.find(RequestReceipt.class, request).isEmpty()) {
       DatasetEntry dataset = named(name);
       caller.mustOwn(dataset.owner(), "data set " + name);
-      List<CachedIndex> chosen = keptFrom(dataset.tables()).stream().filter(cached -> id.isEmpty() || id.get() == cached.table()).toList();
+      List<CachedIndex> chosen =
+          keptFrom(dataset.tables()).stream()
+              .filter(cached -> id.isEmpty() || id.get() == cached.table())
+              .toList();
       if (id.isPresent() && chosen.isEmpty()) {
         throw Refusal.notFound("data set " + name + " has no view " + id.get());
       }
@@ -221,17 +224,29 @@ public final class DatasetManager {
   }
 
   DatasetStatus status(DatasetEntry dataset) {
-    List<DatasetStatus.View> views = keptFrom(dataset.tables()).stream().map(cached -> status(cached, dataset)).sorted(Comparator.comparingLong(DatasetStatus.View::id)).toList();
+    List<DatasetStatus.View> views =
+        keptFrom(dataset.tables()).stream()
+            .map(cached -> status(cached, dataset))
+            .sorted(Comparator.comparingLong(DatasetStatus.View::id))
+            .toList();
     List<DatasetStatus.Relation> relations =
         dataset.relations().stream().map(this::status).toList();
-    return new DatasetStatus(
-        dataset.name(), dataset.owner(), relations, views);
+    return new DatasetStatus(dataset.name(), dataset.owner(), relations, views);
   }
 
   private DatasetStatus.View status(CachedIndex cached, DatasetEntry dataset) {
-    List<String> relations = dataset.relations().stream().filter(stored -> !Collections.disjoint(stored.tables(), cached.sources())).map(stored -> stored.heading().relation()).toList();
+    List<String> relations =
+        dataset.relations().stream()
+            .filter(stored -> !Collections.disjoint(stored.tables(), cached.sources()))
+            .map(stored -> stored.heading().relation())
+            .toList();
     List<Long> table = List.of(cached.table());
-    return new DatasetStatus.View(cached.table(), StageBuilder.describeCached(cached.name()), relations, total(table, Part::rows), total(table, Part::bytes));
+    return new DatasetStatus.View(
+        cached.table(),
+        StageBuilder.describeCached(cached.name()),
+        relations,
+        total(table, Part::rows),
+        total(table, Part::bytes));
   }
 
   private DatasetStatus.Relation status(DatasetEntry.StoredRelation stored) {

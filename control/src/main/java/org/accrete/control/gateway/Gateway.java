@@ -147,7 +147,8 @@ public final class Gateway implements ClusterService {
   }
 
   @Override
-  public CompletableFuture<Void> dropViews(Caller caller, String requestId, String dataset, Optional<Long> id) {
+  public CompletableFuture<Void> dropViews(
+      Caller caller, String requestId, String dataset, Optional<Long> id) {
     return order(new LeaderRequest.DropViews(caller, requestId, dataset, id));
   }
 

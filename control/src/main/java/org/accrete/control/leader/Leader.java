@@ -170,7 +170,8 @@ public final class Leader {
           DeferredReply.of(new LeaderReply.Datasets(datasets.statuses()));
       case LeaderRequest.Drop r ->
           done(() -> datasets.drop(r.caller(), r.requestId(), r.dataset(), r.relation()));
-      case LeaderRequest.DropViews r -> done(() -> datasets.dropViews(r.caller(), r.requestId(), r.dataset(), r.id()));
+      case LeaderRequest.DropViews r ->
+          done(() -> datasets.dropViews(r.caller(), r.requestId(), r.dataset(), r.id()));
       case LeaderRequest.LocateRelation r ->
           DeferredReply.of(
               new LeaderReply.StoredRelation(datasets.locate(r.dataset(), r.relation())));

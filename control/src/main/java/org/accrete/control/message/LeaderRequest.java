@@ -43,7 +43,8 @@ public sealed interface LeaderRequest {
 
   record ListDatasets() implements LeaderRequest {}
 
-  record DropViews(Caller caller, String requestId, String dataset, Optional<Long> id) implements LeaderRequest {}
+  record DropViews(Caller caller, String requestId, String dataset, Optional<Long> id)
+      implements LeaderRequest {}
 
   record LocateRelation(String dataset, String relation) implements LeaderRequest {}
 

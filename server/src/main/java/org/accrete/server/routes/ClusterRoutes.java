@@ -1,15 +1,15 @@
 package org.accrete.server.routes;
 
-import org.accrete.control.api.DatasetStatus;
-import java.util.Optional;
-import org.accrete.client.api.ViewInfo;
 import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
+import java.util.Optional;
 import java.util.UUID;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ViewInfo;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
 
@@ -76,7 +76,12 @@ final class ClusterRoutes {
   }
 
   private ViewInfo.Listing views(RouteRequest request) {
-    return new ViewInfo.Listing(named(request).views().stream().map(view -> new ViewInfo(view.id(), view.description(), view.relations(), view.rows(), view.bytes())).toList());
+    return new ViewInfo.Listing(
+        named(request).views().stream()
+            .map(view ->
+                new ViewInfo(
+                    view.id(), view.description(), view.relations(), view.rows(), view.bytes()))
+            .toList());
   }
 
   private Object dropViews(RouteRequest request) {

@@ -150,8 +150,14 @@ class AnalystTest {
     assertEquals("index by column 1", index.get("description").asText());
     assertEquals("edge", index.at("/relations/0").asText());
     shell.run("views cached --drop 999999").expect(2, "no view 999999");
-    assertFalse(shell.json("views cached --drop " + index.get("id")).findValues("id").contains(index.get("id")));
-    assertEquals(outputs.findValues("digest"), shell.json("query shortest-paths --dataset cached").get("outputs").findValues("digest"));
+    assertFalse(
+        shell
+            .json("views cached --drop " + index.get("id"))
+            .findValues("id")
+            .contains(index.get("id")));
+    assertEquals(
+        outputs.findValues("digest"),
+        shell.json("query shortest-paths --dataset cached").get("outputs").findValues("digest"));
     assertEquals(0, shell.json("views cached --drop all").get("views").size());
   }
 

@@ -26,7 +26,7 @@ class PlannedMutantsTest {
   void agreeWithTheReference() {
     Set<String> titles = Collections.synchronizedSet(new TreeSet<>());
     int first = Integer.getInteger("plans.first", 0);
-    IntStream.range(first, first + Integer.getInteger("plans.count", 600))
+    IntStream.range(first, first + Integer.getInteger("plans.count", 720))
         .parallel()
         .forEach(seed -> check(seed, titles));
     for (String rewrite :
@@ -37,6 +37,10 @@ class PlannedMutantsTest {
             "join of",
             "confirmed candidates",
             "restricted",
+            "context of",
+            "intersections",
+            "narrowed",
+            "condition of",
             "error check")) {
       assertTrue(
           titles.stream().anyMatch(title -> title.contains(rewrite)),

@@ -97,6 +97,59 @@ enum ProgramPattern {
       next(y) :- known(x), seed(x, y).
       found(x) :- known(x).
       """),
+  CLIQUE(
+      """
+      .decl four(a: ID, b: ID, c: ID, d: ID) .output four
+      .decl near(x: ID, y: ID)
+      near(x, y), near(y, x) :- edge(x, y); edge(x, z), seed(z, y).
+      four(a, b, c, d) :- near(a, b), near(a, c), near(a, d), near(b, c), near(b, d), near(c, d), a < b, b < c.
+      """),
+  KEYED_COMPONENTS(
+      """
+      .decl cc(x: ID, s: number, min c: ID) .output cc
+      .decl link(s: number, x: ID, y: ID)
+      link(s, p, h), link(s, h, p) :- member(p, s, h).
+      cc(x, s, x) :- link(s, x, _).
+      cc(y, s, c) :- cc(x, s, c), link(s, x, y).
+      """),
+  RIGHT_LINEAR(
+      """
+      .decl after(k: number, x: ID, y: ID)
+      .decl found(g: ID, a: ID) .output found
+      after(1, x, y) :- edge(x, y).
+      after(k, x, z) :- edge(x, y), after(k, y, z).
+      found(g, a) :- start(g), after(1, g, a).
+      """),
+  FACTORED(
+      """
+      .decl best(x: ID, min c: ID)
+      .decl peer(x: ID, y: ID)
+      .decl found(g: ID, a: ID) .output found
+      best(x, c) :- seed(x, c).
+      best(x, c) :- edge(x, y), best(y, c).
+      peer(x, y) :- seed(x, y).
+      peer(x, y) :- edge(x, a), peer(a, b), edge(y, b).
+      found(g, a) :- start(g), best(g, a).
+      found(g, a) :- start(g), seed(a, _), !peer(g, a).
+      """),
+  HELPERS(
+      """
+      .decl two(x: ID, y: ID, z: ID)
+      .decl offer(x: ID, y: ID, min d: number)
+      .decl far(x: ID, min d: number) .output far
+      two(x, y, z) :- edge(x, y), edge(y, z).
+      far(x, 0) :- start(x), seed(a, b), edge(a, b).
+      offer(x, z, d + 1) :- far(x, d), two(x, _, z).
+      far(y, d) :- offer(_, y, d).
+      """),
+  EQUATION(
+      """
+      .decl handed(a: ID, h: ID, count p: ID)
+      .decl traced(h: ID) .output traced
+      handed(a, h, p) :- member(p, s, a), member(p, t, h), s - t + 1 = 0.
+      traced(h) :- start(h).
+      traced(a) :- traced(h), handed(a, h, n), n >= 2, count : { edge(a, x), x < h } < 3.
+      """),
   DISTANCES(
       """
       .decl far(g: ID, x: ID, min d: number)

@@ -1,13 +1,13 @@
 package org.accrete.cli.command.data;
 
-import org.accrete.client.Client;
 import java.io.IOException;
 import java.util.List;
-import org.jspecify.annotations.Nullable;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.terminal.TextTable;
 import org.accrete.cli.terminal.Units;
+import org.accrete.client.Client;
 import org.accrete.client.api.ViewInfo;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -41,7 +41,14 @@ public final class ViewsCommand extends Subcommand {
     List<ViewInfo> views = client.views(dataset);
     TextTable table = new TextTable().row("ID", "ROWS", "SIZE", "FROM", "WHAT");
     views.forEach(view ->
-        table.row(Long.toString(view.id()), Long.toString(view.rows()), Units.bytes(view.bytes()), String.join(", ", view.relations()), view.description()));
-    return done(new ViewInfo.Listing(views), views.isEmpty() ? "Nothing is cached for " + dataset + "." : table.toString());
+        table.row(
+            Long.toString(view.id()),
+            Long.toString(view.rows()),
+            Units.bytes(view.bytes()),
+            String.join(", ", view.relations()),
+            view.description()));
+    return done(
+        new ViewInfo.Listing(views),
+        views.isEmpty() ? "Nothing is cached for " + dataset + "." : table.toString());
   }
 }

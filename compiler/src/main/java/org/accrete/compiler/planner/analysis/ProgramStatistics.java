@@ -5,10 +5,11 @@ import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
@@ -17,14 +18,15 @@ import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.statistics.RelationStats;
+import org.accrete.core.query.Cancellation;
 
 /**
  * What a pass may know besides the program. All of it follows from the inputs, which are fixed when
  * a query is submitted, except {@link #isCached}.
  *
  * <p>Answers may rest on {@link #bounds} and {@link #mayFail}, which are proved. The rest are
- * estimates, and decide only how long a query takes. What is found out about a relation is
- * remembered from pass to pass, which is sound because a name always stands for the same rows.
+ * estimates, and decide only how long a query takes. Bounds are remembered from pass to pass, which
+ * is sound because a name always stands for the same rows.
  */
 public final class ProgramStatistics {
   /** A recursion is taken to derive this many rows for each that it starts from. */
@@ -34,24 +36,32 @@ public final class ProgramStatistics {
   private final PlanningContext context;
   private final RelationBounds bounds;
   private final Map<String, Cardinality> cardinalities = new HashMap<>();
-  private final Map<String, Integer> arities = new HashMap<>();
+  private final Map<String, Definition> estimated = new HashMap<>();
 
   public ProgramStatistics(Map<String, RelationStats> inputs, PlanningContext context) {
     this.inputs = inputs;
     this.context = context;
     bounds = new RelationBounds(inputs);
-    inputs.forEach((name, input) -> arities.put(name, input.types().size()));
   }
 
-  /** Analyses the relations of the program that it has not seen yet, and returns itself. */
+  /**
+   * Bounds the relations that it has not seen yet, estimates again those whose definitions have
+   * changed and all that read them, and returns itself.
+   */
   public ProgramStatistics covering(LogicalProgram program) {
+    Set<String> changed = new HashSet<>();
     for (LogicalProgram.Stratum stratum : program.allStrata()) {
+      Cancellation.check();
       List<Definition> unseen =
-          stratum.definitions().stream().filter(each -> !arities.containsKey(each.name())).toList();
-      if (!unseen.isEmpty()) {
-        unseen.forEach(each -> arities.put(each.name(), each.sealedTypes().size()));
-        bounds.add(unseen);
-        estimate(new LogicalProgram.Stratum(unseen), stratum.isRecursive());
+          stratum.definitions().stream()
+              .filter(each -> !estimated.containsKey(each.name()))
+              .toList();
+      bounds.add(unseen);
+      if (!stratum.definitions().stream().allMatch(each -> each.equals(estimated.get(each.name())))
+          || !Collections.disjoint(changed, stratum.inputs())) {
+        stratum.definitions().forEach(each -> estimated.put(each.name(), each));
+        changed.addAll(stratum.names());
+        estimate(stratum);
       }
     }
     return this;
@@ -79,11 +89,15 @@ public final class ProgramStatistics {
   }
 
   public int arity(String relation) {
-    return Objects.requireNonNull(arities.get(relation), relation);
+    return cardinality(relation).distinct().size();
   }
 
   public ClauseBounds bounds(List<Goal> body) {
     return bounds.of(body);
+  }
+
+  public Interval bounds(String relation, int column) {
+    return bounds.of(relation, column);
   }
 
   /** False only if no binding of the clause can meet an evaluation error on these inputs. */
@@ -121,7 +135,8 @@ public final class ProgramStatistics {
         .sum();
   }
 
-  private void estimate(LogicalProgram.Stratum stratum, boolean isRecursive) {
+  private void estimate(LogicalProgram.Stratum stratum) {
+    boolean isRecursive = stratum.isRecursive();
     for (Definition definition : stratum.definitions()) {
       List<Double> ones = Collections.nCopies(definition.sealedTypes().size(), 1.0);
       cardinalities.put(definition.name(), new Cardinality(0, ones));

@@ -6,11 +6,17 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.LinearForm;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Store.Merge;
 
@@ -93,11 +99,15 @@ final class RelationBounds {
       if (recursive.isEmpty()) {
         start = Math.max(start, of(clause.body()).of(result).high());
         continue;
-      } else if (recursive.size() > 1 || !addsToPrevious(clause, recursive.getFirst().atom(), value)) {
+      } else if (recursive.size() > 1
+          || !addsToPrevious(clause, recursive.getFirst().atom(), value)) {
         return;
       }
       ClauseBounds.Columns fromZero =
-          (name, column) -> name.equals(relation.name()) && column == value ? Interval.between(0, 0) : of(name, column);
+          (name, column) ->
+              name.equals(relation.name()) && column == value
+                  ? Interval.between(0, 0)
+                  : of(name, column);
       Interval step = new ClauseBounds(withoutTests(clause), fromZero).of(result);
       if (step.low() < 0) {
         return;
@@ -105,7 +115,11 @@ final class RelationBounds {
       longest += Math.max(0, step.high()) * mostSteps(clause, relation);
     }
     List<Interval> columns = Objects.requireNonNull(derived.get(relation.name()));
-    columns.set(value, columns.get(value).intersection(Interval.between(Double.NEGATIVE_INFINITY, 2 * (start + longest))));
+    columns.set(
+        value,
+        columns
+            .get(value)
+            .intersection(Interval.between(Double.NEGATIVE_INFINITY, 2 * (start + longest))));
   }
 
   /** Whether the head's value is the atom's plus something that does not depend on it. */
@@ -114,7 +128,8 @@ final class RelationBounds {
       return false;
     }
     Register old = previous.at(value);
-    List<Goal> using = withoutTests(clause).stream().filter(goal -> goal.reads().contains(old)).toList();
+    List<Goal> using =
+        withoutTests(clause).stream().filter(goal -> goal.reads().contains(old)).toList();
     return using.size() == 1
         && using.getFirst() instanceof Goal.Define(Register sum, Expression expression)
         && clause.head().has(value, sum)
@@ -130,9 +145,38 @@ final class RelationBounds {
     List<Integer> invariant = new LogicalProgram.Stratum(List.of(relation)).invariantColumns();
     List<Register> changed = clause.head().at(Lists.without(relation.keyColumns(), invariant));
     return clause.atoms().stream()
-        .filter(atom -> inputs.containsKey(atom.relation()) && atom.variables().containsAll(changed))
+        .filter(
+            atom -> inputs.containsKey(atom.relation()) && atom.variables().containsAll(changed))
         .mapToDouble(atom -> (double) Objects.requireNonNull(inputs.get(atom.relation())).rows())
         .min()
         .orElse(COUNTS.high());
+  }
+
+  private static Interval widened(Interval old, Interval grown, Type type) {
+    Interval all = Interval.of(type);
+    return new Interval(
+        grown.low() < old.low() ? Math.min(all.low(), grown.low()) : old.low(),
+        grown.high() > old.high() ? Math.max(all.high(), grown.high()) : old.high(),
+        false);
+  }
+
+  private List<Interval> step(Definition definition) {
+    List<Interval> columns =
+        new ArrayList<>(Collections.nCopies(definition.types().size(), Interval.EMPTY));
+    for (Clause clause : definition.clauses()) {
+      ClauseBounds bounds = of(clause.body());
+      for (int column = 0; column < columns.size(); column++) {
+        columns.set(column, columns.get(column).union(bounds.of(clause.head().at(column))));
+      }
+    }
+    if (definition.method() instanceof Definition.GroupBy(int groups, var function, _)) {
+      boolean counts = function == Reduction.Function.COUNT;
+      columns.subList(groups, columns.size()).clear();
+      columns.add(counts ? COUNTS : Interval.of(definition.sealedTypes().get(groups)));
+      columns.add(counts ? Interval.between(0, 0) : COUNTS);
+    } else if (definition.merge() == Merge.COUNT) {
+      columns.set(columns.size() - 1, COUNTS);
+    }
+    return columns;
   }
 }

@@ -1,9 +1,7 @@
 package org.accrete.compiler.planner.passes;
 
-import java.util.Collections;
 import java.util.List;
-import java.util.Set;
-import java.util.stream.Stream;
+import java.util.Map;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
@@ -49,7 +47,7 @@ final class LinearizeClosures implements Pass {
     List<Goal> extending =
         composing.body().stream()
             .map(goal ->
-                goal.equals(new Goal.Match(composing.atoms().getLast()))
+                goal.equals(composing.matches(stratum.names()).getLast())
                     ? goal.onRelation(_ -> steps)
                     : goal)
             .toList();
@@ -62,39 +60,22 @@ final class LinearizeClosures implements Pass {
   }
 
   /**
-   * Whether the clause is {@code r(k, x, z) :- r(k, x, y), r(k, y, z)} for some tuples of columns.
-   * Composition is then associative, so every pair is a shorter one followed by a single step.
+   * Whether the clause is {@code r(k, x, z) :- r(k, x, a), between(k, a, b), r(k, b, z)} for some
+   * tuples of columns and any goals between. Composition is then associative, so every pair is a
+   * shorter one followed by a single step.
    */
   private static boolean composes(Clause clause) {
     Atom head = clause.head();
-    List<Atom> atoms = clause.atoms();
-    boolean twoWholeAtoms =
-        atoms.size() == 2
-            && atoms.stream()
-                .allMatch(atom ->
-                    atom.relation().equals(head.relation())
-                        && atom.columns().equals(head.columns()))
-            && Stream.of(head, atoms.getFirst(), atoms.getLast())
-                .noneMatch(atom -> Lists.hasRepeats(atom.variables()));
-    if (!twoWholeAtoms) {
+    List<Goal.Match> recursive = clause.matches(List.of(head.relation()));
+    if (recursive.size() != 2 || clause.canFail() || Lists.hasRepeats(head.variables())) {
       return false;
     }
-    Atom left = atoms.getFirst();
-    Atom right = atoms.getLast();
-    List<Integer> fromLeft =
-        head.columns().stream().filter(at -> left.has(at, head.at(at))).toList();
-    List<Integer> fromRight =
-        head.columns().stream().filter(at -> right.has(at, head.at(at))).toList();
-    List<Register> endOfLeft = left.at(Lists.without(head.columns(), fromLeft));
-    List<Register> startOfRight = right.at(Lists.without(head.columns(), fromRight));
-    List<Register> keys = head.at(fromLeft.stream().filter(fromRight::contains).toList());
-    return Lists.concat(fromLeft, fromRight).containsAll(head.columns())
-        && !endOfLeft.isEmpty()
-        && Set.copyOf(endOfLeft).equals(Set.copyOf(startOfRight))
-        && Collections.disjoint(endOfLeft, head.variables())
-        && clause.body().stream()
-            .allMatch(goal ->
-                goal instanceof Goal.Match
-                    || (!goal.canFail() && keys.containsAll(goal.variables())));
+    Map<Register, Integer> uses = clause.uses();
+    return head.columns().stream()
+        .allMatch(column -> {
+          long sides =
+              recursive.stream().filter(match -> match.atom().has(column, head.at(column))).count();
+          return sides == 2 || (sides == 1 && uses.getOrDefault(head.at(column), 0) == 2);
+        });
   }
 }

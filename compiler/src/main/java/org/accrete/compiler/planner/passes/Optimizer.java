@@ -30,9 +30,11 @@ public final class Optimizer {
   public static final List<Pass> PASSES =
       List.of(
           new Normalize(),
+          new RemoveConstantColumns(),
           INLINE,
           new SolveJoinKeys(),
           new IsolateExistenceTests(),
+          new ShareIntersections(),
           new LinearizeClosures(),
           new MatchComponents(),
           new MagicSets(),

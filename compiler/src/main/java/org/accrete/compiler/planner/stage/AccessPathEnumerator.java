@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
@@ -57,6 +58,8 @@ public final class AccessPathEnumerator {
   /** Stands for the size of a recursive relation, which nothing tells in advance. */
   private final double growingRows;
 
+  private GrowingSizes growing = GrowingSizes.UNKNOWN;
+
   public AccessPathEnumerator(
       Map<String, RelationStats> relations, IndexCatalog indexes, int partitions) {
     this.relations = relations;
@@ -64,6 +67,13 @@ public final class AccessPathEnumerator {
     this.partitions = partitions;
     growingRows =
         (double) relations.values().stream().mapToLong(RelationStats::rows).reduce(100, Math::max);
+  }
+
+  /** The same, knowing what can be estimated of the recursion that it is to plan. */
+  AccessPathEnumerator forRecursion(List<Definition> group) {
+    AccessPathEnumerator informed = new AccessPathEnumerator(relations, indexes, partitions);
+    informed.growing = new GrowingSizes(group, relations, growingRows);
+    return informed;
   }
 
   double growingRows() {
@@ -74,14 +84,6 @@ public final class AccessPathEnumerator {
   public ClauseEstimate estimate(Clause clause) {
     CostEstimate cost = best(clause).estimate();
     return new ClauseEstimate(cost.rows(), cost.totalCost());
-  }
-
-  /** Whether a recursive clause has to wait for an index of a large relation. */
-  public boolean lacksLargeIndex(Clause clause, Goal.Match match) {
-    return JoinOrder.cheapest(List.of(fired(clause, match, -1, match.atom().columns())), this)
-        .indexes()
-        .stream()
-        .anyMatch(index -> !index.isBuilt() && index.stats().rows() > indexes.largeRows());
   }
 
   /** The goals after the place where such a clause is best cut in two, if there is one. */
@@ -103,7 +105,12 @@ public final class AccessPathEnumerator {
 
   /** Starts from each new fact of a store with this route. */
   public PartialPlan fired(Clause clause, Goal.Match match, int store, List<Integer> route) {
-    PartialPlan partial = new PartialPlan(clause, CostEstimate.of(growingRows));
+    Atom atom = match.atom();
+    CostEstimate start =
+        growing.knows(atom.relation())
+            ? withDomains(CostEstimate.of(growing.rows(atom.relation())), atom)
+            : CostEstimate.of(growingRows);
+    PartialPlan partial = new PartialPlan(clause, start);
     partial.startFrom(
         match, Optional.of(route), (_, bindings) -> List.of(new Source.Fired(store, bindings)));
     return partial;
@@ -307,11 +314,37 @@ public final class AccessPathEnumerator {
     PartialPlan partial = before.copy();
     Atom atom = match.atom();
     List<Integer> key = atom.only(partial::isBound).columns();
-    double unbound = key.isEmpty() ? 1 : 1 - (double) key.size() / atom.columns().size();
-    double fanOut = StrictMath.pow(growingRows, unbound * (key.isEmpty() ? 1 : 0.5));
-    partial.updateEstimate(cost -> cost.addCostPerRow(BUILD).times(fanOut).addCostPerRow(1));
+    double rows = growing.rows(atom.relation());
+    double keys = 1;
+    for (int column : key) {
+      keys *=
+          Math.max(
+              growing.domain(atom.relation(), column), before.estimate().domain(atom.at(column)));
+    }
+    // Columns are seldom independent, so a wide key is not trusted to find fewer than one row.
+    double fanOut =
+        Math.max(rows / keys, key.equals(atom.columns()) ? CostEstimate.DEFAULT_SELECTIVITY : 1);
+    double imbalance = before.estimate().imbalance(atom.at(key), partitions);
+    partial.updateEstimate(cost ->
+        withDomains(
+            cost.addCostPerRow(BUILD * imbalance)
+                .addCost(rows * BUILD)
+                .times(fanOut)
+                .addCostPerRow(1),
+            atom));
     partial.probeStore(match, -1, key);
     return partial;
+  }
+
+  private CostEstimate withDomains(CostEstimate cost, Atom atom) {
+    CostEstimate known = cost;
+    for (int column : atom.columns()) {
+      known =
+          known.withDomain(
+              atom.at(column),
+              Math.max(known.domain(atom.at(column)), growing.domain(atom.relation(), column)));
+    }
+    return known;
   }
 
   private static PartialPlan enumeration(PartialPlan before, Goal.Range range) {

@@ -11,7 +11,6 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Store.Merge;
 
@@ -26,7 +25,7 @@ final class BinaryJoinSplitter {
   private final List<Trigger> firings = new ArrayList<>();
 
   BinaryJoinSplitter(List<Definition> group, AccessPathEnumerator accessPaths) {
-    this.accessPaths = accessPaths;
+    this.accessPaths = accessPaths.forRecursion(group);
     group.forEach(definition -> relations.put(definition.name(), definition));
     group.forEach(definition -> definition.clauses().forEach(clause -> split(testOnce(clause))));
   }
@@ -119,7 +118,7 @@ final class BinaryJoinSplitter {
   /** Defines a relation of the variables that are bound before a cut and needed after it. */
   private Atom supplement(Clause clause, List<Goal> done, List<Goal> later) {
 
-    String name = RelationNames.helper(clause.head().relation(), "joined" + relations.size());
+    String name = "partial join " + relations.size() + " for " + clause.head().relation();
     Atom atom = Atom.of(name, clause.passed(done, later));
     relations.put(
         name, new Definition(name, atom.types(), Merge.SET, new Definition.Free(), List.of()));

@@ -66,9 +66,12 @@ record CostEstimate(
 
   /** How many times longer than the mean the busiest partition takes with rows sent by this key. */
   double imbalance(List<Register> key, int partitions) {
-    double crowd =
+    double largestHub =
         key.stream().mapToDouble(each -> hubFractions.getOrDefault(each, 0.0)).min().orElse(1);
-    return Math.max(1, Math.min(rows, crowd * partitions));
+    // A key with few values fills few partitions, even if none of them is a hub.
+    double share =
+        domains.keySet().containsAll(key) ? Math.max(largestHub, 1 / domain(key)) : largestHub;
+    return Math.max(1, Math.min(rows, share * partitions));
   }
 
   private static Map<Register, Double> with(Map<Register, Double> map, Register key, double value) {

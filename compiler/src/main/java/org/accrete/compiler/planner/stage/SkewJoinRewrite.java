@@ -14,7 +14,6 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.logical.RelationNames;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Route;
@@ -173,7 +172,7 @@ final class SkewJoinRewrite {
   /** Defines a relation that is routed by its leading columns. */
   private Goal.Match add(
       Clause clause, String role, List<Register> row, int keyWidth, Merge merge) {
-    String name = RelationNames.helper(clause.head().relation(), role + relations.size());
+    String name = role + " " + relations.size() + " for " + clause.head().relation();
     Atom atom = Atom.of(name, row);
     relations.put(
         name, new Definition(name, atom.types(), merge, new Definition.Free(), List.of()));

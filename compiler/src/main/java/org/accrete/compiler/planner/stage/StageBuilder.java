@@ -61,7 +61,11 @@ public final class StageBuilder {
   /** What a cached table of this name holds, in a few words. */
   public static String describeCached(String name) {
     return Index.keyIn(name)
-        .map(key -> key.isEmpty() ? "index" : "index by column " + key.stream().map(column -> "" + (column + 1)).collect(joining(", ")))
+        .map(key ->
+            key.isEmpty()
+                ? "index"
+                : "index by column "
+                    + key.stream().map(column -> "" + (column + 1)).collect(joining(", ")))
         .orElseGet(() -> displayName(name));
   }
 

@@ -1,12 +1,12 @@
 package org.accrete.compiler.planner.statistics;
 
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
@@ -81,7 +81,11 @@ public record Index(RelationStats stats, List<Integer> columns, Table table, Opt
   public static Optional<List<Integer>> keyIn(String name) {
     Matcher key = Pattern.compile("/[\\d,]* by ([\\d,]*) ").matcher(name);
     return key.find()
-        ? Optional.of(Arrays.stream(key.group(1).split(",")).filter(each -> !each.isEmpty()).map(Integer::valueOf).toList())
+        ? Optional.of(
+            Arrays.stream(key.group(1).split(","))
+                .filter(each -> !each.isEmpty())
+                .map(Integer::valueOf)
+                .toList())
         : Optional.empty();
   }
 
