@@ -17,7 +17,7 @@ cluster. The workers' newer tables are then just as unknown, and are deleted onc
 | **the state lists its leader terms, and a node remembers the term and version that it last acted on** | chosen. PostgreSQL's timelines work like this |
 
 Coordinators that go back in time always begin a new term, at a version that the nodes saw in another, so `ClusterHistory`
-tells the fork at any later time. It is checked in three places: by the leader when a node answers a probe, by each node
+tells the fork at any later time. It is checked by the leader when a node answers a probe or passes on a request, by each node
 before it applies a state, and by an elected coordinator before it leads. Raft's messages carry the id as well, or a longer
 foreign log would overwrite ours.
 

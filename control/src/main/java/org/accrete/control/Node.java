@@ -139,7 +139,7 @@ public final class Node implements Network.Receiver {
     leaderClient =
         new LeaderClient(
             self.incarnation(),
-            () -> folder.lastSeen().position().cluster(),
+            () -> folder.lastSeen().position(),
             coordinators::contacts,
             scheduler,
             treeRouter,

@@ -9,12 +9,12 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.port.HistoryPosition;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
@@ -50,7 +50,7 @@ public final class LeaderClient {
 
   private record Deadline(long at, CompletableFuture<?> future, String reason) {}
 
-  private final LongSupplier cluster;
+  private final Supplier<HistoryPosition> position;
   private final Supplier<List<NodeId>> coordinators;
   private final Scheduler clock;
   private final Network network;
@@ -64,13 +64,13 @@ public final class LeaderClient {
   /** Ids start from {@code firstId}, so that no answer to an earlier process is mistaken. */
   public LeaderClient(
       long firstId,
-      LongSupplier cluster,
+      Supplier<HistoryPosition> position,
       Supplier<List<NodeId>> coordinators,
       Scheduler clock,
       Network network,
       Executor controlThread) {
     this.nextId = new AtomicLong(firstId);
-    this.cluster = cluster;
+    this.position = position;
     this.coordinators = coordinators;
     this.clock = clock;
     this.network = network;
@@ -81,8 +81,7 @@ public final class LeaderClient {
   CompletableFuture<LeaderReply> ask(LeaderRequest request) {
     long id = nextId.getAndIncrement();
     byte[] frame =
-        Codec.encode(
-            ControlMessage.class, new ControlMessage.Call(id, cluster.getAsLong(), request));
+        Codec.encode(ControlMessage.class, new ControlMessage.Call(id, position.get(), request));
     try {
       RequestLimits.check(request, frame.length);
     } catch (Refusal tooLarge) {

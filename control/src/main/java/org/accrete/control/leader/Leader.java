@@ -107,25 +107,14 @@ public final class Leader {
   }
 
   public void ask(NodeId from, ControlMessage.Call call) {
-    long cluster = workingState.state().history().cluster();
+
     if (!membership.hasStartedEpoch()) {
       context
           .sender()
           .send(from, new ControlMessage.CallReply(call.id(), new LeaderReply.Working()));
-    } else if (call.cluster() != 0 && call.cluster() != cluster) {
-      // Its clients would be told that their data is gone, and their loads would go astray.
-      String reason =
-          "node %s belongs to cluster %s, but its coordinators now run cluster %s"
-              .formatted(
-                  from, HistoryPosition.format(call.cluster()), HistoryPosition.format(cluster));
-      context
-          .sender()
-          .send(
-              from,
-              new ControlMessage.CallReply(
-                  call.id(), new LeaderReply.Refused(Refusal.Kind.UNAVAILABLE, reason)));
+
     } else {
-      requests.accept(from, call, () -> begin(from, call.request()));
+      requests.accept(from, call, () -> begin(from, call.position(), call.request()));
     }
   }
 
@@ -149,8 +138,9 @@ public final class Leader {
     }
   }
 
-  private DeferredReply begin(NodeId from, LeaderRequest request) {
-    Optional<String> refusal = membership.refusal(from);
+  private DeferredReply begin(NodeId from, HistoryPosition position, LeaderRequest request) {
+    // The node's clients would be told that their data is gone, and their loads would go astray.
+    Optional<String> refusal = workingState.state().history().objection(from, position);
     if (refusal.isPresent()) {
       throw Refusal.unavailable(refusal.get());
     }

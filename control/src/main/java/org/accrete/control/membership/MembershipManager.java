@@ -177,11 +177,6 @@ public final class MembershipManager {
         || (member.coordinator() && !context.consensus().voters().voting().contains(node));
   }
 
-  /** Why the node is kept out, if it is. */
-  public Optional<String> refusal(NodeId node) {
-    return refusedNodes.reason(node);
-  }
-
   public ClusterReport.Coordination coordination() {
     Consensus.Voters voters = context.consensus().voters();
     return new ClusterReport.Coordination(

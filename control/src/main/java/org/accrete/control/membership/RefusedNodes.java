@@ -3,7 +3,6 @@ package org.accrete.control.membership;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
@@ -40,17 +39,13 @@ final class RefusedNodes {
       refused.remove(node);
       return false;
     }
-    if (reason(node).isEmpty()) {
+    if (!refused.containsKey(node) || !isRecent(refused.get(node))) {
       workingState.logAfterCommit(reason);
     }
     refused.put(node, new Refused(reason, workingState.millis()));
     workingState.afterCommit(
         () -> context.sender().send(node, new ControlMessage.JoinRefused(reason)));
     return true;
-  }
-
-  Optional<String> reason(NodeId node) {
-    return Optional.ofNullable(refused.get(node)).filter(this::isRecent).map(Refused::reason);
   }
 
   List<String> warnings() {

@@ -74,9 +74,9 @@ public sealed interface ControlMessage {
   /**
    * A client's request, on its way to the leader. Repeated until it is answered.
    *
-   * @param cluster that the asking node belongs to, or 0 if it has yet to join one
+   * @param position the latest state that the asking node has acted on
    */
-  record Call(long id, long cluster, LeaderRequest request) implements ControlMessage {}
+  record Call(long id, HistoryPosition position, LeaderRequest request) implements ControlMessage {}
 
   /** The leader's answer to an {@link Call}. */
   record CallReply(long id, LeaderReply reply) implements ControlMessage {}

@@ -175,7 +175,7 @@ final class LeaderFixture implements Consensus {
   /** Sends a request, and returns where its reply will be. */
   Supplier<Optional<LeaderReply>> send(LeaderRequest request) {
     long id = ++serial;
-    leader.ask(Members.id(0), new ControlMessage.Call(id, 0, request));
+    leader.ask(Members.id(0), new ControlMessage.Call(id, HistoryPosition.NONE, request));
     pass(50);
     return () -> Optional.ofNullable(replies.get(id));
   }

@@ -46,11 +46,19 @@ final class CoordinatorDrills {
 
   /** A worker must not pass on what another cluster says of its clients' queries. */
   static void askAWorkerAfterAWrongStart(DrillCluster cluster) {
+    askAWorker(cluster, cluster.emptyCoordinatorDisks());
+  }
+
+  static void askAWorkerAfterAStartOnOldDisks(DrillCluster cluster) {
+    askAWorker(cluster, cluster.copyCoordinatorDisks());
+  }
+
+  private static void askAWorker(DrillCluster cluster, CoordinatorDisks wrong) {
     long query =
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
     cluster.finish(query);
     NodeId worker = cluster.workers().getFirst();
-    cluster.restartCoordinatorsOn(cluster.emptyCoordinatorDisks());
+    cluster.restartCoordinatorsOn(wrong);
     Refusal.Kind kind =
         cluster.await(
             cluster

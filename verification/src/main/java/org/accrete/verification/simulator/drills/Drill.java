@@ -40,6 +40,8 @@ public enum Drill {
   COORDINATORS_DESTROYED(DrillSettings.slow(8), CoordinatorDrills::allOfTheFirstAreDestroyed),
   START_ON_EMPTY_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnEmptyDisks),
   REQUEST_AFTER_WRONG_START(DrillSettings.of(6), CoordinatorDrills::askAWorkerAfterAWrongStart),
+  REQUEST_AFTER_START_ON_OLD_DISKS(
+      DrillSettings.of(6), CoordinatorDrills::askAWorkerAfterAStartOnOldDisks),
   START_ON_OLD_DISKS(DrillSettings.of(6), CoordinatorDrills::startOnOldDisks),
 
   ENDLESS_QUERIES(DrillSettings.slow(4), HostileDrills::endlessQueriesTakeEveryPlace),

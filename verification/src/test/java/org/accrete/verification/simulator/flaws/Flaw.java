@@ -213,8 +213,7 @@ enum Flaw {
       drill(Drill.BRIEF_EVICTION), edit("StageAssignment", "&& next.symbols == symbols", "")),
 
   ANOTHER_CLUSTER_IS_ANSWERED(
-      drill(Drill.REQUEST_AFTER_WRONG_START),
-      edit("Leader", "call.cluster() != 0 && call.cluster() != cluster", "false")),
+      drill(Drill.REQUEST_AFTER_WRONG_START), edit("Leader", "refusal.isPresent()", "false")),
 
   NOBODY_HANGS_UP(
       drill(Drill.POWER_RETURNS),
