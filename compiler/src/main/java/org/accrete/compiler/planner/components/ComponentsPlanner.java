@@ -44,10 +44,12 @@ final class ComponentsPlanner {
 
   private void reduce(ComponentsProblem problem, RelationStats links, boolean isWhole) {
     long propagatedEdges = worklist.context().thresholds().propagatedEdges();
-    if (links.rows() <= propagatedEdges) {
+    long fewLinks = isWhole ? propagatedEdges : propagatedEdges * FEW_LINKS_TO_PROPAGATED;
+    if (links.rows() <= propagatedEdges / FEW_LINKS_TO_PROPAGATED) {
+      // Even as a path they take only a hundred hops.
       problem.propagate(worklist);
       return;
-    } else if (!isWhole && links.rows() / FEW_LINKS_TO_PROPAGATED <= propagatedEdges) {
+    } else if (links.rows() <= fewLinks) {
       // A stage costs more than these joins, and the forest is shallow whatever the graph.
       List<String> forest = new VertexElimination(worklist, problem, links).forest();
       if (worklist.needAll(forest)) {
