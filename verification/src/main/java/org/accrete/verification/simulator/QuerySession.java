@@ -160,7 +160,8 @@ final class QuerySession {
             at > 0 && !stages.get(at - 1).sealed() && stages.get(at - 1).hubs() < stage.hubs();
         String kind = late ? "stages planned again for a hub" : "stages planned with hubs";
         count(kind, stage);
-      } else if (stage.title().contains(".members")) {
+      }
+      if (stage.title().contains(".parents")) {
         count("stages that unite links", stage);
       }
     }

@@ -29,6 +29,9 @@ public record ReductionPlanner(Definition rows, int groupColumns, Worklist workl
    * each.
    */
   public static Definition spreadCount(Definition counted, Worklist worklist) {
+    if (counted.clauses().isEmpty()) {
+      return counted;
+    }
     String name = "counts of " + counted.name();
     List<Clause> witnesses =
         counted.clauses().stream()
