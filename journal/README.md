@@ -59,6 +59,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [reference evaluator](reference-evaluator.md) | What answers are compared with, and random programs |
 | [simulator](simulator.md) | What it found, and what it took to make it find things |
 | [drills](drills.md) | Aiming it at single cases and at promise 4, and what that showed |
+| [transcripts](transcripts.md) | The runtime's own tests and coverage, and each module's size before and after the redesign |
 | [strict checks](strict-checks.md) | Taking back every easing of a test, and mending what then failed |
 | [outside checks](outside-checks.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |

@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.ClusterOrders;
@@ -17,7 +19,14 @@ import org.accrete.runtime.port.ClusterOrders;
  * held arrives.
  */
 final class EngineCluster {
-  static final long TICK_NANOS = 1_000_000;
+  private static final long TICK_NANOS = 1_000_000;
+
+  /** Kept here, since a logger that nobody refers to forgets its level. */
+  private static final Logger RUNTIME_LOG = Logger.getLogger("org.accrete.runtime");
+
+  static {
+    RUNTIME_LOG.setLevel(Level.WARNING);
+  }
 
   /** Sees each frame as it leaves, and says by which labels it can be held. */
   interface Observer {

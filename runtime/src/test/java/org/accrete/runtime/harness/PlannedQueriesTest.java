@@ -34,7 +34,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Runs each program in {@code src/test/resources/queries}, as the planner plans it, and compares
- * its answer with the file beside it. Between them they use every operator and every kind of store.
+ * its answer with the file beside it. Between them they use the joins, aggregates and stores that
+ * transcripts do not.
  */
 final class PlannedQueriesTest {
   private static final int NODES = 3;
