@@ -92,7 +92,8 @@ final class MatchComponents implements Pass {
       return proof.inlineAll(
           clauses,
           relation ->
-              relation.clauses().stream().allMatch(Clause::isFilter)
+              relation.isPlainSet()
+                  && relation.clauses().stream().allMatch(Clause::isFilter)
                   && !statistics.mayFail(relation));
     }
 

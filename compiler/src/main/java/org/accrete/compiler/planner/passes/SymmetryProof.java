@@ -63,12 +63,19 @@ record SymmetryProof(LogicalProgram program) {
       Definition relation = stratum.definitions().getFirst();
       if (read.contains(relation.name())
           && !stratum.isRecursive()
-          && relation.isPlainSet()
+          && isUnionOfItsClauses(relation)
           && chosen.test(relation)) {
         clauses = inline(clauses, relation);
       }
     }
     return clauses;
+  }
+
+  /** Being an output as well changes none of its rows. */
+  private static boolean isUnionOfItsClauses(Definition relation) {
+    return relation.isPlainSet()
+        || (relation.form() instanceof Definition.Stored
+            && relation.as(new Definition.Free()).isPlainSet());
   }
 
   /** Leaves the clauses as they are if there would be too many. */
