@@ -12,9 +12,9 @@ import java.util.zip.ZipFile;
  * every hash and plan besides, so only nodes of one build can work together.
  */
 public final class BuildId {
+  /** Every module but those that a tool puts on top of the command. */
   private static final Pattern NODE_JAR =
-      Pattern.compile(
-          "accrete-(base|language|engine|storage|control|formats|workloads|cluster)-.*\\.jar");
+      Pattern.compile("accrete-(?!verification|benchmarks).*\\.jar");
 
   private BuildId() {}
 
