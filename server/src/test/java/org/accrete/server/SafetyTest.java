@@ -176,7 +176,8 @@ class SafetyTest {
   void metricsCountTheNodes() throws Exception {
     String metrics =
         InProcessCluster.text(nodes.send(0, nodes.operator(), "GET", "/metrics", NOTHING));
-    assertTrue(metrics.contains("\naccrete_nodes{state=\"up\"} 1\n"), metrics);
+    assertTrue(metrics.contains("\naccrete_nodes{state=\"up\"} 1.0\n"), metrics);
+    assertTrue(metrics.contains("\nprocess_cpu_seconds_total "), metrics);
   }
 
   private static String mint(String analyst) throws Exception {

@@ -1,15 +1,23 @@
 package org.accrete.server.routes;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.accrete.server.routes.Futures.await;
 
-import java.lang.management.GarbageCollectorMXBean;
-import java.lang.management.ManagementFactory;
-import java.time.Duration;
+import io.prometheus.metrics.expositionformats.PrometheusTextFormatWriter;
+import io.prometheus.metrics.instrumentation.jvm.JvmGarbageCollectorMetrics;
+import io.prometheus.metrics.instrumentation.jvm.JvmMemoryMetrics;
+import io.prometheus.metrics.instrumentation.jvm.ProcessMetrics;
+import io.prometheus.metrics.model.registry.PrometheusRegistry;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot;
+import io.prometheus.metrics.model.snapshots.GaugeSnapshot.GaugeDataPointSnapshot;
+import io.prometheus.metrics.model.snapshots.Labels;
+import io.prometheus.metrics.model.snapshots.MetricSnapshots;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
-import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
@@ -18,16 +26,25 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.query.QueryState;
 import org.accrete.storage.local.BudgetedMemory;
 
-/** {@code /metrics}, in Prometheus's text format: this process, and the cluster if it answers. */
+/** {@code /metrics}, for Prometheus: this process, and the cluster if it answers. */
 final class MetricsRoute {
+  /** A class of its own, so that a node that nobody scrapes never loads the library. */
+  private static final class Jvm {
+    static final PrometheusRegistry REGISTRY = new PrometheusRegistry();
+
+    static {
+      ProcessMetrics.builder().register(REGISTRY);
+      JvmMemoryMetrics.builder().register(REGISTRY);
+      JvmGarbageCollectorMetrics.builder().register(REGISTRY);
+    }
+  }
+
   private final ClusterService service;
-  private final BudgetedMemory memory;
-  private final Supplier<Duration> longestStep;
+  private final LocalNode localNode;
 
   MetricsRoute(ClusterService service, LocalNode localNode) {
-    memory = localNode.memory();
-    longestStep = localNode.longestStep();
     this.service = service;
+    this.localNode = localNode;
   }
 
   void addTo(RouteTable routeTable) {
@@ -35,94 +52,99 @@ final class MetricsRoute {
   }
 
   private HttpReply scrape() {
-    Page page = new Page();
-    process(page);
-    boolean answers = true;
+    MetricSnapshots.Builder metrics = MetricSnapshots.builder();
+    Jvm.REGISTRY.scrape().forEach(metrics::metricSnapshot);
+    node().forEach(metrics::metricSnapshot);
+    int answers = 1;
     try {
-      cluster(page, await(service.cluster()));
-      queries(page, await(service.queries()));
+      cluster(await(service.cluster())).forEach(metrics::metricSnapshot);
+      queries(await(service.queries())).forEach(metrics::metricSnapshot);
     } catch (Refusal _) {
-      answers = false;
+      answers = 0;
     }
-    page.one("cluster_answers", "1 if this node got an answer from a leader", answers ? 1 : 0);
-    return new HttpReply(200, "text/plain; version=0.0.4", page.text.toString().getBytes(UTF_8));
+    metrics.metricSnapshot(
+        gauge("cluster_answers", "1 if this node got an answer from a leader", answers));
+
+    ByteArrayOutputStream text = new ByteArrayOutputStream();
+    try {
+      PrometheusTextFormatWriter.create().write(text, metrics.build());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return new HttpReply(200, PrometheusTextFormatWriter.CONTENT_TYPE, text.toByteArray());
   }
 
-  private void process(Page page) {
-    Runtime runtime = Runtime.getRuntime();
-    Duration busy = ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
-    long collectingMillis =
-        ManagementFactory.getGarbageCollectorMXBeans().stream()
-            .mapToLong(GarbageCollectorMXBean::getCollectionTime)
-            .sum();
-    page.one("node_cpu_seconds_total", "Processor time of this node", busy.toMillis() / 1e3);
-    page.one("node_gc_seconds_total", "Time spent collecting garbage", collectingMillis / 1e3);
-    page.one("node_memory_bytes", "Facts and tables being built, in memory", memory.usedBytes());
-    page.one("node_spilled_bytes", "The same, spilled to disk", memory.spilledBytes());
-    page.one("node_peak_bytes", "The most of both that was ever held", memory.peakBytes());
-    page.one(
-        "node_longest_step_seconds",
-        "How long a thread has been in one step",
-        longestStep.get().toSeconds());
-    page.one("node_heap_bytes", "Heap in use", runtime.totalMemory() - runtime.freeMemory());
+  private Stream<GaugeSnapshot> node() {
+    BudgetedMemory memory = localNode.memory();
+    return Stream.of(
+        gauge("node_memory_bytes", "Facts and tables being built, in memory", memory.usedBytes()),
+        gauge("node_spilled_bytes", "The same, spilled to disk", memory.spilledBytes()),
+        gauge("node_peak_bytes", "The most of both that was ever held", memory.peakBytes()),
+        gauge(
+            "node_longest_step_seconds",
+            "How long a thread has been in one step",
+            localNode.longestStep().get().toSeconds()));
   }
 
-  private static void cluster(Page page, ClusterReport status) {
-    page.one("epoch", "Rises with every change of members or leader", status.epoch());
-    page.one("partitions", "Partitions of every table", status.partitions());
-    page.one(
-        "partitions_under_replicated", "Partitions that lack a copy", status.underReplicated());
-    page.one("partitions_moving", "Partitions being handed over", status.moving());
-    page.one(
-        "degraded",
-        "1 if a partition lacks a copy, or a coordinator cannot vote",
-        status.degraded() ? 1 : 0);
-    page.one(
-        "coordinators", "Coordinators that there should be", status.coordination().coordinators());
-    page.one("coordinators_voting", "Those that can vote", status.coordination().voting());
-    page.byState(
-        "nodes",
-        ClusterReport.State.values(),
-        status.nodes().stream().map(ClusterReport.NodeStatus::state).toList());
+  private static Stream<GaugeSnapshot> cluster(ClusterReport status) {
+    return Stream.of(
+        gauge("epoch", "Rises with every change of members or leader", status.epoch()),
+        gauge("partitions", "Partitions of every table", status.partitions()),
+        gauge(
+            "partitions_under_replicated", "Partitions that lack a copy", status.underReplicated()),
+        gauge("partitions_moving", "Partitions being handed over", status.moving()),
+        gauge(
+            "degraded",
+            "1 if a partition lacks a copy, or a coordinator cannot vote",
+            status.degraded() ? 1 : 0),
+        gauge(
+            "coordinators",
+            "Coordinators that there should be",
+            status.coordination().coordinators()),
+        gauge("coordinators_voting", "Coordinators that can vote", status.coordination().voting()),
+        countByState(
+            "nodes",
+            ClusterReport.State.values(),
+            status.nodes().stream().map(ClusterReport.NodeStatus::state).toList()));
   }
 
-  private static void queries(Page page, List<QueryReport> queries) {
-    page.byState("queries", QueryState.values(), queries.stream().map(QueryReport::state).toList());
-    page.one(
-        "query_tuples_joined",
-        "Tuples joined by the queries on record",
-        queries.stream().mapToLong(QueryReport::tuplesJoined).sum());
-    page.one(
-        "query_bytes_sent",
-        "Bytes sent by the queries on record",
-        queries.stream().mapToLong(QueryReport::bytesSent).sum());
-    page.one(
-        "query_recoveries",
-        "Faults that the queries on record lived through",
-        queries.stream().mapToLong(query -> query.recoveries().size()).sum());
+  private static Stream<GaugeSnapshot> queries(List<QueryReport> queries) {
+    return Stream.of(
+        countByState(
+            "queries", QueryState.values(), queries.stream().map(QueryReport::state).toList()),
+        gauge(
+            "query_tuples_joined",
+            "Tuples joined by the queries on record",
+            queries.stream().mapToLong(QueryReport::tuplesJoined).sum()),
+        gauge(
+            "query_bytes_sent",
+            "Bytes sent by the queries on record",
+            queries.stream().mapToLong(QueryReport::bytesSent).sum()),
+        gauge(
+            "query_recoveries",
+            "Faults that the queries on record lived through",
+            queries.stream().mapToLong(query -> query.recoveries().size()).sum()));
   }
 
-  private static final class Page {
-    private final StringBuilder text = new StringBuilder();
+  private static GaugeSnapshot gauge(String name, String help, long value) {
+    return named(name, help).dataPoint(point(value, Labels.EMPTY)).build();
+  }
 
-    void one(String name, String help, Number value) {
-      describe(name, help);
-      text.append("accrete_%s %s\n".formatted(name, value));
+  private static <S extends Enum<S>> GaugeSnapshot countByState(
+      String name, S[] states, List<S> present) {
+    GaugeSnapshot.Builder gauge = named(name, "How many " + name + " are in each state");
+    for (S state : states) {
+      Labels labels = Labels.of("state", state.name().toLowerCase(Locale.ROOT));
+      gauge.dataPoint(point(Collections.frequency(present, state), labels));
     }
+    return gauge.build();
+  }
 
-    <S extends Enum<S>> void byState(String name, S[] states, List<S> present) {
-      describe(name, "How many " + name + " are in each state");
-      for (S state : states) {
-        String label = state.name().toLowerCase(Locale.ROOT);
-        int count = Collections.frequency(present, state);
-        text.append("accrete_%s{state=\"%s\"} %s\n".formatted(name, label, count));
-      }
-    }
+  private static GaugeSnapshot.Builder named(String name, String help) {
+    return GaugeSnapshot.builder().name("accrete_" + name).help(help);
+  }
 
-    private void describe(String name, String help) {
-      String type = name.endsWith("_total") ? "counter" : "gauge";
-      text.append(
-          "# HELP accrete_%s %s.\n# TYPE accrete_%s %s\n".formatted(name, help, name, type));
-    }
+  private static GaugeDataPointSnapshot point(long value, Labels labels) {
+    return GaugeDataPointSnapshot.builder().value((double) value).labels(labels).build();
   }
 }
