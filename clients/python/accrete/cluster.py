@@ -10,7 +10,7 @@ import uuid
 import warnings
 from pathlib import Path
 
-from . import blocks, command, programs, whereabouts
+from . import backups, blocks, command, programs, whereabouts
 from .connection import Connection, path
 from .errors import Forbidden, InputError
 from .loading import Loader
@@ -163,6 +163,20 @@ class Cluster:
             append=append,
         )
         return self._command("load", dataset, *options)
+
+    def backup(self, dataset, folder, *, progress=None):
+        """Has the nodes write a data set as Parquet files, and returns the backup's manifest.
+
+        `folder` must be new or empty, and lie inside the nodes' `--backups` folder.
+        """
+        with Bar(progress) as bar:
+            return backups.write(self._connection, dataset, os.path.abspath(folder), bar)
+
+    def restore(self, dataset, folder, *, progress=None):
+        """Loads a backup of any cluster, all or nothing. Returns the data set."""
+        with Bar(progress) as bar:
+            loader = Loader(self._connection, dataset, False, bar)
+            return loader.have_nodes_make("backup", {"folder": os.path.abspath(folder)})
 
     def generate(self, dataset, kind, rows, *, seed=1, progress=None, **options):
         """Has the nodes make synthetic data: see `accrete generate --help`."""

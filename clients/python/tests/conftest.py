@@ -41,7 +41,9 @@ def folder(tmp_path_factory):
 @pytest.fixture(scope="session")
 def cluster(folder, allowed):
     """Shared by the tests that break nothing. It uses TLS."""
-    with running(folder, 2, tls=True, allow=allowed) as started:
+    backups = allowed / "backups"
+    backups.mkdir()
+    with running(folder, 2, tls=True, allow=allowed, backups=backups) as started:
         yield started
 
 

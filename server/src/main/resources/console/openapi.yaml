@@ -199,6 +199,59 @@ paths:
                 types: {type: array, items: {type: integer}, description: The particle types to load; all if left out}
                 compare_every_byte: {type: boolean}
       responses: *source
+  /api/v1/sources/backup:
+    post:
+      summary: Cut a backup, in a folder that the nodes may read, into tasks
+      requestBody: {content: {application/json: {schema: {type: object, required: [folder], properties: {folder: *string}}}}}
+      responses: *source
+
+  /api/v1/backups:
+    post:
+      summary: Begin a backup of a data set, in a new folder inside the nodes' --backups folder
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [target, dataset]
+              properties:
+                target: &target {type: object, required: [request_id, folder], properties: {request_id: *string, folder: *string}}
+                dataset: *string
+      responses:
+        "200":
+          description: The relations, and one task for each file
+          content:
+            application/json:
+              schema:
+                type: object
+                properties:
+                  relations: &backedUp {type: array, items: {type: object, properties: {schema: {$ref: "#/components/schemas/Schema"}, rows: *integer}}}
+                  tasks: {type: array, items: *string}
+        default: *problem
+  /api/v1/backups/tasks:
+    post:
+      summary: Have this node write one file of a backup
+      requestBody: {content: {application/json: {schema: {type: object, required: [target, task], properties: {target: *target, task: *string}}}}}
+      responses:
+        "200":
+          description: The file, which is on disk
+          content: {application/json: {schema: &backupFile {type: object, properties: {relation: *string, name: *string, rows: *integer, bytes: *integer, digest: *string}}}}
+        default: *problem
+  /api/v1/backups/commit:
+    post:
+      summary: Check that every file is there, and write the manifest
+      requestBody:
+        content:
+          application/json:
+            schema:
+              type: object
+              required: [target, dataset, relations, files]
+              properties: {target: *target, dataset: *string, relations: *backedUp, files: &backupFiles {type: array, items: *backupFile}}
+      responses:
+        "200":
+          description: The manifest, as in the folder's backup.json
+          content: {application/json: {schema: {type: object, properties: {format_version: *integer, request_id: *string, dataset: *string, relations: *backedUp, files: *backupFiles}}}}
+        default: *problem
 
   /api/v1/check:
     post:

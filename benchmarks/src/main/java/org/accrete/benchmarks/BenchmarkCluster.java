@@ -60,6 +60,7 @@ public final class BenchmarkCluster {
               options.partitions,
               options.tls,
               List.of(),
+              null,
               0);
       Client client = temporary.startProcesses(options.nodes, size, terminal);
       return new BenchmarkCluster(client, Optional.of(temporary.processes()), options, terminal);

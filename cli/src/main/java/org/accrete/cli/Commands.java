@@ -11,10 +11,12 @@ import org.accrete.cli.command.cluster.LimitsCommand;
 import org.accrete.cli.command.cluster.NodeCommand;
 import org.accrete.cli.command.cluster.RevokeCommand;
 import org.accrete.cli.command.cluster.TokenCommand;
+import org.accrete.cli.command.data.BackupCommand;
 import org.accrete.cli.command.data.DatasetsCommand;
 import org.accrete.cli.command.data.DropCommand;
 import org.accrete.cli.command.data.GenerateCommand;
 import org.accrete.cli.command.data.LoadCommand;
+import org.accrete.cli.command.data.RestoreCommand;
 import org.accrete.cli.command.data.ViewsCommand;
 import org.accrete.cli.command.query.CancelCommand;
 import org.accrete.cli.command.query.CheckCommand;
@@ -48,6 +50,8 @@ final class Commands {
           LoadCommand.class,
           GenerateCommand.class,
           DatasetsCommand.class,
+          BackupCommand.class,
+          RestoreCommand.class,
           DropCommand.class,
           ViewsCommand.class,
           QueryCommand.class,

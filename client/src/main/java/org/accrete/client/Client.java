@@ -8,6 +8,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
 import org.accrete.client.api.AccessToken;
+import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.Invitation;
@@ -86,6 +87,11 @@ public final class Client {
   /** A load into the data set, which with {@code append} adds to the relations that it has. */
   public Loader load(String dataset, boolean append, ProgressListener progress) {
     return new Loader(connection, dataset, append, progress);
+  }
+
+  /** Has the nodes write a data set to a new folder that they share. */
+  public BackupApi.Manifest backUp(String dataset, String folder, ProgressListener progress) {
+    return BackupWriter.write(connection, dataset, folder, progress);
   }
 
   public List<DatasetInfo> datasets() {

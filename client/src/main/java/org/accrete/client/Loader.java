@@ -9,6 +9,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
 import java.util.function.Supplier;
+import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.LoadApi;
@@ -75,6 +76,11 @@ public final class Loader {
     return Optional.of(describe(path, simulation))
         .filter(source -> !source.relations().isEmpty())
         .map(source -> readOnNodes(source, () -> describe(path, simulation.comparingEveryByte())));
+  }
+
+  /** Has the nodes read a backup. */
+  public DatasetInfo restore(String folder) {
+    return runOnNodes(describe("sources/backup", new BackupApi.Restore(folder)));
   }
 
   private DatasetInfo readOnNodes(

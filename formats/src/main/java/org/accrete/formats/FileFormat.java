@@ -46,7 +46,7 @@ enum FileFormat {
       case CONSISTENT_TREES ->
           TextSplits.of(file, directive, TextDialect.consistentTrees(), inputBytes);
       case HDF5, SUBLINK, GALACTICUS -> hdf5(file, directive).orElseThrow().splits();
-      case PARQUET -> ParquetSplits.of(file, directive);
+      case PARQUET -> ParquetSplits.of(file, directive, inputBytes);
     };
   }
 

@@ -35,9 +35,14 @@ public final class Inputs {
 
   /** Reads exactly these files, and no others. Only their headers are read now. */
   public static RowSource open(List<Path> files, Heading heading, Map<String, String> options) {
+    return open(files, heading, options, files.stream().mapToLong(Inputs::size).sum());
+  }
+
+  /** The same, for some files of an input of {@code inputBytes}, which sets the size of blocks. */
+  public static RowSource open(
+      List<Path> files, Heading heading, Map<String, String> options, long inputBytes) {
     ComputedColumns computed = new ComputedColumns(new FileDirective(heading, options));
     FileDirective stored = computed.storedColumns();
-    long inputBytes = files.stream().mapToLong(Inputs::size).sum();
     Set<Path> empty =
         files.stream()
             .filter(file -> FileFormat.of(file, stored).lacksEveryColumn(file, stored))

@@ -3,6 +3,7 @@ package org.accrete.formats;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -44,9 +45,27 @@ public final class RowWriter implements Closeable {
 
   /** Finishes the file and gives it its name, replacing any file that had it. */
   public void commit() throws IOException {
+    finish();
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  /** As {@link #commit}, and the file and its name then survive a power cut. */
+  public void commitDurably() throws IOException {
+    finish();
+    force(temporaryFile);
+    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+    force(file.resolveSibling(".").toAbsolutePath());
+  }
+
+  private void finish() throws IOException {
     encoder.finish();
     out.close();
-    Files.move(temporaryFile, file, StandardCopyOption.ATOMIC_MOVE);
+  }
+
+  private static void force(Path path) throws IOException {
+    try (FileChannel channel = FileChannel.open(path)) {
+      channel.force(true);
+    }
   }
 
   /** Discards the file unless it was committed. */

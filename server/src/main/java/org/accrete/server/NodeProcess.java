@@ -5,7 +5,6 @@ import java.net.BindException;
 import java.nio.file.Path;
 import java.util.ArrayDeque;
 import java.util.Deque;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
@@ -143,7 +142,7 @@ public final class NodeProcess implements AutoCloseable {
     node.complete(nodeRuntime.node());
     consensus.start(nodeRuntime.node().stateMachine());
     nodeRuntime.threads().startAgents();
-    publish(nodeRuntime, TokenSigner.random(), "", new AllowedFolders(List.of()), Optional::empty);
+    publish(nodeRuntime, TokenSigner.random(), "", AllowedFolders.NONE, Optional::empty);
   }
 
   private void publish(
@@ -168,9 +167,10 @@ public final class NodeProcess implements AutoCloseable {
 
   private AllowedFolders allowedFolders() throws StartFailure {
     try {
-      return AllowedFolders.of(settings.allowedFolders());
+      return AllowedFolders.of(settings.allowedFolders(), settings.backupFolder());
     } catch (IOException e) {
-      throw new StartFailure("--allow names a folder that cannot be found: " + e.getMessage());
+      throw new StartFailure(
+          "--allow or --backups names a folder that cannot be found: " + e.getMessage());
     }
   }
 

@@ -22,6 +22,7 @@ import org.accrete.core.env.NodeId;
  * @param partitions fixed when the cluster forms; 0 to have it follow the nodes and their threads
  * @param credentials the folder that {@code Credentials.create} made
  * @param allowedFolders where loads may read files on this node
+ * @param backupFolder where this node may write and read backups
  * @param failureTimeout its floor, if the operator has set one
  */
 public record ServerSettings(
@@ -38,6 +39,7 @@ public record ServerSettings(
     Path credentials,
     Encryption encryption,
     List<Path> allowedFolders,
+    Optional<Path> backupFolder,
     Optional<Duration> failureTimeout) {
 
   Tuning tuning() {
@@ -68,6 +70,7 @@ public record ServerSettings(
         data,
         Encryption.OFF_LOOPBACK,
         List.of(),
+        Optional.empty(),
         Optional.empty());
   }
 

@@ -82,6 +82,7 @@ final class InProcessCluster implements AutoCloseable {
         root.resolve("credentials"),
         encryption,
         Stream.of(root.resolve("allowed")).filter(Files::exists).toList(),
+        Optional.empty(),
         Optional.empty());
   }
 

@@ -61,6 +61,7 @@ public final class NodeSizeOptions {
         Objects.requireNonNullElse(partitions, settings.partitions()),
         settings.tls(),
         settings.allowedFolders(),
+        settings.backupFolder(),
         failureTimeoutMillis(settings.failureTimeoutMillis()));
   }
 

@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** A local cluster's nodes and settings: all that is needed to start it again. */
 public record LocalClusterConfig(Settings settings, List<Node> nodes) {
@@ -16,6 +17,7 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
    * @param partitions 0 to leave it to the cluster
    * @param failureTimeoutMillis 0 for the usual one
    * @param allowedFolders where the nodes themselves may read input
+   * @param backupFolder where they may write backups
    */
   public record Settings(
       int threads,
@@ -25,6 +27,7 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
       int partitions,
       boolean tls,
       List<String> allowedFolders,
+      @Nullable String backupFolder,
       long failureTimeoutMillis) {
 
     /** This machine's cores and half its memory, shared among so many nodes. */
@@ -37,6 +40,7 @@ public record LocalClusterConfig(Settings settings, List<Node> nodes) {
           0,
           false,
           List.of(),
+          null,
           0);
     }
   }

@@ -74,6 +74,9 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
       arguments.add("--failure-timeout=" + settings.failureTimeoutMillis() + "ms");
     }
     settings.allowedFolders().forEach(allowed -> arguments.add("--allow=" + allowed));
+    if (settings.backupFolder() != null) {
+      arguments.add("--backups=" + settings.backupFolder());
+    }
     if (settings.tls()) {
       arguments.add("--tls");
     }

@@ -10,6 +10,7 @@ import dev.hardwood.reader.RowGroupPredicate;
 import dev.hardwood.schema.ColumnProjection;
 import dev.hardwood.schema.ColumnSchema;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,9 +46,12 @@ public final class ParquetSplits {
             file, "Parquet", "Check that it was written whole. " + FileErrors.COPY_AGAIN);
   }
 
-  public static List<FileSplit> of(Path file, FileDirective directive) {
+  /** {@code inputBytes} is the size of all the input's files: a larger input gets larger splits. */
+  public static List<FileSplit> of(Path file, FileDirective directive, long inputBytes) {
     ParquetSplits parquet = new ParquetSplits(file, directive);
-    return parquet.guard.call("the file", parquet::ranges).stream().map(parquet::split).toList();
+    return parquet.guard.call("the file", () -> parquet.ranges(inputBytes)).stream()
+        .map(parquet::split)
+        .toList();
   }
 
   private FileSplit split(RowGroupRange range) {
@@ -56,13 +60,14 @@ public final class ParquetSplits {
         blocks -> read(range, blocks));
   }
 
-  private List<RowGroupRange> ranges() throws IOException {
+  private List<RowGroupRange> ranges(long inputBytes) throws IOException {
     ParquetLengthCheck.footer(guard.file());
     try (HardwoodContext context = HardwoodContext.create(DECODING_THREADS);
         ParquetFileReader file = ParquetFileReader.open(InputFile.of(guard.file()), context)) {
+      double files = (double) inputBytes / Files.size(guard.file());
       long blockRows =
           RowSource.splitSize(
-              file.getFileMetaData().numRows(),
+              (long) (files * (double) file.getFileMetaData().numRows()),
               FEWEST_ROWS,
               RowSource.blockRows(columns(file).size()));
       List<RowGroup> groups =

@@ -41,6 +41,7 @@ public final class HttpApi implements RequestHandler {
     new ProfileRoutes(service).addTo(routeTable);
     ProgramRoutes.addTo(routeTable, compiler, new ProgramLinker(service));
     new LoadRoutes(service, cluster, localNode).addTo(routeTable);
+    new BackupRoutes(service, reader, localNode).addTo(routeTable);
     new QueryRoutes(service, cluster, compiler, results).addTo(routeTable);
     new ResultPageRoutes(service, results, reader, localNode).addTo(routeTable);
     new MetricsRoute(service, localNode).addTo(routeTable);

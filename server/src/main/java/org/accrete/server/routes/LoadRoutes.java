@@ -5,6 +5,7 @@ import static org.accrete.server.routes.Futures.await;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
+import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
@@ -58,6 +59,10 @@ final class LoadRoutes {
         "POST",
         "/api/v1/sources/simulation",
         request -> tasks.plan(request.json(LoadApi.Simulation.class)));
+    routeTable.add(
+        "POST",
+        "/api/v1/sources/backup",
+        request -> tasks.plan(request.json(BackupApi.Restore.class)));
   }
 
   private LoadApi begin(RouteRequest request) {

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.function.Consumer;
+import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
 import org.accrete.compiler.program.Relation;
@@ -27,12 +28,13 @@ import org.accrete.formats.Inputs;
 import org.accrete.formats.simulation.SimulationFolder;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
+import org.accrete.server.backup.BackupReader;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.workloads.GeneratorSpec;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Cuts generators, server-side files and simulations into tasks. A task describes its rows
+ * Cuts generators, server-side files, simulations and backups into tasks. A task describes its rows
  * completely, so any node can run it, or run it again after another was lost. It comes back from a
  * client, so nothing in it is trusted.
  */
@@ -62,6 +64,9 @@ final class LoadTaskPlanner {
   /** One snapshot of a simulation, so that a node opens only the snapshots that it reads. */
   record SimulationOutput(SnapshotFiles files, boolean compareEveryByte, String opening)
       implements Origin {}
+
+  /** The relations of a backup. */
+  record Backup(String folder, String opening) implements Origin {}
 
   /**
    * What a task says: which split of which of an origin's relations to read.
@@ -104,6 +109,7 @@ final class LoadTaskPlanner {
                   new Opened(spec.sources(), spec.kind(), List.of(), FileFingerprint.OF_NO_FILES);
               case Input input -> openFiles(input);
               case SimulationOutput snapshot -> openSnapshot(snapshot);
+              case Backup backup -> openBackup(backup);
             };
       }
       return opened;
@@ -162,6 +168,10 @@ final class LoadTaskPlanner {
       throw Refusal.badRequest(files.folder() + " holds none of the program's .input relations");
     }
     return source;
+  }
+
+  LoadApi.Source plan(BackupApi.Restore restore) {
+    return plan(List.of(new Backup(restore.folder(), UUID.randomUUID().toString())));
   }
 
   private LoadApi.Source plan(List<Origin> origins) {
@@ -241,6 +251,15 @@ final class LoadTaskPlanner {
         "snapshot " + snapshot.files().number(),
         files,
         FileFingerprint.of(files, SAMPLES_PER_SNAPSHOT, snapshot.compareEveryByte()));
+  }
+
+  /** The manifest holds a digest of every other file, so nodes need only compare manifests. */
+  private Opened openBackup(Backup backup) {
+    Path folder = allowed.check(Path.of(backup.folder()));
+    List<RowSource> relations = BackupReader.open(folder, allowed::check);
+    List<Path> manifest = List.of(BackupReader.manifestFile(folder));
+    return new Opened(
+        relations, "the backup in " + folder, manifest, FileFingerprint.of(manifest, 1, true));
   }
 
   private static LoadApi.Task task(TaskDescriptor descriptor) {

@@ -1,20 +1,54 @@
 package org.accrete.server.security;
 
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.accrete.control.api.Refusal;
 
-/** The only folders whose files a request may have this node read. No request writes a file. */
-public record AllowedFolders(List<Path> realFolders) {
+/**
+ * The only folders whose files a request may have this node read, and the one of them in which it
+ * may have a backup written. No request writes any other file.
+ */
+public record AllowedFolders(List<Path> realFolders, Optional<Path> realBackupFolder) {
+  public static final AllowedFolders NONE = new AllowedFolders(List.of(), Optional.empty());
 
-  public static AllowedFolders of(List<Path> folders) throws IOException {
+  public static AllowedFolders of(List<Path> folders, Optional<Path> backupFolder)
+      throws IOException {
     List<Path> real = new ArrayList<>();
     for (Path folder : folders) {
       real.add(folder.toRealPath());
     }
-    return new AllowedFolders(List.copyOf(real));
+    if (backupFolder.isPresent()) {
+      real.add(backupFolder.get().toRealPath());
+    }
+    return new AllowedFolders(List.copyOf(real), backupFolder.map(_ -> real.getLast()));
+  }
+
+  /** As {@link #check}, for a folder to be written. Only its parent needs to exist. */
+  public Path checkBackupTarget(Path folder) {
+    Path parent = folder.getParent();
+    try {
+      Path real =
+          Files.exists(folder, LinkOption.NOFOLLOW_LINKS) || parent == null
+              ? folder.toRealPath()
+              : parent.toRealPath().resolve(folder.getFileName());
+      if (realBackupFolder
+          .filter(root -> real.startsWith(root) && !real.equals(root))
+          .isPresent()) {
+        return real;
+      }
+    } catch (IOException _) {
+      // Refused below.
+    }
+    throw new Refusal(
+        Refusal.Kind.FORBIDDEN,
+        realBackupFolder
+            .map(root -> "a backup goes in a folder inside " + root + " (the nodes' --backups)")
+            .orElse("the nodes may write no backups; the operator names a folder with --backups"));
   }
 
   /**

@@ -4,6 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -125,6 +126,6 @@ class LoadTaskPlannerTest {
   }
 
   private LoadTaskPlanner node(String address) throws IOException {
-    return new LoadTaskPlanner(new NodeId(address), AllowedFolders.of(List.of(folder)));
+    return new LoadTaskPlanner(new NodeId(address), AllowedFolders.of(List.of(folder), Optional.empty()));
   }
 }

@@ -56,6 +56,12 @@ final class ClusterStartCommand extends Subcommand {
       description = "Let `load --on-nodes` read here.")
   private List<Path> allowed = new ArrayList<>();
 
+  @Option(
+      names = "--backups",
+      paramLabel = "FOLDER",
+      description = "Let `backup` write, and `restore` read, inside this shared folder.")
+  private @Nullable Path backups;
+
   @Option(names = "--tls", description = "Encrypt all traffic, as a cluster of real machines does.")
   private boolean tls;
 
@@ -121,6 +127,7 @@ final class ClusterStartCommand extends Subcommand {
             usual.partitions(),
             encrypted,
             folders,
+            backups == null ? usual.backupFolder() : backups.toAbsolutePath().toString(),
             usual.failureTimeoutMillis()));
   }
 }

@@ -90,6 +90,12 @@ public final class NodeCommand extends Subcommand {
       description = "Let `load --on-nodes` read here.")
   private List<Path> allowed = new ArrayList<>();
 
+  @Option(
+      names = "--backups",
+      paramLabel = "FOLDER",
+      description = "Let `backup` write, and `restore` read, inside this shared folder.")
+  private @Nullable Path backups;
+
   @Option(names = "--tls", description = "Use TLS even on loopback.")
   private boolean tls;
 
@@ -155,6 +161,7 @@ public final class NodeCommand extends Subcommand {
         credentials != null ? credentials : usualCredentials(),
         encryption,
         allowed,
+        Optional.ofNullable(backups),
         Optional.of(Duration.ofMillis(sized.failureTimeoutMillis())).filter(Duration::isPositive));
   }
 

@@ -1,0 +1,46 @@
+package org.accrete.client.api;
+
+import java.util.List;
+
+/**
+ * Backups of a data set, as Parquet files in a folder that all nodes share.
+ *
+ * <p>A client begins one, has any nodes run its tasks in parallel, and commits. Each task writes
+ * one file, and may be repeated. The commit writes the manifest, without which nothing is restored.
+ */
+public final class BackupApi {
+  private BackupApi() {}
+
+  /** One attempt to fill a folder. The client chooses the request id, and keeps it throughout. */
+  public record Target(String requestId, String folder) {}
+
+  /** {@code POST /api/v1/backups}. */
+  public record Begin(Target target, String dataset) {}
+
+  /** The data set as it was when the backup began, cut into one task for each file. */
+  public record Plan(List<Relation> relations, List<String> tasks) {}
+
+  /** {@code POST /api/v1/backups/tasks}, which is answered with a {@link DataFile}. */
+  public record Task(Target target, String task) {}
+
+  /** {@code POST /api/v1/backups/commit}, with the plan's relations and every task's file. */
+  public record Commit(
+      Target target, String dataset, List<Relation> relations, List<DataFile> files) {}
+
+  /** A relation, and how many rows its files hold. A row that was loaded twice counts twice. */
+  public record Relation(Schema schema, long rows) {}
+
+  /** One file of a backup, and the digest of its rows. */
+  public record DataFile(String relation, String name, long rows, long bytes, String digest) {}
+
+  /** The answer to a commit, and the contents of {@code backup.json}. */
+  public record Manifest(
+      int formatVersion,
+      String requestId,
+      String dataset,
+      List<Relation> relations,
+      List<DataFile> files) {}
+
+  /** {@code POST /api/v1/sources/backup}, which is answered with a {@link LoadApi.Source}. */
+  public record Restore(String folder) {}
+}

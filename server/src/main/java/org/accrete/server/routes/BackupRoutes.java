@@ -1,0 +1,184 @@
+package org.accrete.server.routes;
+
+import static org.accrete.server.routes.Futures.await;
+
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Base64;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import org.accrete.client.api.BackupApi;
+import org.accrete.client.api.Schema;
+import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.QueryResult;
+import org.accrete.control.api.Refusal;
+import org.accrete.core.columns.RowBlock;
+import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RowSource;
+import org.accrete.core.table.Part;
+import org.accrete.core.wire.Codec;
+import org.accrete.core.wire.MalformedMessage;
+import org.accrete.server.backup.BackupFolder;
+import org.accrete.server.security.AllowedFolders;
+
+/**
+ * Backups. A task names immutable parts, so the files show the data set at one moment, and any node
+ * can run any task. A restore is a load: see {@link LoadTaskPlanner}.
+ */
+final class BackupRoutes {
+  private static final long FEWEST_ROWS_PER_FILE = 1 << 16;
+  private static final long MOST_ROWS_PER_FILE = 1 << 22;
+
+  /** With the next, this bounds a row group, which is held in memory. */
+  private static final int VALUES_PER_GROUP = 1 << 20;
+
+  private static final int TEXT_BYTES_PER_GROUP = 4 << 20;
+
+  /** Consecutive rows of one part. */
+  record PartSlice(Part part, int from, int rows) {}
+
+  /** What a task says: which rows go into which file. */
+  record FileTask(Heading heading, int number, List<PartSlice> slices) {}
+
+  private interface FolderAction<T> {
+    T apply(BackupFolder folder) throws IOException;
+  }
+
+  private final ClusterService service;
+  private final PartRowReader reader;
+  private final AllowedFolders allowed;
+  private final ConcurrencyLimit limit;
+
+  BackupRoutes(ClusterService service, PartRowReader reader, LocalNode localNode) {
+    this.service = service;
+    this.reader = reader;
+    allowed = localNode.allowedFolders();
+    limit = new ConcurrencyLimit(localNode.blocksAtOnce());
+  }
+
+  void addTo(RouteTable routeTable) {
+    routeTable.add("POST", "/api/v1/backups", this::begin);
+    routeTable.add(
+        "POST",
+        "/api/v1/backups/tasks",
+        request -> limit.runInBackground(request.caller(), () -> runTask(request)));
+    routeTable.add("POST", "/api/v1/backups/commit", this::commit);
+  }
+
+  private BackupApi.Plan begin(RouteRequest request) {
+    BackupApi.Begin begin = request.json(BackupApi.Begin.class);
+    List<BackupApi.Relation> relations = new ArrayList<>();
+    List<String> tasks = new ArrayList<>();
+    for (QueryResult.Relation stored : atOneMoment(begin.dataset())) {
+      long rows = stored.parts().stream().mapToLong(Part::rows).sum();
+      relations.add(new BackupApi.Relation(Schema.of(stored.heading()), rows));
+      for (FileTask task : cutIntoFiles(stored, rows)) {
+        tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
+      }
+    }
+    return inFolder(
+        begin.target(),
+        folder -> {
+          folder.claim();
+          return new BackupApi.Plan(relations, tasks);
+        });
+  }
+
+  private BackupApi.DataFile runTask(RouteRequest request) {
+    BackupApi.Task given = request.json(BackupApi.Task.class);
+    FileTask task;
+    try {
+      task = Codec.decode(FileTask.class, Base64.getDecoder().decode(given.task()));
+    } catch (MalformedMessage _) {
+      throw Refusal.badRequest("that is not a task that /api/v1/backups gave out");
+    }
+    return inFolder(
+        given.target(), folder -> folder.write(task.heading(), task.number(), rowGroups(task)));
+  }
+
+  private BackupApi.Manifest commit(RouteRequest request) {
+    BackupApi.Commit commit = request.json(BackupApi.Commit.class);
+    return inFolder(commit.target(), folder -> folder.commit(commit));
+  }
+
+  /** Table ids are never used again, so two equal readings show that nothing changed between. */
+  private List<QueryResult.Relation> atOneMoment(String dataset) {
+    List<QueryResult.Relation> relations = relationsOf(dataset);
+    if (!relations.equals(relationsOf(dataset))) {
+      throw Refusal.unavailable("data set " + dataset + " is changing");
+    }
+    return relations;
+  }
+
+  private List<QueryResult.Relation> relationsOf(String dataset) {
+    return await(service.datasets()).stream()
+        .map(ClusterViews::dataset)
+        .filter(each -> each.name().equals(dataset))
+        .findAny()
+        .orElseThrow(() -> Refusal.notFound("there is no data set " + dataset))
+        .relations()
+        .stream()
+        .map(relation -> await(service.storedRelation(dataset, relation.name())))
+        .toList();
+  }
+
+  private static List<FileTask> cutIntoFiles(QueryResult.Relation relation, long rows) {
+    long rowsPerFile = RowSource.splitSize(rows, FEWEST_ROWS_PER_FILE, MOST_ROWS_PER_FILE);
+    List<FileTask> files = new ArrayList<>();
+    long room = 0;
+    for (Part part : relation.parts()) {
+      for (int from = 0; from < part.rows(); ) {
+        if (room == 0) {
+          files.add(new FileTask(relation.heading(), files.size(), new ArrayList<>()));
+          room = rowsPerFile;
+        }
+        int taken = (int) Math.min(room, part.rows() - from);
+        files.getLast().slices().add(new PartSlice(part, from, taken));
+        from += taken;
+        room -= taken;
+      }
+    }
+    return files;
+  }
+
+  private Iterator<RowBlock> rowGroups(FileTask task) {
+    int groupRows = Math.max(1, VALUES_PER_GROUP / Math.max(1, task.heading().arity()));
+    Deque<PartSlice> unread = new ArrayDeque<>(task.slices());
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return !unread.isEmpty();
+      }
+
+      @Override
+      public RowBlock next() {
+        PartSlice slice = unread.removeFirst();
+        RowBlock group =
+            reader.read(
+                new PartRowReader.Range(
+                    slice.part(),
+                    slice.from(),
+                    Math.min(slice.rows(), groupRows),
+                    TEXT_BYTES_PER_GROUP));
+        if (group.rows() > 0 && group.rows() < slice.rows()) {
+          unread.addFirst(
+              new PartSlice(
+                  slice.part(), slice.from() + group.rows(), slice.rows() - group.rows()));
+        }
+        return group;
+      }
+    };
+  }
+
+  private <T> T inFolder(BackupApi.Target target, FolderAction<T> action) {
+    Path folder = allowed.checkBackupTarget(Path.of(target.folder()));
+    try {
+      return action.apply(new BackupFolder(folder, target.requestId()));
+    } catch (IOException e) {
+      throw Refusal.failed("cannot write the backup in " + folder + ": " + e.getMessage());
+    }
+  }
+}
