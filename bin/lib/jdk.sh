@@ -3,7 +3,7 @@
 # Reads the release file, since starting a JVM only to ask its version would slow every command.
 is_recent_jdk() {
   local line
-  [[ -x $1/bin/java && -r $1/release ]] || return 1
+  [[ -x $1/bin/javac && -r $1/release ]] || return 1
   while read -r line; do
     if [[ $line =~ ^JAVA_VERSION=\"([0-9]+) ]]; then
       ((BASH_REMATCH[1] >= 25))
@@ -27,8 +27,15 @@ find_jdk() {
   done
   cat >&2 <<'MESSAGE'
 error: Accrete needs JDK 25, and there is none in JAVA_HOME, on the PATH or in the usual folders.
-Install one (apt-get install openjdk-25-jdk-headless, brew install openjdk@25, or unpack it from
-https://adoptium.net), or set JAVA_HOME to where it is.
+Set JAVA_HOME to one, or install one and repeat this command:
+
+  Debian 13, Ubuntu 24.04 or later   sudo apt-get install openjdk-25-jdk-headless
+  Fedora, RHEL 9 or later            sudo dnf install java-25-openjdk-devel
+  macOS                              brew install openjdk@25
+  any Linux, without root            download the JDK 25 .tar.gz from https://adoptium.net, then
+                                     mkdir -p ~/.jdks && tar -C ~/.jdks -xzf OpenJDK25U-jdk_*.tar.gz
+
+A release of Accrete brings its own Java, and needs none of this.
 MESSAGE
   exit 2
 }
