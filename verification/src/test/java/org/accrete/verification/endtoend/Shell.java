@@ -69,17 +69,28 @@ final class Shell {
 
   /** As {@link #run(String)}, with this as its standard input. */
   Result run(String command, String input) throws IOException, InterruptedException {
+    return run(builder(command), input);
+  }
+
+  /** Runs lines of bash, with {@code accrete} on the path, and stops at the first that fails. */
+  Result script(String lines) throws IOException, InterruptedException {
+    ProcessBuilder bash = builder(List.of("bash", "-e", "-c", lines));
+    bash.environment().put("PATH", LAUNCHER.getParent() + ":" + System.getenv("PATH"));
+    return run(bash, "");
+  }
+
+  private Result run(ProcessBuilder command, String input) throws IOException, InterruptedException {
     Path in = Files.writeString(Files.createTempFile(folder, "in", null), input);
     Path out = Files.createTempFile(folder, "out", null);
     Path err = Files.createTempFile(folder, "err", null);
     Process process =
-        builder(command)
+        command
             .redirectInput(in.toFile())
             .redirectOutput(out.toFile())
             .redirectError(err.toFile())
             .start();
     try {
-      assertTrue(process.waitFor(MINUTES_UNTIL_HUNG, TimeUnit.MINUTES), command + " hangs");
+      assertTrue(process.waitFor(MINUTES_UNTIL_HUNG, TimeUnit.MINUTES), command.command() + " hangs");
       return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
     } finally {
       process.destroyForcibly();
@@ -129,6 +140,10 @@ final class Shell {
         .matcher(command)
         .results()
         .forEach(word -> words.add(word.group(word.group(1) == null ? 0 : 1)));
+    return builder(words);
+  }
+
+  private ProcessBuilder builder(List<String> words) {
     ProcessBuilder builder = new ProcessBuilder(words).directory(folder.toFile());
     builder.environment().keySet().removeIf(name -> name.startsWith("ACCRETE_"));
     builder.environment().putAll(environment);

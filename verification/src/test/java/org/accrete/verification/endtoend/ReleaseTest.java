@@ -1,0 +1,82 @@
+package org.accrete.verification.endtoend;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.zip.ZipFile;
+import org.accrete.verification.MarkdownLinks;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What an operator gets: the archive, and the ability to open what earlier releases stored. */
+class ReleaseTest {
+  private static final Path SOURCES = Path.of("..").toAbsolutePath().normalize();
+
+  private final Shell shell;
+
+  ReleaseTest(@TempDir Path folder) {
+    shell = new Shell(folder).with("SOURCES", SOURCES.toString());
+  }
+
+  @Test
+  void theArchiveRunsWithNoJavaInstalledAndItsLinksWork() throws Exception {
+    assumeTrue(
+        shell.script("command -v python3").exitCode() == 0,
+        "no release is made: install python3, which builds its wheel");
+    Roads.write(shell);
+    shell
+        .script("mkdir release && tar -C release --strip-components 1 -xzf $($SOURCES/bin/release .)")
+        .expect(0);
+    assertEquals(List.of(), MarkdownLinks.broken(shell.path("release")));
+    for (String file : List.of("NOTICE", "rules/lineage.dl", "deploy/accrete.service")) {
+      assertTrue(Files.exists(shell.path("release/" + file)), file);
+    }
+    String wheel = shell.script("echo -n release/python/*.whl").out();
+    try (ZipFile files = new ZipFile(shell.path(wheel).toFile())) {
+      assertTrue(files.getEntry("accrete/cluster.py") != null);
+    }
+
+    Shell.Result run =
+        shell.script(
+            """
+            export JAVA_HOME=/nonexistent PATH=$PWD/release/bin:$PATH
+            trap 'accrete cluster stop' EXIT
+            accrete cluster start --dir cluster --nodes 2 --threads 1 --memory 512M --tls
+            accrete load roads --schema shortest-paths -F roads
+            accrete query shortest-paths --dataset roads -D out
+            accrete query shortest-paths --dataset roads -D out --format parquet
+            pid=$(accrete cluster status --json | grep -o '"pid":[0-9]*' | head -1 | cut -d: -f2)
+            readlink /proc/$pid/exe
+            """);
+    assertTrue(run.expect(0).out().contains("/release/jre/bin/java"), run::toString);
+    assertEquals(Roads.FROM_1, shell.sortedLines("out/distance.csv"));
+  }
+
+  /** The folder was written by {@code verification/stored-formats/make}, and must not be remade. */
+  @Test
+  void aNodesFolderAndABackupInFormatOneStillOpen() throws Exception {
+    shell.script("tar -xzf $SOURCES/verification/stored-formats/format-1.tar.gz").expect(0);
+    String address = Files.readString(shell.path("address")).strip();
+    Process node =
+        shell.start(
+            "node --data data --threads 1 --memory 512M --allow backup --listen %s --coordinators %s"
+                .formatted(address, address));
+    try {
+      Shell client = shell.with("ACCRETE_CLUSTER", address);
+      client.until("cluster status", now -> now.get("ready").asBoolean());
+      client.json("restore restored backup");
+      for (String dataset : List.of("kept", "restored")) {
+        client.json("query read.dl -D " + dataset + " --dataset " + dataset);
+        for (String file : List.of("/road.csv", "/reach.csv")) {
+          assertEquals(shell.sortedLines("expected" + file), shell.sortedLines(dataset + file));
+        }
+      }
+    } finally {
+      node.destroyForcibly().waitFor();
+    }
+  }
+}
