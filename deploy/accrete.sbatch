@@ -5,7 +5,8 @@
 #
 # ACCRETE is the command, and CREDENTIALS a folder; every machine must see both.
 # The data lives on each machine's own disk, under LOCAL_DISK. No later job uses it, and this one
-# does not delete it, so choose a folder that your site clears after each job.
+# does not delete it, so choose a folder that your site clears after each job. To keep a data set, pass
+# --backups FOLDER, and see docs/backup.md.
 #
 #SBATCH --job-name=accrete
 #SBATCH --exclusive

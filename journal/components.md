@@ -112,7 +112,7 @@ was not tried, since it only moves the wait.
 
 With 50 million of 268 million edges on one hub, on 16 nodes sharing 8 cores, a first run took 47 s and the next
 7.6, with the busiest worker at 1.04 times the mean. With those edges spread, they took 44 s and 9.0 to 9.6, at 1.01.
-Both joined 0.21 rows an edge and direction. [Later runs](../docs/sharing.md#hubs) were checked against the direct program.
+Both joined 0.21 rows an edge and direction. [Later runs](sharing-runs.md#hubs) were checked against the direct program.
 
 ## Other ways of writing it
 Joins for each edge and direction, on a path of 10 million edges in no order. In the path's own order the

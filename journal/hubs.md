@@ -73,7 +73,7 @@ one key has had a million rows of work and more than the mean worker (`Imbalance
 more than starting again will. That happens after about 0.2 s, so carrying the stores over was not worth its risk.
 The new plan spreads the hub's facts, and copies to every partition only what they join with under that key
 (`Slicing`). A count is taken in each partition, and a second store adds up each one's greatest report (`SlicedCount`).
-[Sharing a cluster](../docs/sharing.md#hubs) has the figures.
+[The record of runs](sharing-runs.md#hubs) has the figures.
 
 Hubs come in chains. A set that fed a count was found first, and the count only in the second attempt, which left the
 busiest worker at 2.2 times the mean. Counts now slice every hub of their recursion, and that is 1.2. Slicing a join
@@ -94,4 +94,4 @@ So a file whose columns lie apart now ends with a checksum for each (`Stripe`). 
 its pieces, so a node computes the checksum in the file's name from the bytes that the stage will read and the stored checksums of
 the rest. A match is as good as before for those bytes, and for the list itself; names, transfers and repair did not change. Reading
 an unchecked column throws. Damage in one is found by its first reader or by the patrol, and a file that is found after a restart
-is still checked whole. [Sharing a cluster](../docs/sharing.md#memory) has the figures.
+is still checked whole. [The record of runs](sharing-runs.md#memory) has the figures.

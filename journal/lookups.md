@@ -5,7 +5,7 @@ A lookup that walks a tree of 1,000 haloes took 30 ms on an idle cluster, and ov
 nearly as slow. So we went after the lookup's own cost.
 
 All figures are from four nodes of two threads that shared a virtual machine of eight cores with their clients, on 20 million
-haloes, one run each. Runs of one build differ by a fifth. [Sharing a cluster](../docs/sharing.md#lookups) has the repeated ones.
+haloes, one run each. Runs of one build differ by a fifth. [The record of runs](sharing-runs.md#lookups) has the repeated ones.
 
 ## Where the time went
 

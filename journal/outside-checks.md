@@ -1,6 +1,77 @@
 # Checks on real machines: earlier runs, and the bugs that they found
 
-[docs/promises.md](../docs/promises.md) describes the check and its latest run. Classes have their names of the time; see [renaming](renaming.md).
+[docs/promises.md](../docs/promises.md) describes the check. Classes have their names of the time; see [renaming](renaming.md).
+
+## The run on `4efa36d`
+
+This check ran on commit `4efa36d`. **Two clusters ran side by side for 38 minutes each**, so no one cluster
+ran for an hour. Each had 24 virtual machines with one node on each, a 25th that was added under load, TLS, its own machine for the clients, and its own
+record. One had machines of two cores. The other's had one, which the network's tunnel shared. Six nodes had `--memory 448M` and the rest 2G.
+Three of the six were "pressed": made to act as if memory were short, so that their partitions took turns. Data sets had up to 20 million rows.
+The seeds of the load and of the spells were those of the check that [failed at `088de1b`](#earlier-runs). Which nodes its partitions cut off, and
+how bad its links and slow disks were, had not been recorded, and were chosen afresh.
+
+A fault began about every 15 seconds, and most were undone within 10. Kills, pauses, clock jumps of two hours and
+harm to disks were drawn for each cluster separately, in four spells of about six minutes that were nothing but
+crashes until their last 40 seconds. All 183 that were planned were struck.
+Partitions, bad links, power loss and destruction fell on both clusters at once, between the spells.
+A bad link lost a tenth of one node's packets and delayed the rest by 100 to 150 ms; a slow disk did 20 operations a second. One full disk was allowed
+to cost time, and to fail nothing.
+
+**All 20 checkers passed on both clusters.** No answer was wrong or partial, no load was lost, no snapshot went back or vanished, no
+single crash cost a minute, no query failed without a cause of its own, no node died unharmed, and everything ended once the faults stopped.
+
+| | two cores | one core |
+| --- | --- | --- |
+| faults (of those, aimed at the leader) | 113 (25) | 112 (30) |
+| ...kills; second kills during a recovery | 27; 15 | 29; 14 |
+| ...pauses of up to 12 seconds; of about 70 | 14; 5 | 15; 4 |
+| ...two-way, one-way and partial partitions | 3, 3, 2 | 3, 3, 2 |
+| ...lost and delayed packets; clock jumps | 2; 4 | 2; 4 |
+| ...power loss of one machine; of all | 2; 3 | 2; 3 |
+| ...machines destroyed and replaced | 1 | 1 |
+| ...old, empty, corrupt, slow and full disks | 8, 7, 8, 2, 4 | 7, 7, 7, 2, 4 |
+| ...nodes stopped and wiped after a drain | 3 | 3 |
+| besides: machines added, drains, drains taken back | 1, 3, 3 | 1, 3, 3 |
+| requests | 317,576 | 214,880 |
+| loads, all acknowledged | 2,006 | 1,001 |
+| snapshots read in progress | 3,503 | 2,189 |
+| queries | 3,306 | 1,596 |
+| ...complete and exact (of those, after a recovery) | 2,525 (458) | 1,197 (363) |
+| ...cancelled; failed where there is no answer | 193; 588 | 129; 270 |
+| stages with sliced hubs (of those, recovered) | 611 (79) | 345 (72) |
+| seconds that complete queries took: median, 90th percentile, worst | 2.2, 12, 66 | 4.2, 39, 246 |
+| `lost_seconds` | 0.9, 2.5, 16 | 1.7, 5.4, 27 |
+| seconds seen recovering | 0.0, 1.7, 28 | 0.1, 3.7, 38 |
+| seconds from a crash to a newly submitted query's answer | 3.4, 7.4, 10 | 5.4, 11, 25 |
+| times over 60 seconds | 0 | 0 |
+| most anonymous memory of a node with 448M; with 2G | 363; 1,416 MiB | 339; 890 MiB |
+
+Times that overlap a fault other than a crash are left out of the table, as they always were. On two cores they reached 36 seconds.
+**On one core, one power cut to every machine cost three queries 68 to 91 seconds.** Two of them had lost both copies of a derived table, and a bad link
+followed 47 seconds after the cut. That is more than the one crash that is promised. But it is the same kind of event that failed the two-core cluster at `088de1b`,
+and the checker would have counted it again (64 and 69 seconds) had the bad link not overlapped it.
+
+On the same commit, **2 of 100,000 [simulator seeds](drills.md#the-long-run) failed**. Both missed the three minutes in which everything must end, with slow queries that were
+still making progress. None gave a wrong answer, lost a load or took a snapshot back. The [main benchmark](../docs/performance.md) ran on it too.
+
+**One change to the engine is newer than these checks.** `fb02a75` bears longer with a slow host that has 16 or more nodes, which no host here had.
+
+**What this does not show.**
+
+- **That the slowest machines keep promise 4.** These hosts seem to have been less loaded than those of the failed check: on the same day even the old build passed
+  a short run. With a busy loop taking 40% of every core, the old build broke the promise seven times in five minutes, and a nearly final one
+  [once in six](overload.md#runs), with 62 seconds.
+- **That a run of crashes always costs under a minute.** With one every 15 seconds on 24 simulated nodes, [1 seed of 60](drills.md#a-crash-just-after-a-handover) lost 67.
+  Two coordinators that are away together stall everything until one is back.
+- **Real memory pressure.** The pressed nodes' machines had memory to spare. [Separate runs](sharing-runs.md#memory), not checked by these checkers,
+  lost 17 to 50 seconds to one crash.
+- **The institute's sizes.** A loss during a large index build [ends it later](recovery.md#what-an-epoch-costs-an-index-build) than `lost_seconds` says.
+- One machine's disk was harmed at a time. It was emptied, rolled back or corrupted only while the cluster said that
+  everything had two copies. Losing more than can be survived is left to the simulator.
+- When two nodes are down together, a partition that they both held [loses its checkpoint](recovery.md#when-both-holders-go), so a running
+  recursion is redone, although their disks come back in seconds. Promise 4 is about one crash, and no checker objects unless `lost_seconds` passes 60.
+- The load is fixed, but its timing is not, so no run is a replay of another.
 
 ## Earlier runs
 

@@ -116,7 +116,7 @@ the same speed. Letting those links rest, as a larger cluster's do, gave 317, an
 
 ## What an epoch costs an index build
 
-[On 1,000 nodes](../docs/scale.md) one build took 183 s instead of 35, through a dozen evictions and returns. Reading the code, and
+[On 1,000 nodes](scale-runs.md) one build took 183 s instead of 35, through a dozen evictions and returns. Reading the code, and
 following builds second by second, gave these causes.
 
 | what happened | now |

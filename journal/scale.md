@@ -1,7 +1,7 @@
 # What broke on many machines
 
 The simulator had passed 1,000 nodes, but it has no TLS, no HTTP client, no heap and no slow processors.
-What broke was in those. The runs are in [docs/scale.md](../docs/scale.md).
+What broke was in those. The runs are in [their own entry](scale-runs.md).
 
 ## From reading
 
@@ -100,7 +100,7 @@ The first idea was simpler: a host is slow if any of its nodes has answered sinc
 five times as long; hence the second late node. And one answer sent just before a host died would have done the same for that host; hence the answer must be recent. To keep it so, the leader goes on probing the three
 nodes of the host that it heard last. `SlowHostTest` holds both limits where they were, and its stalled host costs the old code six epochs and the new none.
 
-On the same hosts and schedule, [evictions went from seven to none](../docs/scale.md#a-starved-host), in one turn each. Busy loops on half of the host's cores, with the sudden loss on top, evicted nobody either; the old build was not tried with those.
+On the same hosts and schedule, [evictions went from seven to none](scale-runs.md#a-starved-host), in one turn each. Busy loops on half of the host's cores, with the sudden loss on top, evicted nobody either; the old build was not tried with those.
 The gain in time is small, 39.7 s against 42.5, because each broken link is still an epoch, and the query waits for the slow host meanwhile. That is the trade: a host that stays this bad is now kept, and slows every query, where it used to be evicted
 and return. No dispute lasted 30 s on the real hosts, so who loses one is tested only in `DisputesTest`. `ControlLinksTest`'s worst peak among 1,000 nodes is now 425 peers, where it was 396.
 
@@ -157,7 +157,7 @@ Two were tried on 199 machines.
 
 Keeping the giant with the indexes was only thought about. It is nearly the answer, and the stages left would be the very ones that scale worst.
 
-That leaves [60 to 77% and 48 to 55%](../docs/scale.md#from-16-to-200-machines); the higher figures owe something to a slower 16. The next thing to try is one copy of
+That leaves [60 to 77% and 48 to 55%](scale-runs.md#from-16-to-200-machines); the higher figures owe something to a slower 16. The next thing to try is one copy of
 the missed vertices for each node rather than each partition, with no table in between. Their two stages cost 1.3 s more than on 16, and 60% is 0.5 to 1 s away.
 
 ## Lineage's 213 seconds

@@ -41,7 +41,7 @@ a rewind can still read it where it lies. Work too small to pay for the paging i
 
 In that first version waiting batches counted as in transit, so termination and recovery did not change. That broke the fourth
 promise, and [has been replaced](#a-crash-while-partitions-take-turns). It built the index in 198 s on the same machines, and ran shortest paths with
-up to 98 million facts; [sharing](../docs/sharing.md#memory) has today's figures.
+up to 98 million facts; [the record of runs](sharing-runs.md#memory) has later figures.
 
 - With the default 24 partitions instead of 96, one does not fit nodes this small, and everything took twice as long or more.
 - We feared that firing each partition on its own would undo best-first order. It joined 1.05 to 1.08 rows an edge.

@@ -1,33 +1,99 @@
 package org.accrete.verification;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import java.io.IOException;
-import java.nio.file.DirectoryStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.provider.CsvSource;
 
+/** Keeps the documents whole. {@code ExamplesTest} runs their commands. */
 class DocumentsTest {
-  private static final Pattern LOCAL_LINK = Pattern.compile("]\\(([\\w./-]+)(#[\\w-]+)?\\)");
+  private static final Path ROOT = Path.of("..");
+
+  @Test
+  void everyLinkLeadsToAFileAndAHeading() throws IOException {
+    assertEquals(List.of(), MarkdownLinks.broken(ROOT));
+  }
 
   @ParameterizedTest
-  @ValueSource(strings = {"..", "../docs", "../journal", "../benchmarks"})
-  void everyLinkLeadsToAFile(String folder) throws IOException {
-    List<String> broken = new ArrayList<>();
-    try (DirectoryStream<Path> pages = Files.newDirectoryStream(Path.of(folder), "*.md")) {
-      for (Path page : pages) {
-        LOCAL_LINK
-            .matcher(Files.readString(page))
-            .results()
-            .filter(link -> !Files.exists(page.resolveSibling(link.group(1))))
-            .forEach(link -> broken.add(page + " links to " + link.group(1)));
-      }
+  @CsvSource({"docs, docs/README.md", "docs, mkdocs.yml", "journal, journal/README.md"})
+  void everyPageIsListed(String folder, String contents) throws IOException {
+    String listed = Files.readString(ROOT.resolve(contents));
+    assertEquals(
+        List.of(),
+        pagesIn(folder).stream()
+            .map(page -> page.getFileName().toString())
+            .filter(name -> !name.equals("README.md"))
+            .filter(name -> !listed.contains("(" + name) && !listed.contains("docs/" + name))
+            .toList(),
+        "missing from " + contents);
+  }
+
+  @Test
+  void commitsAreNamedOnlyInTheJournal() throws IOException {
+    Pattern hash = Pattern.compile("`(?=\\w*\\d)(?=\\w*[a-f])[0-9a-f]{7,10}`");
+    for (Path page : Stream.concat(pagesIn(".").stream(), pagesIn("docs").stream()).toList()) {
+      assertEquals(
+          List.of(),
+          hash.matcher(Files.readString(page)).results().map(each -> each.group()).toList(),
+          page::toString);
     }
-    assertEquals(List.of(), broken);
+  }
+
+  @Test
+  void theArchitectureNamesOnlyClassesThatExist() throws IOException {
+    Set<String> files;
+    try (Stream<Path> modules = Files.list(ROOT)) {
+      files =
+          modules
+              .map(module -> module.resolve("src"))
+              .filter(Files::isDirectory)
+              .flatMap(DocumentsTest::fileNames)
+              .collect(Collectors.toSet());
+    }
+    assertEquals(
+        List.of(),
+        Pattern.compile("`([A-Z]\\w+)`")
+            .matcher(Files.readString(ROOT.resolve("ARCHITECTURE.md")))
+            .results()
+            .map(name -> name.group(1))
+            .filter(name -> !files.contains(name + ".java"))
+            .toList());
+  }
+
+  @Test
+  void theSiteBuildsWithASearchIndex() throws Exception {
+    Process site = new ProcessBuilder("../bin/site").redirectErrorStream(true).start();
+    String output = site.inputReader().readAllAsString();
+    assumeTrue(site.waitFor() != 2, "the site is not built: install mkdocs and mkdocs-material");
+    assertEquals(0, site.exitValue(), output);
+    assertTrue(
+        Files.readString(ROOT.resolve("target/site/search/search_index.json"))
+            .contains("docs/tutorial.html"));
+  }
+
+  private static List<Path> pagesIn(String folder) throws IOException {
+    return MarkdownLinks.pages(ROOT).stream()
+        .filter(page -> ROOT.resolve(folder).equals(page.getParent()))
+        .toList();
+  }
+
+  private static Stream<String> fileNames(Path folder) {
+    try (Stream<Path> files = Files.walk(folder)) {
+      return files.map(file -> file.getFileName().toString()).toList().stream();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 }
