@@ -15,6 +15,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [recovery](recovery.md) | Rewinding, measured against re-deriving and restarting; what an epoch costs an index build |
 | [hot loops](hot-loops.md) | Cache misses, the sent-cache, and what compilation costs a first query |
 | [spilling](spilling.md) | The memory budget, and partitions that take turns beyond it |
+| [the deep graph](deep-graph.md) | Components by vertex elimination, and state as large as the input |
 | [index building](index-building.md) | Packed runs, sorted as they arrive, and what a first query still pays |
 | [dense ids](dense-ids.md) | Numbering vertices gains a quarter, and costs sixteen queries |
 | [compiled rules](compiled-rules.md) | A generated loop is no quicker than vectors |
@@ -49,6 +50,7 @@ started from. They are not in this repository, and figures from them are marked 
 | for users | |
 | --- | --- |
 | [client](client.md) | Riding out a silent node, and starting quickly |
+| [release](release.md) | An archive that needs nothing installed, and backups as Parquet |
 | [formats](formats.md) | Fast text, and distrust of HDF5 and Parquet libraries |
 | [copies of the input](copies-of-input.md) | Noticing that one machine's file is stale, without reading everything twice |
 | [limits](limits.md) | Bounding what one analyst can ask for, and keeping tokens from a dead node's port |
@@ -64,3 +66,14 @@ started from. They are not in this repository, and figures from them are marked 
 | [outside checks](outside-checks.md) | Earlier runs on real machines, and the bugs that they found |
 | [workloads](workloads.md) | Synthetic data, and the opponents that run on it |
 | [raw output](raw-output.md) | Reading what simulation codes write, and what the library checks of its data |
+
+| the code | |
+| --- | --- |
+| [renaming](renaming.md) | Old and new names; earlier entries use the old ones |
+| [libraries](libraries.md) | What comes from a library, and why the rest is written by hand |
+
+| records of runs | |
+| --- | --- |
+| [one machine](performance-runs.md) | Earlier builds against each other, one thread, DuckDB and Spark |
+| [many machines](scale-runs.md) | 200 machines and 1,000 nodes |
+| [sharing](sharing-runs.md) | Hubs, little memory, forty analysts and lookups |
