@@ -7,7 +7,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import java.util.function.UnaryOperator;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Json;
 import org.accrete.core.columns.Digest;
@@ -24,13 +23,10 @@ public final class BackupReader implements RowSource {
   private final Path folder;
   private final Heading heading;
   private final List<BackupApi.DataFile> files;
-  private final UnaryOperator<Path> requireAllowed;
+  private final Consumer<Path> requireAllowed;
 
   private BackupReader(
-      Path folder,
-      Heading heading,
-      List<BackupApi.DataFile> files,
-      UnaryOperator<Path> requireAllowed) {
+      Path folder, Heading heading, List<BackupApi.DataFile> files, Consumer<Path> requireAllowed) {
     this.folder = folder;
     this.heading = heading;
     this.files = files;
@@ -38,8 +34,8 @@ public final class BackupReader implements RowSource {
   }
 
   /** Every relation of the backup. {@code requireAllowed} sees each file before it is opened. */
-  public static List<RowSource> open(Path folder, UnaryOperator<Path> requireAllowed) {
-    requireAllowed.apply(manifestFile(folder));
+  public static List<RowSource> open(Path folder, Consumer<Path> requireAllowed) {
+    requireAllowed.accept(manifestFile(folder));
     BackupApi.Manifest manifest = manifest(folder);
     requireEveryRow(folder, manifest);
     return manifest.relations().stream()
@@ -73,7 +69,8 @@ public final class BackupReader implements RowSource {
   @Override
   public void read(int split, Consumer<RowBlock> blocks) {
     BackupApi.DataFile expected = files.get(split);
-    Path file = requireAllowed.apply(find(folder, expected));
+    Path file = find(folder, expected);
+    requireAllowed.accept(file);
     long relationBytes = files.stream().mapToLong(BackupApi.DataFile::bytes).sum();
     AtomicLong rows = new AtomicLong();
     AtomicLong digest = new AtomicLong();

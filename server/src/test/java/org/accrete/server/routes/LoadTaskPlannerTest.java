@@ -4,13 +4,13 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
-import java.util.Optional;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.FileTime;
 import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.ProgramText;
@@ -126,6 +126,7 @@ class LoadTaskPlannerTest {
   }
 
   private LoadTaskPlanner node(String address) throws IOException {
-    return new LoadTaskPlanner(new NodeId(address), AllowedFolders.of(List.of(folder), Optional.empty()));
+    return new LoadTaskPlanner(
+        new NodeId(address), AllowedFolders.of(List.of(folder), Optional.empty()));
   }
 }

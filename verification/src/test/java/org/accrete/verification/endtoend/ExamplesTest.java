@@ -32,7 +32,8 @@ class ExamplesTest {
     Shell shell = new Shell(folder);
     StringBuilder script = new StringBuilder();
     List<String> shown = new ArrayList<>();
-    for (MatchResult block : BLOCK.matcher(Files.readString(Path.of("..", page))).results().toList()) {
+    for (MatchResult block :
+        BLOCK.matcher(Files.readString(Path.of("..", page))).results().toList()) {
       if (block.group(1) != null) {
         shell.write(block.group(1), block.group(3));
       } else if (block.group(2).equals("sh")) {

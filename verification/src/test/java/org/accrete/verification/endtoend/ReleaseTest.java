@@ -29,7 +29,8 @@ class ReleaseTest {
         "no release is made: install python3, which builds its wheel");
     Roads.write(shell);
     shell
-        .script("mkdir release && tar -C release --strip-components 1 -xzf $($SOURCES/bin/release .)")
+        .script(
+            "mkdir release && tar -C release --strip-components 1 -xzf $($SOURCES/bin/release .)")
         .expect(0);
     assertEquals(List.of(), MarkdownLinks.broken(shell.path("release")));
     for (String file : List.of("NOTICE", "rules/lineage.dl", "deploy/accrete.service")) {

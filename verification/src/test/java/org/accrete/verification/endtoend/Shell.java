@@ -79,7 +79,8 @@ final class Shell {
     return run(bash, "");
   }
 
-  private Result run(ProcessBuilder command, String input) throws IOException, InterruptedException {
+  private Result run(ProcessBuilder command, String input)
+      throws IOException, InterruptedException {
     Path in = Files.writeString(Files.createTempFile(folder, "in", null), input);
     Path out = Files.createTempFile(folder, "out", null);
     Path err = Files.createTempFile(folder, "err", null);
@@ -90,7 +91,8 @@ final class Shell {
             .redirectError(err.toFile())
             .start();
     try {
-      assertTrue(process.waitFor(MINUTES_UNTIL_HUNG, TimeUnit.MINUTES), command.command() + " hangs");
+      assertTrue(
+          process.waitFor(MINUTES_UNTIL_HUNG, TimeUnit.MINUTES), command.command() + " hangs");
       return new Result(process.exitValue(), Files.readString(out), Files.readString(err));
     } finally {
       process.destroyForcibly();
