@@ -33,6 +33,11 @@ public interface Pager {
   /** Whether the machine cannot cache what the node is using, so that random access is ruinous. */
   boolean isUnderPressure();
 
+  /** Whether even reading at random is ruinous, and not only writing to what has been spilled. */
+  default boolean isThrashing() {
+    return isUnderPressure();
+  }
+
   /** Whether most of the memory is known to be free, so that space may be spent for speed. */
   default boolean isKnownToBeAmple() {
     return false;

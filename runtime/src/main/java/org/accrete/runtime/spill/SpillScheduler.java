@@ -40,6 +40,10 @@ public final class SpillScheduler implements AutoCloseable {
   private final Outbox outbox;
   private final WorkCounters counters;
   private final OutOfCoreRecovery recovery;
+
+  /** No store is updated at random, so only the probes of tables could need turns. */
+  private final boolean onlyCollects;
+
   private final boolean onlyAppends;
   private final List<Partition> partitions;
 
@@ -62,9 +66,8 @@ public final class SpillScheduler implements AutoCloseable {
     recovery = new OutOfCoreRecovery(context.memory().pager(), ownedPartitions);
     title = fragmentedPlan.plan().title();
     channels = fragmentedPlan.channels();
-    onlyAppends =
-        fragmentedPlan.onlyMovesRows()
-            && channels.stream().allMatch(channel -> channel.merge() == Store.Merge.COLLECT);
+    onlyCollects = channels.stream().allMatch(channel -> channel.merge() == Store.Merge.COLLECT);
+    onlyAppends = onlyCollects && fragmentedPlan.onlyMovesRows();
     partitions = ownedPartitions.stream().map(owned -> owned.partition).toList();
     queue = new ArrayDeque<>(ownedPartitions);
   }
@@ -117,7 +120,8 @@ public final class SpillScheduler implements AutoCloseable {
 
   /** Moves the turns on, and returns the work that this was. */
   public int step(boolean mayFire) {
-    if (onlyAppends ? !begun : !beginIfShort()) {
+    boolean needsNoTurns = onlyAppends || (onlyCollects && !context.memory().pager().isThrashing());
+    if (needsNoTurns ? !begun : !beginIfShort()) {
       return 0;
     }
 

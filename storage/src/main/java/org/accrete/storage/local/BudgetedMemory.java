@@ -78,6 +78,11 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
+  public boolean isThrashing() {
+    return isUnderPressure() && pressure.isThrashing();
+  }
+
+  @Override
   public boolean isKnownToBeAmple() {
     return usedBytes() < budgetBytes / 3;
   }

@@ -26,6 +26,7 @@ final class PageCachePressure {
   private final Runnable onFaulting;
   private volatile long nextLookNanos = System.nanoTime();
   private volatile boolean high;
+  private volatile boolean thrashing;
   private long faults;
   private long refaults;
   private int faultingLooks;
@@ -43,6 +44,11 @@ final class PageCachePressure {
       look(nowNanos, spilledBytes);
     }
     return high;
+  }
+
+  /** Whether the second sign was there at the last look. */
+  boolean isThrashing() {
+    return thrashing;
   }
 
   private synchronized void look(long nowNanos, long spilledBytes) {
@@ -66,7 +72,7 @@ final class PageCachePressure {
     }
     refaults = refaultsSoFar;
     faults = faultsSoFar;
-    boolean thrashing = faultingLooks >= FAULTING_LOOKS && rereadBytes > availableBytes;
+    thrashing = faultingLooks >= FAULTING_LOOKS && rereadBytes > availableBytes;
     high = thrashing || spilledBytes > availableBytes / AVAILABLE_TO_DIRTY;
     return high;
   }
