@@ -16,7 +16,7 @@ import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
 /**
- * Several analysts with mixed work, two with heavy work, a hostile one, and a thread that polls the
+ * Several analysts with mixed work, two with heavy work, a hostile one, two that change their data, and a thread that polls the
  * status.
  */
 public final class ClientPool {
@@ -56,7 +56,9 @@ public final class ClientPool {
         "s" + seed + "heavy",
         session -> new HeavyAnalyst(session, mostRows).runStressQueries(closing));
     startAnalyst("s" + seed + "hostile", session -> new HostileAnalyst(session).work(closing));
-    poller = Thread.ofPlatform().daemon().start(this::pollStatus);
+    startAnalyst("s" + seed + "appending", session -> new AppendingAnalyst(session, mostRows).work(closing));
+startAnalyst("s" + seed + "replacing", session -> new ReplacingAnalyst(session, mostRows).work(closing));
+poller = Thread.ofPlatform().daemon().start(this::pollStatus);
   }
 
   /** Whether every node is up, and everything has its copies. */

@@ -53,9 +53,14 @@ record GeneratedJob(GeneratorSpec spec, DirectSolver solver) {
     };
   }
 
-  /** Has the nodes generate the data, or uploads it. Empty if the load was refused. */
+  /** Empty if the load was refused. */
   Optional<CheckedQuery> load(AnalystSession session) throws IOException {
     String dataset = session.name(spec.kind());
+ return store(session, dataset, spec, false) ? Optional.of(query(solver, dataset, spec.sources())) : Optional.empty();
+ }
+
+ /** Has the nodes generate the data, or uploads it. False if the load was refused. */
+ static boolean store(AnalystSession session, String dataset, GeneratorSpec spec, boolean append) {
     List<RowSource> sources = spec.sources();
     AtomicLong rows = new AtomicLong();
     sources.forEach(source -> source.readAll(block -> rows.addAndGet(block.rows())));
@@ -63,14 +68,16 @@ record GeneratedJob(GeneratorSpec spec, DirectSolver solver) {
     Function<Client, DatasetInfo> load =
         client ->
             uploaded
-                ? client.load(dataset, false, ProgressListener.NONE).upload(sources)
-                : client.load(dataset, false, ProgressListener.NONE).generate(spec);
-    if (!session.load(dataset, rows.get(), load)) {
-      return Optional.empty();
-    }
+                ? client.load(dataset, append, ProgressListener.NONE).upload(sources)
+                : client.load(dataset, append, ProgressListener.NONE).generate(spec);
+    return session.load(dataset, rows.get(), load);
+ }
+
+ /** The solver's program, over a data set that holds the sources' rows. */
+ static CheckedQuery query(DirectSolver solver, String dataset, List<RowSource> sources) throws IOException {
     String kind = solver.name().toLowerCase(Locale.ROOT).replace('_', '-');
     String text = RuleLibrary.find(kind).map(ProgramText::text).orElse(CLOSURE);
     Expectation expected = Expectation.of(solver.solve(sources).outputs());
-    return Optional.of(new CheckedQuery(kind, text, dataset, expected));
+    return new CheckedQuery(kind, text, dataset, expected);
   }
 }

@@ -29,6 +29,13 @@ public sealed interface Event {
   record Loaded(long begun, long ended, String dataset, long rows, boolean acknowledged)
       implements Event {}
 
+  /**
+   * Relations of a data set were replaced or dropped, and that was acknowledged.
+   *
+   * @param rows of every relation that it has afterwards
+   */
+  record Changed(long begun, long ended, String dataset, Map<String, Long> rows) implements Event {}
+
   /** A data set is about to be dropped, or a query about to be forgotten. */
   record Dropping(long at, String subject) implements Event {}
 

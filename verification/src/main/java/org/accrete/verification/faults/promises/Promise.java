@@ -28,7 +28,7 @@ public interface Promise {
         new SnapshotsAreLabelled(),
         new SnapshotsNeverRegress(),
         new SnapshotsAreKept(),
-        new LoadsAreAllOrNothing(),
+        new LoadsAreAllOrNothing(), new ReplacementsAreAtomic(),
         new EndingsAreFinal(),
         new RequestsTakeEffectOnce(),
         new FailsOnlyWithCause(),

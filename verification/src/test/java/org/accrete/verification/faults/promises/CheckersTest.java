@@ -48,6 +48,12 @@ class CheckersTest {
       8000 GET cluster {cluster pid=8 copies=0 state=up}
       8600 GET cluster {cluster pid=8 partitions=0 held=0 state=up}
       8800 GET cluster {cluster pid=8 copies=0 state=up}
+      Changed {'begun':8810,'ended':8820,'dataset':'v','rows':{'a':1,'b':1}}
+      Changed {'begun':8830,'ended':8850,'dataset':'v','rows':{'a':2,'b':2}}
+      8835 GET datasets {datasets rows=10 a=1 b=1}
+      8845 GET datasets {datasets rows=10 a=2 b=2}
+      Changed {'begun':8860,'ended':8870,'dataset':'v','rows':{'a':2}}
+      8880 GET datasets {datasets rows=10 a=2}
       MemoryMeasured {'at':8900,'node':'b:1','bytes':512,'allowed':512}
       Finished {'at':9000,'unfinished':[]}
       """;
@@ -92,7 +98,13 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
           new Forgery(SnapshotsNeverRegress.class, "{'rows':1,", "{'rows':3,"),
           new Forgery(LoadsAreAllOrNothing.class, "{datasets rows=10}", "{datasets rows=20}"),
           new Forgery(LoadsAreAllOrNothing.class, "'acknowledged':true", "'acknowledged':false"),
-          added(EndingsAreFinal.class, "8500 GET queries/1 {status id=1 state=running stages=2}"),
+          new Forgery(ReplacementsAreAtomic.class, "a=2 b=2", "a=2 b=1"),
+ new Forgery(ReplacementsAreAtomic.class, "a=2 b=2", "a=3 b=3"),
+ new Forgery(ReplacementsAreAtomic.class, "8835 GET", "8855 GET"),
+ new Forgery(ReplacementsAreAtomic.class, "8845 GET", "8815 GET"),
+ new Forgery(ReplacementsAreAtomic.class, "a=2}", "a=2 b=2}"),
+ new Forgery(ReplacementsAreAtomic.class, " a=2}", "}"),
+ added(EndingsAreFinal.class, "8500 GET queries/1 {status id=1 state=running stages=2}"),
           added(RequestsTakeEffectOnce.class, "1150 POST queries {status id=3 state=queued}"),
           new Forgery(RequestsTakeEffectOnce.class, "id=2", "id=1"),
           new Forgery(FailsOnlyWithCause.class, LAST_STATUS, "state=failed reason=crash"),
