@@ -73,6 +73,11 @@ public enum FaultType {
         : List.of(KILL, random.pick(WEIGHTED), random.oneOf(KILL, FLAKY_LINKS, BAD_LINK));
   }
 
+  /** Whether random seeds draw it, and not only drills. */
+  boolean isDrawn() {
+    return weight > 0;
+  }
+
   /** Whether synced data is lost. */
   boolean destroysData() {
     return this == EMPTY_DISK

@@ -34,7 +34,9 @@ final class SimulationTest {
     assertAtLeast(10_000, counters, "blocks paged out");
     assertAtLeast(500, counters, "queries submitted beside another");
     for (FaultType faultType : FaultType.values()) {
-      assertAtLeast(20, counters, "faults: " + faultType);
+      if (faultType.isDrawn()) {
+        assertAtLeast(20, counters, "faults: " + faultType);
+      }
     }
   }
 

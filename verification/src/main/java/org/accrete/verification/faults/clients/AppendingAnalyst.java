@@ -41,11 +41,11 @@ record AppendingAnalyst(AnalystSession session, long mostRows) {
   }
 
   private void ask(String kind, String dataset, List<GeneratorSpec> loaded) throws IOException {
-    List<RowSource> sources = ConcatenatedRows.byRelation(loaded.stream().flatMap(spec -> spec.sources().stream()).toList());
- for (DirectSolver solver : List.of(DirectSolver.COMPONENTS, DirectSolver.SHORTEST_PATHS)) {
-      CheckedQuery checked =
-          GeneratedJob.query(
-              solver, dataset, sources);
+    List<RowSource> sources =
+        ConcatenatedRows.byRelation(
+            loaded.stream().flatMap(spec -> spec.sources().stream()).toList());
+    for (DirectSolver solver : List.of(DirectSolver.COMPONENTS, DirectSolver.SHORTEST_PATHS)) {
+      CheckedQuery checked = GeneratedJob.query(solver, dataset, sources);
       Optional<SubmittedQuery> query =
           SubmittedQuery.submit(session, checked.withKind(kind + "-" + checked.kind()), null);
       query.ifPresent(SubmittedQuery::awaitAndFetch);

@@ -57,14 +57,26 @@ record CheckedQuery(String kind, String text, @Nullable String dataset, Expectat
   }
 
   CheckedQuery withKind(String other) {
- return new CheckedQuery(other, text, dataset, expected);
- }
+    return new CheckedQuery(other, text, dataset, expected);
+  }
 
- QuerySubmission submission(String name, @Nullable String saveAs, boolean replace) {
+  QuerySubmission submission(String name, @Nullable String saveAs, boolean replace) {
     Double limit = kind.equals("endless") ? Double.valueOf(SECONDS_FOR_THE_ENDLESS) : null;
     Long quota = kind.equals("runaway") ? Long.valueOf(BYTES_FOR_THE_RUNAWAY) : null;
     String request = UUID.randomUUID().toString();
     return new QuerySubmission(
-        request, new ProgramText(name, text), dataset, null, null, saveAs, limit, quota, replace, null, null, null, null);
+        request,
+        new ProgramText(name, text),
+        dataset,
+        null,
+        null,
+        saveAs,
+        limit,
+        quota,
+        replace,
+        null,
+        null,
+        null,
+        null);
   }
 }

@@ -16,8 +16,8 @@ import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
 /**
- * Several analysts with mixed work, two with heavy work, a hostile one, two that change their data, and a thread that polls the
- * status.
+ * Several analysts with mixed work, two with heavy work, a hostile one, two that change their data,
+ * and a thread that polls the status.
  */
 public final class ClientPool {
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(400);
@@ -56,9 +56,11 @@ public final class ClientPool {
         "s" + seed + "heavy",
         session -> new HeavyAnalyst(session, mostRows).runStressQueries(closing));
     startAnalyst("s" + seed + "hostile", session -> new HostileAnalyst(session).work(closing));
-    startAnalyst("s" + seed + "appending", session -> new AppendingAnalyst(session, mostRows).work(closing));
-startAnalyst("s" + seed + "replacing", session -> new ReplacingAnalyst(session, mostRows).work(closing));
-poller = Thread.ofPlatform().daemon().start(this::pollStatus);
+    startAnalyst(
+        "s" + seed + "appending", session -> new AppendingAnalyst(session, mostRows).work(closing));
+    startAnalyst(
+        "s" + seed + "replacing", session -> new ReplacingAnalyst(session, mostRows).work(closing));
+    poller = Thread.ofPlatform().daemon().start(this::pollStatus);
   }
 
   /** Whether every node is up, and everything has its copies. */

@@ -56,11 +56,13 @@ record GeneratedJob(GeneratorSpec spec, DirectSolver solver) {
   /** Empty if the load was refused. */
   Optional<CheckedQuery> load(AnalystSession session) throws IOException {
     String dataset = session.name(spec.kind());
- return store(session, dataset, spec, false) ? Optional.of(query(solver, dataset, spec.sources())) : Optional.empty();
- }
+    return store(session, dataset, spec, false)
+        ? Optional.of(query(solver, dataset, spec.sources()))
+        : Optional.empty();
+  }
 
- /** Has the nodes generate the data, or uploads it. False if the load was refused. */
- static boolean store(AnalystSession session, String dataset, GeneratorSpec spec, boolean append) {
+  /** Has the nodes generate the data, or uploads it. False if the load was refused. */
+  static boolean store(AnalystSession session, String dataset, GeneratorSpec spec, boolean append) {
     List<RowSource> sources = spec.sources();
     AtomicLong rows = new AtomicLong();
     sources.forEach(source -> source.readAll(block -> rows.addAndGet(block.rows())));
@@ -71,10 +73,11 @@ record GeneratedJob(GeneratorSpec spec, DirectSolver solver) {
                 ? client.load(dataset, append, ProgressListener.NONE).upload(sources)
                 : client.load(dataset, append, ProgressListener.NONE).generate(spec);
     return session.load(dataset, rows.get(), load);
- }
+  }
 
- /** The solver's program, over a data set that holds the sources' rows. */
- static CheckedQuery query(DirectSolver solver, String dataset, List<RowSource> sources) throws IOException {
+  /** The solver's program, over a data set that holds the sources' rows. */
+  static CheckedQuery query(DirectSolver solver, String dataset, List<RowSource> sources)
+      throws IOException {
     String kind = solver.name().toLowerCase(Locale.ROOT).replace('_', '-');
     String text = RuleLibrary.find(kind).map(ProgramText::text).orElse(CLOSURE);
     Expectation expected = Expectation.of(solver.solve(sources).outputs());

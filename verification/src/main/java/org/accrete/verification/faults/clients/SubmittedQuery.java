@@ -32,10 +32,11 @@ record SubmittedQuery(AnalystSession session, CheckedQuery checked, String name,
   /** Empty if the query was refused. */
   static Optional<SubmittedQuery> submit(
       AnalystSession session, CheckedQuery checked, @Nullable String saveAs) {
- return submit(session, checked, saveAs, false);
- }
+    return submit(session, checked, saveAs, false);
+  }
 
- static Optional<SubmittedQuery> submit(AnalystSession session, CheckedQuery checked, @Nullable String saveAs, boolean replace) {
+  static Optional<SubmittedQuery> submit(
+      AnalystSession session, CheckedQuery checked, @Nullable String saveAs, boolean replace) {
     String name = session.name(checked.kind()) + ".dl";
     session.recorder.write(new Asked(Recorder.now(), name, session.analyst, checked.expected()));
     QuerySubmission submission = checked.submission(name, saveAs, replace);

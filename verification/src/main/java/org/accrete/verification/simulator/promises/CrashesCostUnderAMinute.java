@@ -97,15 +97,16 @@ final class CrashesCostUnderAMinute extends QueryPromise {
 
   /**
    * A later crash excuses nothing here, since it is reported as a recovery of its own. A restarted
-   * leader guesses how long it was away by a wall clock, and those are all wrong here, so a report
-   * counts for no more than the query's true age.
+   * leader guesses how long it was away by a wall clock, and those are all wrong here. Such guesses
+   * add up, so after several faults a report counts for no more than the query's true age.
    */
   private void judgeReport(long query, long since, long now, QueryReport.Recovery recovery) {
     long begun = since + (long) (recovery.atSeconds() * SECOND);
+    long reported = (long) (recovery.lostSeconds() * SECOND);
     judgeDelay(
         "query %d, by its own report of the recovery at %.1f s,"
             .formatted(query, recovery.atSeconds()),
-        Math.min(now - since, (long) (recovery.lostSeconds() * SECOND)),
+        faults.size() > 1 ? Math.min(now - since, reported) : reported,
         explained(
             faultsSince(begun - NOTICEABLE).stream().filter(fault -> !fault.isCrash()), since));
   }

@@ -41,18 +41,23 @@ final class RecordShorthand {
         .results()
         .forEach(field -> fields.put(field.group(1), field.group(2)));
     if (text.startsWith("{datasets")) {
-      return new DatasetInfo.Listing(List.of(dataset("d", fields, "rows"), dataset("v", fields, "a", "b")));
+      return new DatasetInfo.Listing(
+          List.of(dataset("d", fields, "rows"), dataset("v", fields, "a", "b")));
     }
     return text.startsWith("{cluster") ? cluster(fields) : status(fields);
   }
 
   /** It has those of the relations whose rows the fields give. */
- private static DatasetInfo dataset(String name, Map<String, String> fields, String... relations) {
- List<DatasetInfo.Stored> stored = Stream.of(relations).filter(fields::containsKey).map(each -> new DatasetInfo.Stored(each, List.of(), 0, false, number(fields, each), 0)).toList();
- return new DatasetInfo(name, "vera", stored, 0, 0);
- }
+  private static DatasetInfo dataset(String name, Map<String, String> fields, String... relations) {
+    List<DatasetInfo.Stored> stored =
+        Stream.of(relations)
+            .filter(fields::containsKey)
+            .map(each -> new DatasetInfo.Stored(each, List.of(), 0, false, number(fields, each), 0))
+            .toList();
+    return new DatasetInfo(name, "vera", stored, 0, 0);
+  }
 
- private static Object cluster(Map<String, String> fields) {
+  private static Object cluster(Map<String, String> fields) {
     Map<String, Object> node =
         new HashMap<>(
             Map.of("id", "b:1", "host", "b", "data_dir", "", "partitions", 3, "owned", List.of()));
