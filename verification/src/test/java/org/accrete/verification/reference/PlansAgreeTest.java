@@ -89,6 +89,11 @@ class PlansAgreeTest {
   }
 
   @Test
+  void whenACountHasNeitherRulesNorRows() {
+    check(Example.of(".decl n(x: number, count y: number) .output n", Map.of()), 1);
+  }
+
+  @Test
   void aCountThatIsOnlyTestedSetsItsJoinOffOnce() {
     Example example =
         Example.of(

@@ -163,7 +163,8 @@ public final class ProgramStatistics {
       rows += Math.min(estimate.rows(), estimate.distinct(clause.head().at(key)));
       key.forEach(at -> distinct[at] += estimate.distinct(List.of(clause.head().at(at))));
     }
-    Arrays.fill(distinct, key.size(), distinct.length, rows);
+    // Counts and lengths repeat, so a join on one is not taken for a join on a key.
+    Arrays.fill(distinct, key.size(), distinct.length, Math.sqrt(rows));
     return new Cardinality(
         rows, Arrays.stream(distinct).map(each -> Math.max(1, each)).boxed().toList());
   }
@@ -178,6 +179,9 @@ public final class ProgramStatistics {
     }
     double rows =
         new Cardinality(start.rows() * GROWTH, distinct).distinct(definition.groupColumns());
+    for (int column = definition.groupColumns().size(); column < distinct.size(); column++) {
+      distinct.set(column, Math.sqrt(rows));
+    }
     return new Cardinality(rows, distinct);
   }
 }

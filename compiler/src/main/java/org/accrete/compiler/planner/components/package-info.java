@@ -1,5 +1,2 @@
-/**
- * Label propagation over symmetric links, planned as a search for connected components. Start at
- * {@link ComponentsMatcher}.
- */
+/** The connected-components operator. Start at {@link ComponentsOperator}. */
 package org.accrete.compiler.planner.components;

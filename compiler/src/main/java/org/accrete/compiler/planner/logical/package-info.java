@@ -1,5 +1,5 @@
 /**
- * Rules as the planner works on them: clauses of simple goals, and the relations they define. Start
- * at {@link Clause}.
+ * Programs as the optimiser works on them: relations defined by clauses of simple goals. Start at
+ * {@link LogicalProgram}.
  */
 package org.accrete.compiler.planner.logical;

@@ -1,5 +1,5 @@
 /**
- * From checked rules to clauses: aggregates become relations, and errors are checked. Start at
- * {@link Lowering}.
+ * From checked rules to a logical program, in which aggregates are relations, and to the programs
+ * that check a rule for evaluation errors. Start at {@link ProgramLowering}.
  */
 package org.accrete.compiler.planner.lowering;

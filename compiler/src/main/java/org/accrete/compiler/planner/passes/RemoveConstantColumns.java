@@ -40,9 +40,7 @@ final class RemoveConstantColumns implements Pass {
 
     /** What the atom's arguments in the removed columns must be. */
     List<Goal> conditions(Atom wide) {
-      return wide.columns().stream()
-          .filter(constants::containsKey)
-          .<Goal>map(column -> new Goal.Define(wide.at(column), constants.get(column)))
+      return constants.entrySet().stream().filter(each -> wide.columns().contains(each.getKey())).<Goal>map(each -> new Goal.Define(wide.at(each.getKey()), each.getValue()))
           .toList();
     }
   }

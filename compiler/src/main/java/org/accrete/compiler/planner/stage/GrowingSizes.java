@@ -61,11 +61,11 @@ final class GrowingSizes {
   /** How many values the column can have. */
   double domain(String relation, int column) {
     RelationStats stats = finished.get(relation);
-    return Math.max(
-        1,
-        stats != null
-            ? stats.distinct(List.of(column))
-            : knows(relation) ? domains.get(relation)[column] : computedValues);
+    if (stats != null) {
+      return stats.distinct(List.of(column));
+    }
+    double[] columns = domains.get(relation);
+    return Math.max(1, columns == null ? computedValues : columns[column]);
   }
 
   double rows(String relation) {
