@@ -30,7 +30,9 @@ final class Strata {
       Definition rows = first.by(new Definition.Fixpoint());
       worklist.defineOnceInputsExist(
           first, () -> new ReductionPlanner(rows, columns, worklist).define(function, type));
-    } else if (first.merge() == Merge.COUNT && !stratum.isRecursive() && !first.clauses().isEmpty()) {
+    } else if (first.merge() == Merge.COUNT
+        && !stratum.isRecursive()
+        && !first.clauses().isEmpty()) {
       worklist.defineOnceInputsExist(
           first, () -> worklist.define(ReductionPlanner.spreadCount(first, worklist)));
     } else {

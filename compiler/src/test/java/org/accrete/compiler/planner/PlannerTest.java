@@ -2,6 +2,7 @@ package org.accrete.compiler.planner;
 
 import static java.util.stream.Collectors.joining;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -158,6 +159,53 @@ final class PlannerTest {
         stages("out(x, y) :- b(x, y). out(z, y) :- out(x, y), a(x, z), z != y.").getLast();
     assertInstanceOf(Route.Sliced.class, stage.stores().getFirst().route());
     assertEquals(2, steps(stage, Step.ProbeStore.class).size());
+  }
+
+  @Test
+  void aRunningStageNamesItsCrossProduct() {
+    load("a", LARGE, row -> row);
+    String title = stages("out(x, y) :- a(x, _), a(y, _).").getLast().title();
+    assertEquals("out (line 4 is a cross product: see `accrete explain`)", title);
+  }
+
+  @Test
+  void aRelationInManyPiecesIsExplainedOnce() {
+    stored.put(
+        "a", IntStream.range(0, 50).mapToObj(piece -> load("b", 100, row -> row + piece)).toList());
+    String text = Planner.explain(compile("out(x, y) :- a(x, y), x < y."), context());
+    assertEquals(1, text.lines().filter(line -> line.contains("scan a(")).count(), text);
+  }
+
+  @Test
+  void aPassCanBeSwitchedOffByItsName() {
+    load("a", LARGE, row -> row);
+    String rules = "out(x, y) :- a(x, y). out(x, z) :- out(x, y), out(y, z).";
+    assertEquals(0, steps(stages(rules).getLast(), Step.ProbeStore.class).size());
+    String off = rules + " .pragma \"disable-passes\" \"normalize, linearize-closures\"";
+    assertEquals(2, steps(stages(off).getLast(), Step.ProbeStore.class).size());
+    NextAction misspelt = Planner.next(compile(off.replace("linearize", "linearise")), context());
+    assertTrue(
+        assertInstanceOf(NextAction.Fail.class, misspelt).reason().contains("linearize-closures"));
+  }
+
+  @Test
+  void twoGrowingRelationsAreNotJoinedOnAColumnOfFewValues() {
+    load("a", LARGE, row -> row % 12);
+    load("b", LARGE, row -> row);
+    StagePlan stage =
+        stages(
+                """
+                .decl wanted, held(field: number, owner: number, other: number)
+                out(x, y) :- b(x, y).
+                wanted(f, x, y), held(f, x, y) :- a(f, x), out(x, y).
+                out(to, h) :- wanted(f, base, to), held(f, o, h), out(base, o).
+                """)
+            .getLast();
+    for (Store store : stage.stores()) {
+      assertFalse(
+          store.name().matches("wanted|held") && store.lookups().contains(List.of(0)),
+          store::toString);
+    }
   }
 
   @Test

@@ -94,7 +94,7 @@ public final class ExpensiveShapes {
             .mapToDouble(part -> statistics.estimate(part).rows())
             .reduce(1, (a, b) -> a * b);
     double read = statistics.largest(clause.relationsRead());
-    if (product < NOTABLE_ROWS || product < read * NOTABLE_GROWTH) {
+    if (product < NOTABLE_ROWS || product <= read * (parts.size() == 1 ? NOTABLE_GROWTH : 1)) {
       return;
     }
     String size = "about " + approximately(product) + " rows";

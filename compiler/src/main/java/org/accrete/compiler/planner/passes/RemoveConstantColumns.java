@@ -40,7 +40,9 @@ final class RemoveConstantColumns implements Pass {
 
     /** What the atom's arguments in the removed columns must be. */
     List<Goal> conditions(Atom wide) {
-      return constants.entrySet().stream().filter(each -> wide.columns().contains(each.getKey())).<Goal>map(each -> new Goal.Define(wide.at(each.getKey()), each.getValue()))
+      return constants.entrySet().stream()
+          .filter(each -> wide.columns().contains(each.getKey()))
+          .<Goal>map(each -> new Goal.Define(wide.at(each.getKey()), each.getValue()))
           .toList();
     }
   }
