@@ -113,7 +113,15 @@ public final class NativeArray implements AutoCloseable {
     }
   }
 
-  /** Frees the memory and leaves the array empty. */
+  /** If the array is on disk, brings it into memory in exchange for those rows. */
+public void pageInInsteadOf(Rows rows) {
+  if (segment != null && memory.pager().isSpilled(segment)) {
+    rows.pageOut();
+    memory.pager().pageIn(segment);
+  }
+}
+
+/** Frees the memory and leaves the array empty. */
   @Override
   public void close() {
     longs = 0;

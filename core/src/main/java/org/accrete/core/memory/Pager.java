@@ -43,7 +43,10 @@ public interface Pager {
     return false;
   }
 
-  /** How much can be in memory at once. */
+  /** Whether the block is known to be on disk. */
+default boolean isSpilled(MemorySegment block) { return false; }
+
+/** How much can be in memory at once. */
   long capacityBytes();
 
   /**

@@ -113,7 +113,9 @@ public final class Rows implements RowList, AutoCloseable {
     size = Math.min(size, rows);
   }
 
-  /** Frees the memory and leaves no rows. */
+  void pageOut() { pages.forEach(memory.pager()::pageOut); }
+
+/** Frees the memory and leaves no rows. */
   @Override
   public void close() {
     size = 0;

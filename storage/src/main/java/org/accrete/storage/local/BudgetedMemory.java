@@ -111,8 +111,9 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
-  public void prefetch(MemorySegment block) {
-    if (region.holds(block) && region.isSpilled(block)) {
+public boolean isSpilled(MemorySegment block) { return region.holds(block) && region.isSpilled(block); }
+
+@Override public void prefetch(MemorySegment block) { if (isSpilled(block)) {
       Libc.readAhead(block.address(), block.byteSize());
     }
   }

@@ -1,5 +1,7 @@
 package org.accrete.storage.local;
 
+import org.accrete.core.memory.Rows;
+import org.accrete.core.memory.NativeArray;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -81,7 +83,21 @@ class BudgetedMemoryTest {
   }
 
   @Test
-  void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
+void anArrayThatFoundNoRoomTakesThePlaceOfRows() throws IOException {
+  BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
+  try (Rows rows = new Rows(memory, 1); NativeArray slots = new NativeArray(memory)) {
+    rows.extend((int) (BUDGET * 3 / 4 / Long.BYTES));
+    rows.set(7, 0, 42);
+    slots.reserve((int) (BUDGET / 2 / Long.BYTES));
+    assertEquals(BUDGET / 2, memory.spilledBytes());
+
+    slots.pageInInsteadOf(rows);
+    assertEquals(BUDGET / 2, memory.usedBytes());
+    assertEquals(42, rows.get(7, 0));
+  }
+}
+
+@Test void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
     BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
     Exception refusal = assertThrows(MemoryExhausted.class, () -> memory.allocate(1L << 58));
     assertTrue(refusal.toString().contains("is full"));
