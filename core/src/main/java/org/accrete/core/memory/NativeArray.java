@@ -114,14 +114,14 @@ public final class NativeArray implements AutoCloseable {
   }
 
   /** If the array is on disk, brings it into memory in exchange for those rows. */
-public void pageInInsteadOf(Rows rows) {
-  if (segment != null && memory.pager().isSpilled(segment)) {
-    rows.pageOut();
-    memory.pager().pageIn(segment);
+  public void pageInInsteadOf(Rows rows) {
+    if (segment != null && memory.pager().isSpilled(segment)) {
+      rows.pageOut();
+      memory.pager().pageIn(segment);
+    }
   }
-}
 
-/** Frees the memory and leaves the array empty. */
+  /** Frees the memory and leaves the array empty. */
   @Override
   public void close() {
     longs = 0;

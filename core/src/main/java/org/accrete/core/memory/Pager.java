@@ -44,9 +44,11 @@ public interface Pager {
   }
 
   /** Whether the block is known to be on disk. */
-default boolean isSpilled(MemorySegment block) { return false; }
+  default boolean isSpilled(MemorySegment block) {
+    return false;
+  }
 
-/** How much can be in memory at once. */
+  /** How much can be in memory at once. */
   long capacityBytes();
 
   /**

@@ -113,9 +113,11 @@ public final class Rows implements RowList, AutoCloseable {
     size = Math.min(size, rows);
   }
 
-  void pageOut() { pages.forEach(memory.pager()::pageOut); }
+  void pageOut() {
+    pages.forEach(memory.pager()::pageOut);
+  }
 
-/** Frees the memory and leaves no rows. */
+  /** Frees the memory and leaves no rows. */
   @Override
   public void close() {
     size = 0;

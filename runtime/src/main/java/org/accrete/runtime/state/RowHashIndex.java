@@ -167,8 +167,8 @@ final class RowHashIndex implements AutoCloseable {
     mask = size - 1;
     limit = size / 3 * 2;
     slots.clearInts(size);
-// The rows are read in order. Writing the slots at random on disk could take minutes.
-slots.pageInInsteadOf(rows);
+    // The rows are read in order. Writing the slots at random on disk could take minutes.
+    slots.pageInInsteadOf(rows);
     for (int first = 0; first < rows.size(); first += scratch.vectorRows) {
       int count = Math.min(scratch.vectorRows, rows.size() - first);
       key.hashAll(rows, first, count, scratch.values, scratch.hashes);

@@ -16,8 +16,9 @@ import org.accrete.core.env.Agent;
  *
  * <p>First the thread's stack is logged. Then the agent is told, and a worker fails the query that
  * it is stuck in, so that the next step cannot pass the defect on to other nodes. Last, the process
- * ends. Time is counted in looks and in processor time, so a pause of the process counts for
- * nothing.
+ * ends. Time is counted in looks and in processor time outside the kernel, so a pause of the
+ * process counts for nothing, and paging, which a large query brings to every node at once, only as
+ * waiting.
  */
 final class StuckThreadWatchdog {
   static final Duration BETWEEN_LOOKS = Duration.ofSeconds(1);

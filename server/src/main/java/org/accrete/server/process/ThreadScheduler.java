@@ -46,7 +46,7 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
         };
     watchdog =
         new StuckThreadWatchdog(
-            thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.threadId()),
+            thread -> ManagementFactory.getThreadMXBean().getThreadUserTime(thread.threadId()),
             this.onDefect);
     computing = pool("compute-", workers);
     waiting = pool("disk-", DISK_THREADS);

@@ -111,9 +111,13 @@ public final class BudgetedMemory implements Memory, Pager {
   }
 
   @Override
-public boolean isSpilled(MemorySegment block) { return region.holds(block) && region.isSpilled(block); }
+  public boolean isSpilled(MemorySegment block) {
+    return region.holds(block) && region.isSpilled(block);
+  }
 
-@Override public void prefetch(MemorySegment block) { if (isSpilled(block)) {
+  @Override
+  public void prefetch(MemorySegment block) {
+    if (isSpilled(block)) {
       Libc.readAhead(block.address(), block.byteSize());
     }
   }

@@ -1,7 +1,5 @@
 package org.accrete.storage.local;
 
-import org.accrete.core.memory.Rows;
-import org.accrete.core.memory.NativeArray;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
@@ -17,6 +15,8 @@ import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.MemoryExhausted;
+import org.accrete.core.memory.NativeArray;
+import org.accrete.core.memory.Rows;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -83,21 +83,23 @@ class BudgetedMemoryTest {
   }
 
   @Test
-void anArrayThatFoundNoRoomTakesThePlaceOfRows() throws IOException {
-  BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
-  try (Rows rows = new Rows(memory, 1); NativeArray slots = new NativeArray(memory)) {
-    rows.extend((int) (BUDGET * 3 / 4 / Long.BYTES));
-    rows.set(7, 0, 42);
-    slots.reserve((int) (BUDGET / 2 / Long.BYTES));
-    assertEquals(BUDGET / 2, memory.spilledBytes());
+  void anArrayThatFoundNoRoomTakesThePlaceOfRows() throws IOException {
+    BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
+    try (Rows rows = new Rows(memory, 1);
+        NativeArray slots = new NativeArray(memory)) {
+      rows.extend((int) (BUDGET * 3 / 4 / Long.BYTES));
+      rows.set(7, 0, 42);
+      slots.reserve((int) (BUDGET / 2 / Long.BYTES));
+      assertEquals(BUDGET / 2, memory.spilledBytes());
 
-    slots.pageInInsteadOf(rows);
-    assertEquals(BUDGET / 2, memory.usedBytes());
-    assertEquals(42, rows.get(7, 0));
+      slots.pageInInsteadOf(rows);
+      assertEquals(BUDGET / 2, memory.usedBytes());
+      assertEquals(42, rows.get(7, 0));
+    }
   }
-}
 
-@Test void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
+  @Test
+  void whatFitsNowhereIsRefusedAndCostsNothing() throws IOException {
     BudgetedMemory memory = new BudgetedMemory(BUDGET, new FileDisk(folder));
     Exception refusal = assertThrows(MemoryExhausted.class, () -> memory.allocate(1L << 58));
     assertTrue(refusal.toString().contains("is full"));
