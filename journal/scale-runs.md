@@ -29,7 +29,7 @@ accrete generate universe --seed 1 --rows 2000M --dataset sky
 accrete query shortest-paths --dataset graph --json    # and components; lineage on sky
 ```
 
-| expected, from [`DirectAlgorithm`](../workloads/src/main/java/org/accrete/workloads/direct/DirectAlgorithm.java) | seed 1 | seed 6 |
+| expected, from `DirectAlgorithm` | seed 1 | seed 6 |
 | --- | --- | --- |
 | `distance` | 75,754,369 rows, `b46a9f432daa77cd` | 75,751,165, `a49cb2304a8bc72e` |
 | `component` | 82,466,060, `4186fa31bbd58c99` | 82,464,753, `c324c18bbaa9fd02` |

@@ -16,8 +16,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 class RealFilesTest {
   private static TestInputs real(String file, String columns, String... options) {
     String folder = System.getenv().getOrDefault("ACCRETE_TEST_DATA", "");
-    assumeTrue(
-        !folder.isEmpty(), "skipped: ACCRETE_TEST_DATA does not name the real data's folder");
+    assumeTrue(!folder.isEmpty(), "tests of real data: name its folder in ACCRETE_TEST_DATA");
     return TestInputs.of(Path.of(folder, file), columns, options);
   }
 

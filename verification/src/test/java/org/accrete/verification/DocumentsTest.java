@@ -54,8 +54,9 @@ class DocumentsTest {
     }
   }
 
-  @Test
-  void theArchitectureNamesOnlyClassesThatExist() throws IOException {
+  @ParameterizedTest
+  @CsvSource({"ARCHITECTURE.md, [A-Z]\\w+", "docs/promises.md, \\w+Test"})
+  void theClassesThatAreNamedExist(String page, String className) throws IOException {
     Set<String> files;
     try (Stream<Path> modules = Files.list(ROOT)) {
       files =
@@ -67,8 +68,8 @@ class DocumentsTest {
     }
     assertEquals(
         List.of(),
-        Pattern.compile("`([A-Z]\\w+)`")
-            .matcher(Files.readString(ROOT.resolve("ARCHITECTURE.md")))
+        Pattern.compile("`(" + className + ")`")
+            .matcher(Files.readString(ROOT.resolve(page)))
             .results()
             .map(name -> name.group(1))
             .filter(name -> !files.contains(name + ".java"))

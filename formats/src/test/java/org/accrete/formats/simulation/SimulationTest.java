@@ -112,7 +112,7 @@ class SimulationTest {
   @CsvSource({"gadget4, 24, 1360, 176916, 3019707910", "swift, 8, 466, 70369, 1195643791"})
   void realOutput(String run, int snapshots, int haloes, int members, long sumOfIds) {
     String data = System.getenv().getOrDefault("ACCRETE_TEST_DATA", "");
-    assumeTrue(!data.isEmpty(), "skipped: ACCRETE_TEST_DATA does not name the real data's folder");
+    assumeTrue(!data.isEmpty(), "tests of real data: name its folder in ACCRETE_TEST_DATA");
     Map<String, Set<String>> rows = read(Path.of(data, run), SnapshotSelection.ALL);
     assertEquals(snapshots, column(rows, "scale", 0).count());
     assertEquals(haloes, column(rows, "position", 0).count());

@@ -95,8 +95,14 @@ final class BackupRoutes {
     } catch (MalformedMessage _) {
       throw Refusal.badRequest("that is not a task that /api/v1/backups gave out");
     }
-    return inFolder(
-        given.target(), folder -> folder.write(task.heading(), task.number(), rowGroups(task)));
+    try {
+      return inFolder(
+          given.target(), folder -> folder.write(task.heading(), task.number(), rowGroups(task)));
+    } catch (Refusal refusal) {
+      throw refusal.kind() == Refusal.Kind.NOT_FOUND
+          ? Refusal.failed(task.heading().relation() + " was dropped or replaced during the backup")
+          : refusal;
+    }
   }
 
   private BackupApi.Manifest commit(RouteRequest request) {

@@ -14,8 +14,7 @@ final class RealData {
   /** The fields of each line that is not blank or a comment. */
   static List<String[]> lines(String file, String separator) throws IOException {
     String folder = System.getenv().getOrDefault("ACCRETE_TEST_DATA", "");
-    assumeFalse(
-        folder.isEmpty(), "skipped: ACCRETE_TEST_DATA does not name the real data's folder");
+    assumeFalse(folder.isEmpty(), "tests of real data: name its folder in ACCRETE_TEST_DATA");
     return Files.readAllLines(Path.of(folder, file)).stream()
         .filter(line -> !line.isBlank() && !line.startsWith("#"))
         .map(line -> line.strip().split(separator))

@@ -36,7 +36,7 @@ final class ClingoAgreesTest {
     assumeTrue(
         Arrays.stream(System.getenv("PATH").split(File.pathSeparator))
             .anyMatch(folder -> Files.isExecutable(Path.of(folder, "clingo"))),
-        "skipped: clingo is not installed (on Debian it is in the package gringo)");
+        "the comparison with clingo: install it (on Debian, the package gringo)");
     long compared = LongStream.range(0, SEEDS).parallel().filter(ClingoAgreesTest::compare).count();
     assertTrue(compared >= 500, "only " + compared + " programs could be compared");
   }
