@@ -29,6 +29,7 @@ nav:
       - docs/backup.md
   - Reference:
       - docs/language.md
+      - docs/optimiser.md
       - docs/cli.md
       - docs/formats.md
       - docs/api.md
