@@ -64,7 +64,12 @@ allow_rot() { has_every_copy; }
 inject_rot() { overwrite_some "$data_dir/store/parts"; }
 undo_rot() { stop_node && start_node; }
 
-inject_full_disk() { fallocate --length "$(df --output=avail -B1 "$data_dir" | tail -1)" "$data_dir.filler"; }
+free_bytes() { df --output=avail -B1 "$data_dir" | tail -1; }
+
+# fallocate fails if the node writes meanwhile, but keeps what it got.
+inject_full_disk() {
+  fallocate --length "$(free_bytes)" "$data_dir.filler" 2>/dev/null || (($(free_bytes) < 64 << 20))
+}
 undo_full_disk() { rm -f "$data_dir.filler"; }
 
 inject_clock_jump() { date --set '+2 hours' >/dev/null; }
