@@ -1,6 +1,6 @@
 # Sourced by bin/accrete. Sets $cache to the JDK's ahead-of-time cache of the classes that commands
-# and nodes load, making it if need be. Without it they only start more slowly, so a failure leaves an
-# empty file, and is not tried again. Expects $runtime and $java.
+# and nodes load, and of one query's profiles, making it if need be. Without it they only start more
+# slowly, so a failure leaves an empty file, and is not tried again. Expects $runtime and $java.
 
 # A cache fits one JDK, and jars that have not been touched since. The JVM ignores any other.
 cache=$runtime/cache/${JAVA_HOME//\//_}.aot
@@ -18,9 +18,8 @@ make_cache() (
   stage=$(mktemp -d)
   trap 'rm -rf "$stage"' EXIT
   cd "$stage"
-  # Profiles of a toy query would mislead the compiler about real ones, so only classes are kept.
   env -u ACCRETE_TOKEN -u ACCRETE_CREDENTIALS HOME="$stage" "${java[@]}" -Xmx1g \
-    -XX:+UnlockDiagnosticVMOptions -XX:-AOTRecordTraining -XX:AOTCacheOutput=classes.aot \
+    -XX:AOTCacheOutput=classes.aot \
     org.accrete.cli.AotCacheTraining >"$runtime/cache/log" 2>&1 </dev/null || : >classes.aot
   mv classes.aot "$cache.new" && mv "$cache.new" "$cache"
 )

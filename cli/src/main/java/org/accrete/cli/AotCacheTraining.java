@@ -12,7 +12,7 @@ import java.util.List;
 
 /**
  * Runs a node and the common commands once, in one JVM, so that the launcher can record the classes
- * that they load in the JDK's ahead-of-time cache. It writes to the working folder and the home
+ * that they load, and the profiles of their methods, in the JDK's ahead-of-time cache. It writes to the working folder and the home
  * folder, for which the launcher gives it a temporary one.
  */
 public final class AotCacheTraining {
@@ -41,7 +41,10 @@ public final class AotCacheTraining {
     try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
       address = "127.0.0.1:" + free.getLocalPort();
     }
-    run("credentials .accrete/credentials");
+    // Large enough for the engine's loops to be compiled, so that their profiles are recorded.
+run("generate universe --rows 2M -D large");
+run("run lineage -F large -D out -j 2 --memory 1G");
+run("credentials .accrete/credentials");
     String node =
         "node --data node -j 1 --memory 512M --partitions 2 --listen %s --coordinators %s"
             .formatted(address, address);
