@@ -3,7 +3,7 @@
 Shortest paths on 64 million power-law edges, two nodes of four threads on one otherwise idle 8-core
 virtual machine, files in memory, sampled with async-profiler. Old and new ran on two such machines at the
 same moment, and they differ by perhaps 20% from minute to minute, so small differences here mean nothing.
-[docs/performance.md](../docs/performance.md) has the alternating runs.
+[performance-runs.md](performance-runs.md) has the alternating runs.
 
 ## Waiting for memory
 

@@ -8,7 +8,7 @@ join, but still put 35 million witnesses in that table, only to read its size. T
 explain was never explained: the table is gone.
 
 The figures here are from 100 million rows on 4 nodes of 3 threads, on 12 cores of a machine that other work kept
-at a load of 20 to 60. They are single sittings, good to about 30%. [docs/performance.md](../docs/performance.md)
+at a load of 20 to 60. They are single sittings, good to about 30%. [performance-runs.md](performance-runs.md)
 has the quiet ones. Every answer had the same digest.
 
 | design | first run, s | CPU s | later runs, s | CPU s | MB sent |

@@ -44,5 +44,5 @@ shared, and its load rose throughout.
 
 For components and shortest paths the cost is lost in the noise. Lineage, which is a long chain of small
 messages, was 40% and 61% slower, but each TLS run also met a busier machine than the run before it. These
-runs used the JDK's TLS, which BoringSSL has since replaced; [docs/performance.md](../docs/performance.md)
+runs used the JDK's TLS, which BoringSSL has since replaced; [performance-runs.md](performance-runs.md)
 has later figures.

@@ -82,8 +82,17 @@ lowers the estimate.
 Commit `9022ad1`, on a quiet machine, 100 million rows on four nodes of four threads, seed 7. Medians with
 a node lost silently: lineage 7.04 s, components 5.82, shortest paths 5.45; geometric mean **6.07**, worst
 run 7.05. With no fault: 4.83, 0.87 and 1.29. All later speed work is measured against it, in
-[docs/performance.md](../docs/performance.md).
+[performance-runs.md](performance-runs.md).
 
 Taking turns with `1b8267a` on 64 million rows and fresh seeds, its means were 3.64, 5.02 and 3.74 s against
 3.40, 2.73 and 3.03. The clear gain is lineage's, from a median of 6.24 s to 3.87. We had expected that commit's
 change to the detector to end the slow later losses; they went only from 8 in 18 to 6 in 18.
+
+## Thirty billion rows
+`halo-graph` failed on the nodes from 3 billion rows: it kept four bytes for every cell of the universe, and made three more arrays of
+that length for every block. Its history now repeats after 8 million cells, with other ids, and a block looks only at its own cells.
+
+No direct algorithm can hold such data, so two generators work out answers from how they make it. `deep-forest` repeats one tile of
+half a million haloes with other ids and weights, and shuffles all edges by a permutation that needs no memory; answers are summed tile by
+tile. Lineage is checked in one pass from the last snapshot to the first, three snapshots at a time. Tests hold both to the direct
+algorithms. A power-law graph has no such answer, so its runs are only compared with each other.

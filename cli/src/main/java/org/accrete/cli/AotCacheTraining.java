@@ -12,8 +12,8 @@ import java.util.List;
 
 /**
  * Runs a node and the common commands once, in one JVM, so that the launcher can record the classes
- * that they load, and the profiles of their methods, in the JDK's ahead-of-time cache. It writes to the working folder and the home
- * folder, for which the launcher gives it a temporary one.
+ * that they load, and the profiles of their methods, in the JDK's ahead-of-time cache. It writes to
+ * the working folder and the home folder, for which the launcher gives it a temporary one.
  */
 public final class AotCacheTraining {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
@@ -42,9 +42,9 @@ public final class AotCacheTraining {
       address = "127.0.0.1:" + free.getLocalPort();
     }
     // Large enough for the engine's loops to be compiled, so that their profiles are recorded.
-run("generate universe --rows 2M -D large");
-run("run lineage -F large -D out -j 2 --memory 1G");
-run("credentials .accrete/credentials");
+    run("generate universe --rows 2M -D large");
+    run("run lineage -F large -D out -j 2 --memory 1G");
+    run("credentials .accrete/credentials");
     String node =
         "node --data node -j 1 --memory 512M --partitions 2 --listen %s --coordinators %s"
             .formatted(address, address);

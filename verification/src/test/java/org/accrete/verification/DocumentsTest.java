@@ -44,9 +44,7 @@ class DocumentsTest {
   void commitsAreNamedOnlyInTheJournal() throws IOException {
     Pattern hash = Pattern.compile("`(?=\\w*\\d)(?=\\w*[a-f])[0-9a-f]{7,10}`");
     for (Path page : Stream.concat(pagesIn(".").stream(), pagesIn("docs").stream()).toList()) {
-      if (page.endsWith("performance.md")) {
-        continue;
-      }
+
       assertEquals(
           List.of(),
           hash.matcher(Files.readString(page)).results().map(each -> each.group()).toList(),

@@ -22,7 +22,13 @@ record NodeLauncher(ClusterFolder folder, LocalClusterConfig.Node node) {
     command.add(mark());
     command.addAll(MemoryPlan.of(settings.memoryBytes()).jvmFlags(settings.threads()));
     String cache = System.getProperty("accrete.cache");
-    command.addAll(cache == null ? List.of() : List.of("-XX:AOTCache=" + cache, "-XX:+UnlockDiagnosticVMOptions", "-XX:-AOTReplayTraining"));
+    command.addAll(
+        cache == null
+            ? List.of()
+            : List.of(
+                "-XX:AOTCache=" + cache,
+                "-XX:+UnlockDiagnosticVMOptions",
+                "-XX:-AOTReplayTraining"));
     String extra = System.getenv().getOrDefault("ACCRETE_NODE_JAVA_OPTIONS", "").strip();
     command.addAll(extra.isEmpty() ? List.of() : List.of(extra.split("\\s+")));
     command.addAll(List.of("-cp", classPath(), MAIN_CLASS, "node"));

@@ -11,6 +11,7 @@ import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.cli.local.TemporaryCluster;
 import org.accrete.client.Client;
 import org.accrete.client.ProgressListener;
+import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
@@ -75,12 +76,14 @@ class AppendingTest {
       // This append repeats some rows of both the earlier loads.
       client.load("grown", true, ProgressListener.NONE).upload(Splits.percent(large, 88, 100));
       QueryStatus grown = run(client, "grown", rules);
-      assertEquals(
-          run(client, "once", rules).outputs().get("d").digest(),
-          grown.outputs().get("d").digest());
+      assertEquals(digests(run(client, "once", rules)), digests(grown));
       assertTrue(
           indexedAtFirst > ROWS / 2 && rowsIndexed(grown) < ROWS / 4, grown.stages().toString());
     }
+  }
+
+  private static List<String> digests(QueryStatus status) {
+    return status.outputs().values().stream().map(OutputInfo::digest).toList();
   }
 
   private static long rowsIndexed(QueryStatus status) {
