@@ -46,6 +46,8 @@ public enum Drill {
 
   ENDLESS_QUERIES(DrillSettings.slow(4), HostileDrills::endlessQueriesTakeEveryPlace),
   RISING_COUNT(DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
+  RISING_COUNT_OF_A_COMPUTED_GROUP(
+      DrillSettings.of(3), EfficiencyDrills::joinsBehindACountOfAComputedGroup),
   SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),
   MANY_LINKS(
       DrillSettings.of(24).at(LatencyModel.SLOW_WAVES), EfficiencyDrills::packetsAmongManyNodes),

@@ -14,6 +14,15 @@ final class EfficiencyDrills {
 
   /** One count rises once for each step along a path, and a rule only tests it. */
   static void joinsBehindACount(DrillCluster cluster) {
+    joinsBehindACount(cluster, "0");
+  }
+
+  /** The same, but the optimiser cannot tell that there is one group, and so cannot remove it. */
+  static void joinsBehindACountOfAComputedGroup(DrillCluster cluster) {
+    joinsBehindACount(cluster, "x / 1000");
+  }
+
+  private static void joinsBehindACount(DrillCluster cluster, String group) {
     int vertices = 100;
     String rules =
         """
@@ -23,10 +32,11 @@ final class EfficiencyDrills {
         reached(0).
         reached(y) :- reached(x), edge(x, y, _), x > 0.
         reached(1) :- reached(0).
-        votes(0, x) :- reached(x).
+        votes(%s, x) :- reached(x).
         chosen(y) :- votes(x, n), n >= 2, edge(x, y, _).
         reached(0) :- chosen(_).
-        """;
+        """
+            .formatted(group);
     List<List<Value>> edges = new ArrayList<>(DrillPrograms.tree(cluster.random(), vertices, 1));
     edges.addAll(DrillPrograms.star(vertices));
     long joined = cluster.finish(cluster.submit(DrillPrograms.over(edges, rules))).tuplesJoined();

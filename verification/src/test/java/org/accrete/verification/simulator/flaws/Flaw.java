@@ -195,7 +195,7 @@ enum Flaw {
       drill(Drill.LONG_FIRING), edit("DeltaScheduler", "isOverdue(current)", "false")),
 
   TESTED_COUNT_JOINS_AT_EVERY_RISE(
-      drill(Drill.RISING_COUNT),
+      drill(Drill.RISING_COUNT_OF_A_COMPUTED_GROUP),
       edit("BinaryJoinSplitter", "split(testOnce(clause))", "split(clause)")),
 
   STAGE_GIVEN_UP_IS_NOT_REPORTED(
