@@ -14,7 +14,9 @@ import org.accrete.workloads.GeneratorSpec;
 
 /** The data sets on which the optimiser is measured, and the programs that run on each. */
 enum BenchmarkData {
-  GRAPH("breadth-first components shortest-paths shortest-routes keyed-components existence-test"),
+  GRAPH(
+      "breadth-first components shortest-paths shortest-routes keyed-components untidy-components"
+          + " existence-test"),
   UNIVERSE("lineage merger-counts nearby-snapshots"),
   CATALOGUE(
       "progenitors main-branch merger-tree formation-time mergers infall forests ex-situ"

@@ -25,8 +25,7 @@ import org.accrete.core.query.Cancellation;
  * a query is submitted, except {@link #isCached}.
  *
  * <p>Answers may rest on {@link #bounds} and {@link #mayFail}, which are proved. The rest are
- * estimates, and decide only how long a query takes. Bounds are remembered from pass to pass, which
- * is sound because a name always stands for the same rows.
+ * estimates, and decide only how long a query takes.
  */
 public final class ProgramStatistics {
   /** A recursion is taken to derive this many rows for each that it starts from. */
@@ -45,22 +44,18 @@ public final class ProgramStatistics {
   }
 
   /**
-   * Bounds the relations that it has not seen yet, estimates again those whose definitions have
-   * changed and all that read them, and returns itself.
+   * Analyses the relations that are new or defined differently, and all that read them, and returns
+   * itself.
    */
   public ProgramStatistics covering(LogicalProgram program) {
     Set<String> changed = new HashSet<>();
     for (LogicalProgram.Stratum stratum : program.allStrata()) {
       Cancellation.check();
-      List<Definition> unseen =
-          stratum.definitions().stream()
-              .filter(each -> !estimated.containsKey(each.name()))
-              .toList();
-      bounds.add(unseen);
       if (!stratum.definitions().stream().allMatch(each -> each.equals(estimated.get(each.name())))
           || !Collections.disjoint(changed, stratum.inputs())) {
         stratum.definitions().forEach(each -> estimated.put(each.name(), each));
         changed.addAll(stratum.names());
+        bounds.add(stratum.definitions());
         estimate(stratum);
       }
     }

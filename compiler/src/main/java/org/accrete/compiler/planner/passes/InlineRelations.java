@@ -162,9 +162,9 @@ final class InlineRelations implements Pass {
     }
 
     /**
-     * A join that multiplies its input counts as large, since what a recursion derives may be
- * far more than estimated. A recursion would repeat the join for each fact, so it takes only such joins as {@link
-     * HoistInvariantJoins} can take out again.
+     * A join that multiplies its input counts as large, since what a recursion derives may be far
+     * more than estimated. A recursion would repeat the join for each fact, so it takes only such
+     * joins as {@link HoistInvariantJoins} can take out again.
      */
     private boolean isLargeJoinReadOnce(
         Definition relation, Clause reader, LogicalProgram.Stratum stratum) {
@@ -177,7 +177,8 @@ final class InlineRelations implements Pass {
       return (growing == 0
               || (growing == 1
                   && clause.relationsRead().stream().allMatch(statistics::isLargeInput)))
-          && (rows > statistics.thresholds().largeRows() || rows * REDUCTION > statistics.largest(clause.relationsRead()))
+          && (rows > statistics.thresholds().largeRows()
+              || rows * REDUCTION > statistics.largest(clause.relationsRead()))
           && rows >= REDUCTION * statistics.largest(clause.relationsRead())
           && rows >= REDUCTION * statistics.estimate(clause.body()).rows();
     }
