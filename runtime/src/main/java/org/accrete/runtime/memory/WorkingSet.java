@@ -8,6 +8,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Consumer;
 import org.accrete.core.memory.Memory;
+import org.accrete.core.memory.Pager;
 
 /**
  * What one partition touches at random: the blocks of its stores, and the tables that it probes. It
@@ -54,6 +55,11 @@ public final class WorkingSet implements Memory {
     outside.remove(block);
     bytes -= block.byteSize();
     memory.free(block);
+  }
+
+  @Override
+  public Pager pager() {
+    return memory.pager();
   }
 
   /** Starts over, since a block that was wanted in memory may have found no room there. */
