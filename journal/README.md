@@ -71,6 +71,7 @@ started from. They are not in this repository, and figures from them are marked 
 | the code | |
 | --- | --- |
 | [renaming](renaming.md) | Old and new names; earlier entries use the old ones |
+| [a newcomer's reading](newcomer.md) | Recovery explained, a pass added and the guides followed, from the repository alone |
 | [libraries](libraries.md) | What comes from a library, and why the rest is written by hand |
 
 | records of runs | |

@@ -45,7 +45,7 @@ module that does not depend on the server.
 | control/data | `Datasets` → `DatasetManager`, `Intake` → `LoadingTable`, `Loads` → `LoadManager`, `Sweeper` → `CatalogGc` |
 | control/gateway | `Calls` → `LeaderClient`, `Uploads` → `BlockUploader` |
 | control/leader | `OpenRequests` → `PendingRequests`, `OpenRequests.Ticket` → `PendingRequests.RequestKey` |
-| control/membership | `Allowance` → `ProbeRateLimiter`, `Applicants` → `JoinRequests`, `Applicants.Applicant` → `JoinRequests.Joiner`, `Damper` → `EpochBackoff`, `Detector` → `FailureDetector`, `Detector.Loss` → `FailureDetector.Failure`, `Disputes` → `PartialPartitions`, `Margin` → `DecayingDelayBound`, `Membership` → `MembershipManager`, `Membership.Faults` → `MembershipManager.FaultListener`, `Patience` → `AdaptiveTimeout`, `RollCall` → `FastFailureDetector`, `Seating` → `Rebalancer`, `Succession` → `Takeover` |
+| control/membership | `Allowance` → `ProbeRateLimiter`, `Applicants` → `JoinRequests`, `Applicants.Applicant` → `JoinRequests.Joiner`, `Damper` → `EpochBackoff`, `Detector` → `FailureDetector`, `Detector.Loss` → `FailureDetector.Failure`, `Disputes` → `PartialNetworkPartitions`, `Margin` → `DecayingDelayBound`, `Membership` → `MembershipManager`, `Membership.Faults` → `MembershipManager.FaultListener`, `Patience` → `AdaptiveTimeout`, `RollCall` → `FastFailureDetector`, `Seating` → `Rebalancer`, `Succession` → `Takeover` |
 | control/message | `Message` → `ControlMessage`, `Message.Ask` → `ControlMessage.Call`, `Message.Echo` → `ControlMessage.ProbeReply`, `Message.Hello` → `ControlMessage.JoinRequest`, `Message.Passed` → `ControlMessage.Forwarded`, `Message.Roll` → `ControlMessage.FastProbe`, `Message.Tell` → `ControlMessage.CallReply`, `Post` → `ControlSender`, `Reply` → `LeaderReply`, `Reply.Slot` → `LeaderReply.BlockPlacement`, `Request` → `LeaderRequest` |
 | control/placement | `SeatCounts` → `ReplicaCounts`, `Shares` → `OwnerBalancer`, `Speeds` → `NodeSpeeds`, `Weights` → `NodeWeights` |
 | control/query | `Admission` → `QueryAdmission`, `Compiled` → `CompiledQuery`, `Endings` → `QueryFinisher`, `Histories` → `HistoryRecorder`, `Imbalance` → `SkewPolicy`, `Losses` → `LostTableHandler`, `Queries` → `QueryManager`, `Quota` → `StageQuota`, `Run` → `ActiveQuery`, `Run.GivenUp` → `ActiveQuery.AbandonedStage`, `Run.Planning` → `ActiveQuery.PendingPlan`, `Runs` → `QueryScheduler`, `Snapshots` → `SnapshotManager`, `StageDecisions` → `StageDecisionHandler`, `Stages` → `StageLifecycle`, `Statuses` → `StatusReporter` |

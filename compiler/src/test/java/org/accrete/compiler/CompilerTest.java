@@ -135,6 +135,8 @@ final class CompilerTest {
     if (Boolean.getBoolean("accrete.rewrite")) {
       Files.writeString(expected, actual);
     }
-    assertEquals(Files.readString(expected), actual);
+    String remedy = "; to record the new output, run with -Daccrete.rewrite=true";
+    assertTrue(Files.exists(expected), expected + " is missing" + remedy);
+    assertEquals(Files.readString(expected), actual, expected + " differs" + remedy);
   }
 }

@@ -24,6 +24,9 @@ public final class Units {
 
   public static String seconds(double seconds) {
     long whole = (long) seconds;
+    if (whole >= 7200) {
+      return whole / 3600 + " h " + whole / 60 % 60 + " min";
+    }
     return whole < 120 ? tenths(seconds) + " s" : whole / 60 + " min " + whole % 60 + " s";
   }
 

@@ -20,6 +20,13 @@ class UnitsTest {
     assertEquals("1.5 GiB", Units.bytes(3L << 29));
   }
 
+  @Test
+  void longTimesAreInLargerUnits() {
+    assertEquals("90.0 s", Units.seconds(90));
+    assertEquals("119 min 59 s", Units.seconds(7199));
+    assertEquals("24 h 1 min", Units.seconds(86_460));
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"", "0", "-1G", "4 parsecs", "99999999999T"})
   void refusesWhatIsNotASize(String text) {

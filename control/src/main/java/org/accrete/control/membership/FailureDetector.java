@@ -69,7 +69,7 @@ final class FailureDetector {
   private final AdaptiveTimeout timeout;
   private final Map<NodeId, AdaptiveTimeout> timeoutByNode = new TreeMap<>();
   private final SlowHosts hosts;
-  private final PartialPartitions partialPartitions;
+  private final PartialNetworkPartitions networkPartitions;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
   private final Map<NodeId, Long> heardAt = new HashMap<>();
   private final NavigableSet<NodeId> unasked = new TreeSet<>();
@@ -85,7 +85,7 @@ final class FailureDetector {
     this.sender = sender;
     this.timeout = new AdaptiveTimeout(timings);
     this.hosts = new SlowHosts(view, timings, heardAt);
-    this.partialPartitions = new PartialPartitions(timings, hosts);
+    this.networkPartitions = new PartialNetworkPartitions(timings, hosts);
     this.parties = new ProbeRateLimiter(MOST_PARTIES, timings.suspicionNanos());
     this.bystanders = new ProbeRateLimiter(MOST_BYSTANDERS, timings.suspicionNanos());
   }
@@ -99,7 +99,7 @@ final class FailureDetector {
       }
       if (suspicion.symptom() == ControlMessage.Symptom.SILENT) {
         hosts.late(peer, accuser, clock.nanos());
-        partialPartitions.note(accuser, peer, suspicion.forNanos(), clock.nanos());
+        networkPartitions.note(accuser, peer, suspicion.forNanos(), clock.nanos());
       }
     }
   }
@@ -173,7 +173,7 @@ final class FailureDetector {
       long waited = clock.nanos() - suspect.probedSince;
       timeout.observe(waited, clock.nanos());
       if (waited > timings.suspicionNanos()) {
-        partialPartitions.forget(node);
+        networkPartitions.forget(node);
       }
     }
   }
@@ -208,7 +208,7 @@ final class FailureDetector {
     unasked.remove(node);
     heardAt.remove(node);
     hosts.forget(node);
-    partialPartitions.forget(node);
+    networkPartitions.forget(node);
   }
 
   /** Probes again whoever has not answered, and returns those that are lost by now. */
@@ -235,7 +235,7 @@ final class FailureDetector {
           .flatMap(suspect -> failure(suspect.getKey(), suspect.getValue(), now, limit).stream())
           .toList();
     }
-    return partialPartitions.settle(view.get(), now, limit, this::answersPromptly).stream()
+    return networkPartitions.settle(view.get(), now, limit, this::answersPromptly).stream()
         .toList();
   }
 

@@ -24,7 +24,7 @@ import org.accrete.runtime.operator.PartitionContext;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.state.Backlog;
 import org.accrete.runtime.state.Checkpointed;
-import org.accrete.runtime.state.DenseOption;
+import org.accrete.runtime.state.DenseKeys;
 import org.accrete.runtime.state.FactSource;
 import org.accrete.runtime.state.HeavyHitterSketch;
 import org.accrete.runtime.state.PendingFacts;
@@ -79,8 +79,8 @@ public final class Partition implements PartitionContext, AutoCloseable {
     memory = scratch.memory;
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
-      Optional<DenseOption> dense =
-          fragmentedPlan.keyedProbe(stores.size()).flatMap(probe -> denseOption(probe));
+      Optional<DenseKeys> dense =
+          fragmentedPlan.keyedProbe(stores.size()).flatMap(probe -> denseKeys(probe));
       StoreState state = StoreState.of(store, fragmentedPlan.fires(stores.size()), dense, scratch);
       sketches.add(
           HeavyHitterSketch.of(store, fragmentedPlan.fires(stores.size()), scratch.vectorRows()));
@@ -102,9 +102,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
     }
   }
 
-  private Optional<DenseOption> denseOption(FragmentedPlan.KeyedProbe probe) {
+  private Optional<DenseKeys> denseKeys(FragmentedPlan.KeyedProbe probe) {
     return Optional.ofNullable(index(probe.table().id()))
-        .map(file -> new DenseOption(file, probe.storeColumns(), probe.table().key()));
+        .map(file -> new DenseKeys(file, probe.storeColumns(), probe.table().key()));
   }
 
   private FactSource factSource(

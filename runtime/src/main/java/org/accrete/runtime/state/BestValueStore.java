@@ -39,7 +39,7 @@ final class BestValueStore implements StoreState {
       List<Type> types,
       Store.Merge merge,
       boolean fires,
-      Optional<DenseOption> dense,
+      Optional<DenseKeys> dense,
       ScratchBuffers scratch) {
     this.types = types;
     this.merge = merge;

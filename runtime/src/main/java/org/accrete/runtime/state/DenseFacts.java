@@ -12,7 +12,7 @@ import org.accrete.core.table.TableFile;
  * Facts are numbered as the index numbers its groups.
  */
 final class DenseFacts implements AutoCloseable {
-  private final DenseOption keys;
+  private final DenseKeys keys;
   private final KeyColumns hashed;
   private final ScratchBuffers scratch;
   private final NativeArray present;
@@ -20,7 +20,7 @@ final class DenseFacts implements AutoCloseable {
   private boolean wide;
   private int size;
 
-  DenseFacts(DenseOption keys, List<Type> types, ScratchBuffers scratch) {
+  DenseFacts(DenseKeys keys, List<Type> types, ScratchBuffers scratch) {
     this.keys = keys;
     this.scratch = scratch;
     hashed = new KeyColumns(types, keys.storeColumns());

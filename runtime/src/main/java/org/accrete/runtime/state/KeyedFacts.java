@@ -26,7 +26,7 @@ final class KeyedFacts implements AutoCloseable {
   private final ScratchBuffers scratch;
   private final Rows rows;
   private final RowHashIndex index;
-  private final Optional<DenseOption> denseOption;
+  private final Optional<DenseKeys> denseKeys;
   private @Nullable DenseFacts dense;
 
   /** The range of numbers that is dense. Until the switch it is empty, and after all others. */
@@ -38,9 +38,9 @@ final class KeyedFacts implements AutoCloseable {
   private int[] subsetRows = {};
   private long[][] subsetKeys = {};
 
-  KeyedFacts(List<Type> types, Optional<DenseOption> denseOption, ScratchBuffers scratch) {
+  KeyedFacts(List<Type> types, Optional<DenseKeys> denseKeys, ScratchBuffers scratch) {
     this.types = types;
-    this.denseOption = denseOption;
+    this.denseKeys = denseKeys;
     this.scratch = scratch;
     valueColumn = types.size() - 1;
     rows = new Rows(scratch.memory, types.size());
@@ -64,15 +64,15 @@ final class KeyedFacts implements AutoCloseable {
     return dense == null || !isDense(fact) || dense.contains(fact - denseStart);
   }
 
-  /** As {@link RowHashIndex#find}. Only for facts that have no {@link DenseOption}. */
+  /** As {@link RowHashIndex#find}. Only for facts that have no {@link DenseKeys}. */
   void find(long[][] keys, int count, int[] found) {
     index.find(keys, count, found);
   }
 
   /** As {@link RowHashIndex#findOrAdd}, but new facts are in no particular order. */
   int findOrAdd(long[][] keys, int count, int[] found) {
-    if (dense == null && denseOption.isPresent() && isWorthSwitching(denseOption.get())) {
-      switchTo(denseOption.get());
+    if (dense == null && denseKeys.isPresent() && isWorthSwitching(denseKeys.get())) {
+      switchTo(denseKeys.get());
     }
     return dense == null
         ? index.findOrAdd(keys, count, found)
@@ -83,8 +83,8 @@ final class KeyedFacts implements AutoCloseable {
    * The hash table is quicker. So it stays while it has under a vector of vectors (a million
    * facts), while memory is ample, and once it has half of the index's keys and could only double.
    */
-  private boolean isWorthSwitching(DenseOption option) {
-    int keys = option.file().groups();
+  private boolean isWorthSwitching(DenseKeys indexKeys) {
+    int keys = indexKeys.file().groups();
     long fewest =
         Math.max((long) scratch.vectorRows * scratch.vectorRows, keys / INDEX_KEYS_PER_FACT);
     return rows.size() >= fewest
@@ -92,8 +92,8 @@ final class KeyedFacts implements AutoCloseable {
         && !scratch.memory.pager().isKnownToBeAmple();
   }
 
-  private void switchTo(DenseOption option) {
-    DenseFacts fresh = new DenseFacts(option, types, scratch);
+  private void switchTo(DenseKeys indexKeys) {
+    DenseFacts fresh = new DenseFacts(indexKeys, types, scratch);
     dense = fresh;
     fresh.allocate();
     denseStart = rows.size();

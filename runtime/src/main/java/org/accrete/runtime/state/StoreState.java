@@ -27,7 +27,7 @@ public sealed interface StoreState extends Checkpointed, AutoCloseable
    * An empty store as planned. Rows that are merely collected are sorted into runs for their seal.
    */
   static StoreState of(
-      Store store, boolean fires, Optional<DenseOption> dense, ScratchBuffers scratch) {
+      Store store, boolean fires, Optional<DenseKeys> dense, ScratchBuffers scratch) {
     if (dense.isPresent()) {
       return new BestValueStore(store.types(), store.merge(), fires, dense, scratch);
     }

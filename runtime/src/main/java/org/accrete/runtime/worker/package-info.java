@@ -1,2 +1,4 @@
-/** The worker thread, and its evaluation of each stage through each epoch. */
+/**
+ * The worker thread, and its evaluation of each stage through each epoch. Start at {@link Worker}.
+ */
 package org.accrete.runtime.worker;

@@ -70,7 +70,7 @@ class DenseFactsTest {
     assertTrue(2 * bytesForEveryKey(Optional.of(index())) < bytesForEveryKey(Optional.empty()));
   }
 
-  private long bytesForEveryKey(Optional<DenseOption> dense) {
+  private long bytesForEveryKey(Optional<DenseKeys> dense) {
     MemoryAccount memory = new MemoryAccount(new NativeMemory());
     StoreState store = store(memory, dense);
     for (int key = 0; key < INDEXED * INDEXED; key++) {
@@ -80,13 +80,13 @@ class DenseFactsTest {
     return memory.bytes();
   }
 
-  private StoreState store(Memory memory, Optional<DenseOption> dense) {
+  private StoreState store(Memory memory, Optional<DenseKeys> dense) {
     return new BestValueStore(
         TYPES, Merge.MIN, true, dense, new ScratchBuffers(memory, symbols, VECTOR));
   }
 
   /** Has the keys whose second column is even, as its columns 2 and 0. */
-  private DenseOption index() {
+  private DenseKeys index() {
     Memory memory = new NativeMemory();
     Rows rows = new Rows(memory, 3);
     for (int key = 0; key < INDEXED * INDEXED; key++) {
@@ -97,7 +97,7 @@ class DenseFactsTest {
       RowGrouper.of(rows, TYPES, key, true, memory, writer);
       TableImage image = writer.finish();
       TableFile file = TableFile.open(image.part(1, 0, 0), image.bytes(), symbols);
-      return new DenseOption(file, List.of(1, 0), key);
+      return new DenseKeys(file, List.of(1, 0), key);
     }
   }
 

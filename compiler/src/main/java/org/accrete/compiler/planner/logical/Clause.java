@@ -120,7 +120,9 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
 
   /** Whether it only tests, and computes from, the rows of one atom. */
   public boolean isFilter() {
-    return joins() == 1 && atoms().size() == 1 && body.stream().filter(Goal::isMove).count() == 1;
+    return joins() == 1
+        && atoms().size() == 1
+        && body.stream().filter(Goal::needsOrdering).count() == 1;
   }
 
   public List<String> relationsRead() {
@@ -142,7 +144,7 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
   }
 
   /** The variables that some goals bind, and that the later ones or the head need. */
-  public List<Register> passed(List<Goal> done, List<Goal> later) {
+  public List<Register> liveVariables(List<Goal> done, List<Goal> later) {
     Set<Register> needed = new HashSet<>(head.variables());
     later.forEach(goal -> needed.addAll(goal.variables()));
     return Goal.boundBy(done).stream().filter(needed::contains).toList();

@@ -114,7 +114,7 @@ public sealed interface Goal {
   }
 
   /** Whether the join order must place it. The others are evaluated as soon as they can be. */
-  default boolean isMove() {
+  default boolean needsOrdering() {
     return !(this instanceof Define || this instanceof Test);
   }
 

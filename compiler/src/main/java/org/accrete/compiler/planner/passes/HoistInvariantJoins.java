@@ -103,7 +103,7 @@ final class HoistInvariantJoins implements Pass {
     for (Split split : splits) {
       Clause clause = split.clause();
       List<Register> others =
-          Lists.without(clause.passed(split.joined(), split.rest()), split.key());
+          Lists.without(clause.liveVariables(split.joined(), split.rest()), split.key());
       Atom row =
           Atom.of(names.next("join for %s", relation.name()), Lists.concat(split.key(), others));
       List<Integer> key = Lists.upTo(split.key().size());

@@ -50,10 +50,11 @@ final class BinaryJoinSplitter {
       if (relation.merge() == Merge.SET || clause.joins() < 2) {
         continue;
       }
-      List<Goal> simple = rest.body().stream().filter(goal -> !goal.isMove()).toList();
+      List<Goal> simple = rest.body().stream().filter(goal -> !goal.needsOrdering()).toList();
       List<Goal> done = Goal.evaluable(Lists.concat(List.of(match), simple));
       List<Goal> later = Lists.without(Lists.minus(rest.body(), match), Lists.minus(done, match));
-      if (Collections.disjoint(improving(match.atom(), relation, done), rest.passed(done, later))) {
+      if (Collections.disjoint(
+          improving(match.atom(), relation, done), rest.liveVariables(done, later))) {
         Atom passed = supplement(rest, done, later);
         firings.add(new Trigger.Linear(rest.with(passed, done), match));
         rest = rest.with(rest.head(), Lists.concat(List.of(new Goal.Match(passed)), later));
@@ -109,7 +110,7 @@ final class BinaryJoinSplitter {
   /** Whether the first atom can be stored as it is, with the tests on it made at each firing. */
   private static boolean joinsDirectly(Goal.Match left, List<Goal> done, Goal.Match right) {
     List<Goal> between = Lists.minus(done, left);
-    return between.stream().noneMatch(Goal::isMove)
+    return between.stream().noneMatch(Goal::needsOrdering)
         && between.stream()
             .filter(goal -> !goal.reads().isEmpty())
             .allMatch(goal -> Collections.disjoint(goal.binds(), right.binds()));
@@ -119,7 +120,7 @@ final class BinaryJoinSplitter {
   private Atom supplement(Clause clause, List<Goal> done, List<Goal> later) {
 
     String name = "partial join " + relations.size() + " for " + clause.head().relation();
-    Atom atom = Atom.of(name, clause.passed(done, later));
+    Atom atom = Atom.of(name, clause.liveVariables(done, later));
     relations.put(
         name, new Definition(name, atom.types(), Merge.SET, new Definition.Free(), List.of()));
     return atom;

@@ -55,6 +55,6 @@ final class JoinOrder {
   }
 
   private static long movesLeft(PartialPlan partial) {
-    return partial.remaining().stream().filter(Goal::isMove).count();
+    return partial.remaining().stream().filter(Goal::needsOrdering).count();
   }
 }

@@ -24,7 +24,7 @@ record SubqueryPlanner(Map<String, RelationStats> relations, IndexCatalog indexe
     while (true) {
       Goal next =
           inner.remaining().stream()
-              .filter(goal -> goal.isMove() && inner.isReady(goal))
+              .filter(goal -> goal.needsOrdering() && inner.isReady(goal))
               .max(Comparator.comparingLong(goal -> urgency(goal, inner)))
               .orElse(null);
       if (next == null) {

@@ -28,7 +28,7 @@ final class PrefixMaterializer {
     }
     List<Goal> later = cut.get();
     List<Goal> done = Lists.without(clause.body(), later);
-    List<Register> passed = clause.passed(done, later);
+    List<Register> passed = clause.liveVariables(done, later);
     // Another query's index can move the cut, so the name depends on what the table holds.
     String label = "first joins of " + StageBuilder.displayName(clause.head().relation());
     Atom prefix =

@@ -18,7 +18,7 @@ import org.accrete.core.env.NodeId;
  * <p>Disputes that end by themselves show that links are slow, as they are while a large cluster
  * dials them all at once. The others are then given longer.
  */
-final class PartialPartitions {
+final class PartialNetworkPartitions {
   private record Pair(NodeId accuser, NodeId accused) {}
 
   private record Span(long silentSince, long firstHeard, long lastHeard) {}
@@ -29,7 +29,7 @@ final class PartialPartitions {
   private final Map<Pair, Span> open = new LinkedHashMap<>();
   private final Set<NodeId> losers = new HashSet<>();
 
-  PartialPartitions(Timings timings, SlowHosts hosts) {
+  PartialNetworkPartitions(Timings timings, SlowHosts hosts) {
     this.timings = timings;
     this.hosts = hosts;
     this.timeout = new AdaptiveTimeout(timings);

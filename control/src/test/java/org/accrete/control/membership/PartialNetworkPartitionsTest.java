@@ -11,7 +11,7 @@ import org.accrete.core.env.NodeId;
 import org.junit.jupiter.api.Test;
 
 /** Node 25 accuses node 50, of another host, while others of its own host are late. */
-class PartialPartitionsTest {
+class PartialNetworkPartitionsTest {
   private static final Timings TIMINGS = Timings.DEFAULT;
 
   @Test
@@ -30,10 +30,10 @@ class PartialPartitionsTest {
     long end = silences * TIMINGS.silenceNanos();
     SlowHosts hosts = new SlowHosts(() -> view, TIMINGS, Map.of(Members.id(26), end));
     hosts.late(Members.id(27), Members.id(0), end);
-    PartialPartitions partialPartitions = new PartialPartitions(TIMINGS, hosts);
-    partialPartitions.note(Members.id(25), Members.id(50), 0, 0);
-    partialPartitions.note(Members.id(25), Members.id(50), end, end);
-    return partialPartitions
+    PartialNetworkPartitions networkPartitions = new PartialNetworkPartitions(TIMINGS, hosts);
+    networkPartitions.note(Members.id(25), Members.id(50), 0, 0);
+    networkPartitions.note(Members.id(25), Members.id(50), end, end);
+    return networkPartitions
         .settle(view, end, TIMINGS.silenceNanos(), _ -> true)
         .map(FailureDetector.Failure::node);
   }

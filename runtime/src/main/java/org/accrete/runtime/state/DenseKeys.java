@@ -10,4 +10,4 @@ import org.accrete.core.table.TableFile;
  * @param storeColumns for each of the index's key columns in turn, the store's column
  * @param tableColumns the same, as columns of the index
  */
-public record DenseOption(TableFile file, List<Integer> storeColumns, List<Integer> tableColumns) {}
+public record DenseKeys(TableFile file, List<Integer> storeColumns, List<Integer> tableColumns) {}
