@@ -5,7 +5,7 @@ Analysts mostly ask new questions, so they wait for first runs. The aim was to h
 million rows a machine. **It was missed.** [docs/performance.md](../docs/performance.md) has today's figures.
 
 Figures here are from 8 virtual machines of 2 cores and 8 GB, with TLS, 1.2 billion rows and 112 partitions. Each is one run,
-and the machines had other tenants: the same load of the same build took from 32 to 46 s. "Old" is `0106c5a`.
+and the machines had other tenants: the old build's components took 45 s, and 68 s an hour later. "Old" is `0106c5a`.
 
 ## Where the time went
 On one large machine a first run costs 0.25 to 0.45 microseconds of processor a row. On these it cost 1 to 3.5. We expected
@@ -40,6 +40,8 @@ The budget is not always on because a thin recursion on idle cores waits for hop
 - **Deciding on checkpoints from the first 8 seconds.** A pass starts slowly, so lineage's counts were checkpointed after all.
   The forecast is now believed only once half the allowance is at stake. It was still over twice too high, since the worker's clock runs while the
   network has its core; that wait is now taken off, up to half (`FiringTimer`). A loss early in those counts was redone in 14 s.
+- **Recomputing is not free.** A loss in a pass over the power-law graph takes 22 to 25 s to redo, where checkpoints made it 5 to 7. That gives back
+  much of the gain in just the runs that we were asked about.
 - **Giving freed memory back after a second**, to leave room for the page cache. The next stage spent 10 s of processor touching fresh pages.
 - **A combiner of 256 MB for 32.** Components sent 13 GB for 19, and took 34 s for 32 to 36: they wait for memory, not the network.
   It also made an index build page. Never committed.

@@ -10,6 +10,7 @@ WORKLOADS = {
     "lineage": "lineage",
     "deep-paths": "shortest paths, 900 snapshots",
     "shortest-paths": "shortest paths, power law",
+    "components": "components, power law",
 }
 BUILDS = {"previous": "#b0b7c3", "current": "#2b6cb0"}
 LEFT, PIXELS_PER_SECOND, BAR, GAP = 220, 1.4, 18, 14
