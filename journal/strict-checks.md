@@ -15,7 +15,7 @@ program, rows and faults. Before any mend each drill failed, as its seed had. Th
 | ambush 845 | `AGGREGATES_IN_ROUNDS` | 435 | 30 rounds, each of which rebuilt every aggregate; the analyst asked twice |
 | ambush 8,685 | `EMPTY_RANGE_BESIDE_A_JOIN` | 306 | 407 rows were joined with each other before a disconnected, empty range was tried |
 
-The eased deadline had called these "slow workers doing honest work". All three were bad plans, and were mended in the planner.
+The eased deadline had called these "slow workers doing honest work". All three were bad plans, and were mended in the planner. The drills now take 50, 77 and 13 s.
 
 ## A run of crashes with memory short
 
@@ -39,7 +39,9 @@ Without the first of the three, 20 of 24 seeds fail, and without the second, 7. 
 Whole checkpoints in parallel also passed once the others were in, but we distrusted that: the simulator charges a step for at most 64 rows, so
 some of their work was free. Our first guess was that rewinds filled the backlogs with duplicates, which proved a small part.
 
-**The margin is thin.** The query takes about 225 s of the 315 allowed, and about one seed in 30 still fails. A crash costs this small
+Other changes then took it back to 5 of 32. Partitions that have lost their backup now write their checkpoints before those that only prepare a handover.
+
+**The margin is thin.** The query takes about 237 s of the 315 allowed, and 1 seed of 64 still fails (seed 10; the tests run 1 to 4). A crash costs this small
 cluster about 10 s, mostly because all wait while one partition is restored, and because a handover rewinds as a crash does.
 
 **What it costs.** A rewind to before the discarded rows must go back to the start of the stage. That takes a second crash, or a checkpoint that
@@ -58,7 +60,7 @@ the only backup of its old partitions. An owner and its only backup could not ch
 A third node now holds a checkpoint while they swap. With only two hosts they still wait.
 
 Past a seed's second fault, 2 of 2,000 seeds reported a loss of over 60 s in a query that was seconds old. Leaders had restarted several times, and each guessed
-30 s of outage from a wrong wall clock. That flaw in the metric remains. The simulator counts a report for no more than the query's true age.
+30 s of outage from a wrong wall clock. That flaw in the metric remains. The simulator counts a report for no more than the query's true age, except after a lone crash.
 
 Checking every report also showed a recovery that never closed. It waited for a stage with the title of one that had been given up, and the planner
 had regrouped that stage. Any stage that derives one of its relations now counts.

@@ -170,6 +170,11 @@ public final class CheckpointSender {
     return state == State.NO_STREAM && checkpointIsDue(nowNanos);
   }
 
+  /** Whether a fault has taken its backups, so that another would now lose its progress. */
+  public boolean isUnprotected() {
+    return replacesBackup;
+  }
+
   public boolean isWritingFullCheckpoint() {
     return state == State.WRITING_ALL;
   }

@@ -6,6 +6,7 @@ import org.accrete.core.columns.ByteSink;
 import org.accrete.core.memory.Pager;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.port.Rewind;
+import org.accrete.runtime.recovery.CheckpointSender;
 
 /**
  * The tasks of a new epoch that go through whole partitions: restoring, rewinding, and a first
@@ -69,12 +70,21 @@ public final class OutOfCoreRecovery {
   /** Sends at most one chunk of the partition's checkpoint, and says whether it did. */
   public boolean checkpoint(OwnedPartition owned, ByteSink buffer, long nowNanos) {
     if (owned.checkpointSender.needsFullCheckpoint(nowNanos) && isShort()) {
-      if (partitions.stream().anyMatch(each -> each.checkpointSender.isWritingFullCheckpoint())) {
+      if (partitions.stream()
+          .anyMatch(each -> goesFirst(each.checkpointSender, owned.checkpointSender, nowNanos))) {
         return false;
       }
       owned.workingSet.prefetch();
     }
     return owned.checkpointSender.step(buffer, nowNanos);
+  }
+
+  /** Full checkpoints are written one at a time, and those that only prepare a handover last. */
+  private static boolean goesFirst(CheckpointSender other, CheckpointSender sender, long nowNanos) {
+    return other.isWritingFullCheckpoint()
+        || (other.isUnprotected()
+            && !sender.isUnprotected()
+            && other.needsFullCheckpoint(nowNanos));
   }
 
   /** Pages out some of the others, and says whether there was any to move. */
