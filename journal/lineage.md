@@ -1,5 +1,7 @@
 # Lineage
 
+The rewrites named here have since become [the passes of the logical optimiser](optimiser.md).
+
 ## The problem
 On 268 million rows `rules/lineage.dl` took 37 s at first and 12 s with everything kept, against DuckDB's 8.8 s
 and one thread's 0.83. A profile of 100 million rows showed where. The first run built two indexes of `member`,

@@ -1,5 +1,7 @@
 # The planner
 
+The rewrites named here have since become [the passes of the logical optimiser](optimiser.md).
+
 ## The problem
 Join orders and exchanges must follow the data, but the size of a derived relation is unknown until
 it has been derived. A leader can die between two stages, and a sealed table can be lost. Every
