@@ -96,10 +96,14 @@ final class CrashDrills {
     crashThroughout(cluster, job, cluster.nodes(), FaultType.KILL, FaultType.POWER_CUT);
   }
 
-  /** More than is promised is lost here, but the query must own up to it. */
+  /**
+   * More than is promised is lost here, but the query must own up to it. The edges are not inlined,
+   * so that there is a derived table to lose.
+   */
   static void ofBothHolders(DrillCluster cluster) {
     String text =
         """
+        .pragma "disable-passes" "inline-relations"
         .decl edge(from: number, to: number)
         edge(x / 2, x) :- x = range(1, 400).
         .decl depth(vertex: number, min steps: number) .output depth
