@@ -41,8 +41,10 @@ public final class WorkingSet implements Memory {
     return bytes;
   }
 
-  @Override
-  public synchronized MemorySegment allocate(long size) {
+  /** Without the tables. */
+public synchronized long storeBytes() { return bytes - tables.stream().mapToLong(MemorySegment::byteSize).sum(); }
+
+@Override public synchronized MemorySegment allocate(long size) {
     MemorySegment block = memory.allocate(size);
     inside.add(block);
     bytes += size;

@@ -17,6 +17,8 @@ public final class OutOfCoreRecovery {
   /** A stage that would fit this many times over is left where it is. */
   private static final int SMALL_STAGES = 4;
 
+private static final int SMALL_STORES = 32;
+
   private final Pager pager;
   private final Collection<OwnedPartition> partitions;
 
@@ -32,8 +34,16 @@ public final class OutOfCoreRecovery {
   public boolean isShort() {
     return pager.isUnderPressure()
         && partitions.stream().mapToLong(each -> each.workingSet.bytes()).sum()
-            > pager.capacityBytes() / SMALL_STAGES;
-  }
+            > pager.capacityBytes() / SMALL_STAGES
+ && (pager.isThrashing() || hasMuchToWrite()); }
+
+/**
+ * Spills are ruinous only for stores. A stage that has just begun has next to none, and the spills
+ * that it sees are those of the stage before, which are being freed.
+ */
+private boolean hasMuchToWrite() {
+  return partitions.stream().mapToLong(each -> each.workingSet.storeBytes()).sum() > pager.capacityBytes() / SMALL_STORES;
+}
 
   /** Does a step of restoring, and says whether there was one. */
   public boolean restore() {
