@@ -42,9 +42,12 @@ public final class WorkingSet implements Memory {
   }
 
   /** Without the tables. */
-public synchronized long storeBytes() { return bytes - tables.stream().mapToLong(MemorySegment::byteSize).sum(); }
+  public synchronized long storeBytes() {
+    return bytes - tables.stream().mapToLong(MemorySegment::byteSize).sum();
+  }
 
-@Override public synchronized MemorySegment allocate(long size) {
+  @Override
+  public synchronized MemorySegment allocate(long size) {
     MemorySegment block = memory.allocate(size);
     inside.add(block);
     bytes += size;

@@ -17,7 +17,7 @@ public final class OutOfCoreRecovery {
   /** A stage that would fit this many times over is left where it is. */
   private static final int SMALL_STAGES = 4;
 
-private static final int SMALL_STORES = 32;
+  private static final int SMALL_STORES = 32;
 
   private final Pager pager;
   private final Collection<OwnedPartition> partitions;
@@ -35,15 +35,17 @@ private static final int SMALL_STORES = 32;
     return pager.isUnderPressure()
         && partitions.stream().mapToLong(each -> each.workingSet.bytes()).sum()
             > pager.capacityBytes() / SMALL_STAGES
- && (pager.isThrashing() || hasMuchToWrite()); }
+        && (pager.isThrashing() || hasMuchToWrite());
+  }
 
-/**
- * Spills are ruinous only for stores. A stage that has just begun has next to none, and the spills
- * that it sees are those of the stage before, which are being freed.
- */
-private boolean hasMuchToWrite() {
-  return partitions.stream().mapToLong(each -> each.workingSet.storeBytes()).sum() > pager.capacityBytes() / SMALL_STORES;
-}
+  /**
+   * Spills are ruinous only for stores. A stage that has just begun has next to none, and the
+   * spills that it sees are those of the stage before, which are being freed.
+   */
+  private boolean hasMuchToWrite() {
+    return partitions.stream().mapToLong(each -> each.workingSet.storeBytes()).sum()
+        > pager.capacityBytes() / SMALL_STORES;
+  }
 
   /** Does a step of restoring, and says whether there was one. */
   public boolean restore() {

@@ -11,6 +11,10 @@ final class FakeMemory implements Memory, Pager {
   private static final byte RUBBISH = 0x5A;
 
   boolean isShort;
+
+  /** Another stage has spilled, but the cache still holds what is read. */
+  boolean hasSpillsOfOthers;
+
   boolean isExhausted;
   int blocksInUse;
   int blocksPagedOut;
@@ -38,12 +42,17 @@ final class FakeMemory implements Memory, Pager {
 
   @Override
   public boolean isUnderPressure() {
+    return isShort || hasSpillsOfOthers;
+  }
+
+  @Override
+  public boolean isThrashing() {
     return isShort;
   }
 
   @Override
   public long capacityBytes() {
-    return isShort ? 1 : Long.MAX_VALUE;
+    return isShort ? 1 : hasSpillsOfOthers ? 200_000 : Long.MAX_VALUE;
   }
 
   @Override

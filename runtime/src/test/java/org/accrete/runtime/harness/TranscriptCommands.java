@@ -70,6 +70,7 @@ final class TranscriptCommands {
       case "free-disk" -> cluster.node(new NodeId(rest)).disk.isFull = false;
       case "damage-edges" ->
           cluster.tables.parts(edgeTable).forEach(cluster.node(new NodeId(rest))::damage);
+      case "leave-spills" -> cluster.nodes().forEach(node -> node.memory.hasSpillsOfOthers = true);
       case "shorten-memory" -> cluster.nodes().forEach(node -> node.memory.isShort = true);
       case "exhaust-memory" -> cluster.node(new NodeId(rest)).memory.isExhausted = true;
       case "paging" -> printPaging();

@@ -257,6 +257,10 @@ enum Flaw {
       transcript("generation-overdue"),
       edit("EpochEvaluation", "overdue && !partition.isFinished()", "false")),
 
+  ANY_SPILL_BEGINS_TURNS(
+      transcript("spills-of-the-stage-before"),
+      edit("OutOfCoreRecovery", "pager.isThrashing() || hasMuchToWrite()", "true")),
+
   REPLAY_GOES_TO_EVERY_PARTITION(
       transcript("crash-narrows-what-is-sent-again"),
       edit("Outbox", "restricted ? behind : everyPartition", "everyPartition")),
