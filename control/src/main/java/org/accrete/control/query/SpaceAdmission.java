@@ -14,6 +14,9 @@ final class SpaceAdmission {
   /** A query's peak for each byte that one stage moves: a spill, a checkpoint and two copies. */
   private static final int DISK_PER_BYTE_MOVED = 4;
 
+  /** A hash table with its spare slots, the queue of its facts, and the rows on their way to it. */
+  private static final int MEMORY_PER_BYTE_MOVED = 4;
+
   /** A query that claims less than one part in this many of the disk and memory never waits. */
   private static final int SMALL_DIVISOR = 8;
 
@@ -43,7 +46,7 @@ final class SpaceAdmission {
     QuerySpace own = run.space;
     boolean hasItsRoom = own.running && !isSmall(own, space);
     own.diskClaim = Math.max(own.diskClaim, DISK_PER_BYTE_MOVED * size.expectedBytes());
-    own.memoryClaim = Math.max(own.memoryClaim, size.expectedBytes());
+    own.memoryClaim = Math.max(own.memoryClaim, MEMORY_PER_BYTE_MOVED * size.expectedBytes());
     Optional<String> reason = hasItsRoom ? Optional.empty() : obstacle(run, space, runs);
     own.waiting = reason.isPresent();
     own.running &= !own.waiting;
