@@ -47,8 +47,6 @@ final class ActiveQuery {
   /** Made when the query is first seen running. */
   @Nullable TimelineSampler sampler;
 
-  long timelineSavedAtMillis;
-
   /** The size of its running stage's plan, or 0. */
   int stageBytes;
 

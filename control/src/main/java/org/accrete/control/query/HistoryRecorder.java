@@ -34,7 +34,6 @@ final class HistoryRecorder {
 
   private static final int LONGEST_NAME = 400;
   private static final int MOST_COUNTS_PER_STAGE = 32;
-  private static final long TIMELINE_SAVING_MILLIS = 30_000;
 
   private final LeaderContext context;
   private final long termStartMillis;
@@ -219,7 +218,6 @@ final class HistoryRecorder {
   }
 
   private void saveTimeline(ActiveQuery run) {
-    run.timelineSavedAtMillis = workingState.millis();
     Timeline timeline = timeline(run);
     if (timeline.samples().size() > 1) {
       workingState.put(new TimelineEntry(run.id(), timeline));
@@ -230,7 +228,6 @@ final class HistoryRecorder {
     if (run.sampler == null) {
       run.sampler =
           new TimelineSampler(savedTimeline(run.id()), stage.startedAtMillis() < termStartMillis);
-      run.timelineSavedAtMillis = workingState.millis();
     }
     TimelineSampler sampler = run.sampler;
     long ageMillis = workingState.millis() - run.submission.atMillis();
@@ -240,8 +237,9 @@ final class HistoryRecorder {
     }
     if (due) {
       endSample(run, sampler);
-      if (workingState.millis() - run.timelineSavedAtMillis > TIMELINE_SAVING_MILLIS) {
+      if (sampler.isDueForSaving()) {
         saveTimeline(run);
+        sampler.markSaved();
       }
     }
   }

@@ -18,6 +18,7 @@ final class TimelineSampler {
   private static final int MOST_SAMPLES = 120;
 
   private static final long SHORTEST_SAMPLE_MILLIS = 500;
+  private static final long MOST_UNSAVED_MILLIS = 30_000;
 
   /** What one node has done since the last sample. */
   private static final class NodeTotals {
@@ -31,6 +32,7 @@ final class TimelineSampler {
   private long stageFacts;
   private long unsampledFacts;
   private long pending;
+  private long savedUntilMillis;
 
   /** Whether the totals that are seen first were an earlier leader's to count. */
   private boolean inheritsTotals;
@@ -38,6 +40,7 @@ final class TimelineSampler {
   TimelineSampler(Timeline saved, boolean inheritsTotals) {
     saved.nodes().forEach(node -> nodes.put(node, new NodeTotals()));
     samples = new ArrayList<>(saved.samples());
+    savedUntilMillis = lastMillis();
     this.inheritsTotals = inheritsTotals;
   }
 
@@ -47,6 +50,19 @@ final class TimelineSampler {
 
   boolean isDue(long ageMillis) {
     return ageMillis - lastMillis() >= Math.max(SHORTEST_SAMPLE_MILLIS, ageMillis / MOST_SAMPLES);
+  }
+
+  /**
+   * What is not saved is lost with the leader. That is less than half of a young query's timeline,
+   * and at most thirty seconds of an old one's.
+   */
+  boolean isDueForSaving() {
+    return samples.size() > 1
+        && lastMillis() - savedUntilMillis >= Math.min(savedUntilMillis, MOST_UNSAVED_MILLIS);
+  }
+
+  void markSaved() {
+    savedUntilMillis = lastMillis();
   }
 
   void observe(long stageId, StageProgress progress) {

@@ -2,6 +2,7 @@ package org.accrete.control.query;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
+import java.util.ArrayList;
 import java.util.List;
 import org.accrete.control.api.Timeline;
 import org.accrete.core.env.NodeId;
@@ -38,6 +39,20 @@ class TimelineSamplerTest {
     sampler.observe(1, progress(1_000_007, 5));
     sampler.sample(1000, _ -> 1);
     assertEquals(7, sampler.timeline().samples().getFirst().newFacts());
+  }
+
+  @Test
+  void aTimelineIsSavedEachTimeItDoublesAndThenEveryThirtySeconds() {
+    TimelineSampler sampler = new TimelineSampler(Timeline.EMPTY, false);
+    List<Integer> savedAtSeconds = new ArrayList<>();
+    for (int millis = 500; millis <= 100_000; millis += 500) {
+      sampler.sample(millis, _ -> 1);
+      if (sampler.isDueForSaving()) {
+        sampler.markSaved();
+        savedAtSeconds.add(millis / 1000);
+      }
+    }
+    assertEquals(List.of(1, 2, 4, 8, 16, 32, 62, 92), savedAtSeconds);
   }
 
   private static StageProgress progress(long facts, long busyNanos) {
