@@ -2,6 +2,39 @@
 
 [docs/promises.md](../docs/promises.md) describes the check. Classes have their names of the time; see [renaming](renaming.md).
 
+## The run on `78901a43`
+
+The counts and times are in [the results](../docs/promises.md#results-on-real-machines). There were 24 virtual machines of two cores and one for the clients.
+Six nodes had `--memory 448M`, three of them with `-Daccrete.page-cache=0`, and the rest 2G. Two analysts are new: one appends to deep forests, and one replaces and drops relations.
+
+| engine | seed | minutes | faults | what failed |
+| --- | --- | --- | --- | --- |
+| `0209b8d7` | 1 | 15 | 36 | nothing |
+| `0b98755a` | 2 | 10 | none met a node | **void**: we packed the build without the `jre` that the launcher had begun to look for, and noticed late |
+| `ef6ab034` | 2 | 8 | 18 crashes, clock jumps and disk faults | nothing |
+| `78901a43` | 1 | 20 | 48 | **`RefusesOnlyWithCause` and `CrashesCostUnderAMinute`, once each** |
+
+That is short of the hour that we wanted. The last run had the first one's seeds, and was not repeated. Later commits, which change when partitions take turns, how much memory
+admission claims and when timelines are saved, were not checked.
+
+**Open: the heap's limits add up to more than the heap.** A node with a heap of 128 MiB ran out of it ten seconds into a flood of symbols, while fetches waited there and another
+node's disk did 20 operations a second. It answered one fetch with a final 500, and exited. A second such node exited too, and a third later ran out while `long-symbols` ran, and only closed a connection.
+We have no heap dump, so the cause is inferred: send queues may take half the heap, symbols a third, and received checkpoints, request bodies and answers an eighth each. One budget for all
+of them should mend it. We made no change, since we could not have checked it, and the simulator has no heap to run out of.
+
+**Open: "a message was lost", every five seconds.** One `bulk` query recovered from it 24 times in under three minutes, most of them with no fault in force. Each recovery reported under a second, yet the query took
+199 seconds. It happened twice more, to a later such query. Neither earlier run logged it at all, but their queries differed in timing, so we cannot say whether it is new.
+
+**The 64 seconds** began when the cluster came back from a power cut to every machine. The checker saw no status during the cut, so it did not connect the two. We left the verdict as it is.
+
+**Flaws of the check itself.**
+
+- `NodesDieOnlyWhenKilled` accepts any fault between two sightings of a node, so a power cut 20 seconds later hid both exits. We found them in the logs.
+- `follow-timetable` writes a line for each machine when all are killed, and each line excuses a minute. We merged them into one before checking.
+- A machine asks whether it leads only when the fault is due, which takes seconds under load. So most killed leaders were back in 0.2 seconds, and once two leaders in a row were killed.
+- 13 disk faults were skipped, mostly since a copy was already missing. Only the last run had old disks.
+- Losing a machine was played by cutting it off and cutting its power for 70 seconds. It came back empty in the first run, and with its disk in the last, when a copy was already missing.
+
 ## The run on `4efa36d`
 
 This check ran on commit `4efa36d`. **Two clusters ran side by side for 38 minutes each**, so no one cluster
