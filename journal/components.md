@@ -1,5 +1,7 @@
 # Components
 
+The forests below have since been replaced by [vertex elimination](deep-graph.md#components-by-vertex-elimination).
+
 ## The problem
 Passing the least label along links joins every link at least once each way, takes as many hops as
 the graph is wide, and is quadratic on a path with rising ids. The target is at most 3 joins an edge

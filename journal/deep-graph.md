@@ -66,5 +66,61 @@ give free memory back to the system. (Giving it back at the first sign had every
 
 ## Recompute or checkpoint
 
-Checkpoints were 40% of the bytes of an elimination stage. A stage that has no deep recursion is now marked `RECOMPUTE` by its plan, and has none for its
-first 20 s. A fault ends that grace unless the stage is one pass, because anything else is redone in full and a run of crashes would never let it finish.
+Checkpoints were 40% of the bytes of an elimination stage. A stage that has no deep recursion is now marked `RECOMPUTE` by its plan, and
+`CheckpointPolicy` decides when it needs checkpoints after all.
+
+**A wrong guess.** We first gave every such stage a fixed grace of 20 s. Components went from 399 s to 571 s: most stages last a little longer than
+that, so each sent its whole state just before sealing it. A stage of one pass is now judged by what its recomputation is expected to cost. Any other has the grace
+only until a fault, because it is redone in full and a run of crashes would never let it finish. We never got back to 399 s. Some of the rest is
+checksums, which came in meanwhile, and some is the machines; we did not separate them.
+
+## What we measured
+
+Every digest equals the one that follows from how the graph was made.
+
+| 8 machines, 1.2 billion edges; seconds | no fault | a machine lost |
+| --- | --- | --- |
+| components | 399 (first build), 571 (fixed grace), 553, **478**, 483 (48 partitions) | **514**, while labels climbed. The fullest disk had 5.1 GB left |
+| shortest paths | 106. The previous version took 98, at a quieter time | see [first runs](first-runs.md) |
+| `height` | 291, of which the index took 65; 333 | 425 in the recursion, and 516 during the index build |
+
+**`height` with a loss misses the bound** of the fault-free time × 8/7 + 60 s. The runs of 333 s and 516 s were back to back on the same machines,
+so the bound was 440 s. The index took 151 s instead of 100, and the recursion 365 s instead of 233. We suspect that seven machines no longer hold the
+index and the state in memory, and did not confirm it. The run of 425 s has no twin: we stopped that by mistake after 380 s.
+
+| components, seconds for 1.2 billion edges | | against state that fits |
+| --- | --- | --- |
+| 8 GB, and a quarter of the graph, which fits (93 s) | 382 | 1 |
+| 8 GB | 478 | 1.25 |
+| 4 GB, 7 slices | 602 | 1.6 |
+| 2 GB, 13 slices | 1,239 | 3.2, where the aim was 3. The disks had 1.3 GB left, and an earlier build's run was stopped before they filled |
+
+| 200 machines, 30 billion rows | seconds | the machine was lost |
+| --- | --- | --- |
+| components | 899, where the aim was 900 | at 146 s. That slice took 113 s, and others about 80 |
+| shortest paths | 240 | during the index build |
+| `height` | 546 | at 203 s, late in the index build |
+| lineage | 339, and 62 the second time | during the index build. We have no independent answer at this size; the two runs agree |
+
+Components began on all 200 machines, and the other three on 198 or 199. The first loss destroyed a machine; the others stopped a node's process for good.
+
+## What only real machines showed
+
+- **Hash tables were rebuilt in spilled memory.** Once the budget was spent, a growing table's new slots were a mapped file, written at random. At 200
+  machines single steps took minutes, and the new watchdog for stuck threads ended 78 nodes. Tables are now rebuilt in memory, and the watchdog
+  counts only time in user code. The same query, which makes the graph with rules, then took 253 s.
+- **One stage's spills made the next take turns.** After a loss during an index build, one node saw spilled bytes that were about to be freed, and
+  began to page its partitions. The frontier piled up on it, and `height` had 85% of its rows after 697 s. A stage now counts only its own stores.
+- **Eight analysts thrashed together.** Admission compared the bytes that a stage moves with the memory, so each of eight queries over 290 million
+  edges seemed too small to wait. After 9 minutes none had left its first large stage; alone, one takes 93 s. A hash table and its queues take about four times the
+  bytes moved, and a query now claims that. The eight then ran two at a time, and all were exact after 615 s. We did not try eight at full density.
+- **Huge pages** behind mapped indexes gave `height` 445 million facts after 71 s, against 352 million.
+
+## Still open
+
+- Slices and arrays beside keys are two cures for two kinds of plan. Any other recursion whose state or index is larger than memory still takes turns,
+  and we expect it to be slow on a deep graph. We did not measure it.
+- Of the designs in the first table we built one for components, and one for keyed state. They were not raced against each other.
+- The estimate of the time left is far too low in stages with several pipelines.
+- Not run again since the redesign: 1,000 nodes, rows of 200 bytes, a long query with three losses, and a loss during a seal.
+- One of 1,200 ambushed seeds (5001) reports 61 lost seconds, with memory short and several old disks.

@@ -86,3 +86,4 @@ Only the last was built. It keeps the token safe, but does not stop the impostor
 
 Ending a node with a stuck worker would hand the same rows to the next node, and end that. So the query fails first, and the
 process ends later. We know no program that still gets a thread stuck, so this is tested only with a fake clock.
+Its first version [ended healthy nodes](deep-graph.md#what-only-real-machines-showed) that were waiting for pages.
