@@ -24,6 +24,8 @@ of them should mend it. We made no change, since we could not have checked it, a
 
 **Open: "a message was lost", every five seconds.** One `bulk` query recovered from it 24 times in under three minutes, most of them with no fault in force. Each recovery reported under a second, yet the query took
 199 seconds. It happened twice more, to a later such query. Neither earlier run logged it at all, but their queries differed in timing, so we cannot say whether it is new.
+One clue: the small nodes' partitions began to take turns in its stage 125 times in those minutes. A partition earns a turn only with credit, and a full backlog withholds
+credit, so nodes that take turns may wait for each other until a new epoch frees them. That is a guess, which we have not reproduced.
 
 **The 64 seconds** began when the cluster came back from a power cut to every machine. The checker saw no status during the cut, so it did not connect the two. We left the verdict as it is.
 
