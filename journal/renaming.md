@@ -102,3 +102,18 @@ module that does not depend on the server.
 | verification/simulator/world | `Pace` → `LatencyModel`, `SimulatedNetwork.Cut` → `SimulatedNetwork.LinkOutage`, `SimulatedNetwork.Fate` → `SimulatedNetwork.BlockedFrames` |
 | workloads | `Clusters` → `ClusteredLinks`, `Dice` → `StatelessRandom`, `Generated` → `GeneratedRelation`, `Generated.Row` → `GeneratedRelation.RowGenerator`, `Generated.Rows` → `GeneratedRelation.RowAppender`, `Generated.Stretch` → `GeneratedRelation.RangeGenerator`, `Graphs` → `GraphRelations`, `Kind` → `GeneratorKind`, `MergerHistory.Slice` → `MergerHistory.CellRangeGenerator`, `Option` → `GeneratorOption`, `Recipe` → `GeneratorSpec`, `Sample` → `GeneratedSample`, `Universe` → `ParticleMembership` |
 | workloads/direct | `Algorithm` → `DirectAlgorithm`, `Answer` → `OutputDigest`, `Answer.Tally` → `OutputDigest.Accumulator`, `Direct` → `DirectSolver`, `Ints` → `IntList`, `Membership` → `HaloMembership`, `Pairs` → `IntPairList`, `Relations` → `InputRelations`, `Solution` → `DirectSolution`, `UnionFind` → `UnionFindComponents` |
+
+## A second reading
+
+We listed every class beside the first sentence of its comment, and every word that occurs in the code. These classes still did
+not say their job, or could be mistaken for something else (a *load*, a *pass* and a *view* each already mean one thing): `Powers`
+→ `IntegerPowers`, `Lane` → `TrafficClass`, `Halt` → `FatalExit`, `Invitation` → `SignInLink`, `Ceilings` → `QueryLimitPolicy`,
+`Heading` → `RelationSchema`, `Problem` → `ErrorResponse`, `Trend` → `ValueDirection`, `Renaming` → `StatementRenamer`, `Rounds` →
+`RoundBasedRecursion`, `Strata` → `StratumRegistrar`, `Translation` → `LiteralTranslator`, `Lowering` → `RuleLowering`, `Trigger`
+→ `ClauseTrigger`, `Names` → `NameLimit`, `Tuning` → `NodeTuning`, `Timings` → `HeartbeatSettings`, `Ranking` → `ValueRanking`,
+`Concatenation` → `UnionAllOperator`, `TimeLeft` → `RemainingTimeEstimator`, `FullDisks` → `FullDiskExclusions`, `SlowHosts` →
+`SlowHostDetector`, `Edits` → `CatalogueEdits`, `Inputs` → `InputFiles`, `Outputs` → `OutputFiles`, `Explanation` →
+`QueryExplainer`, `LoadStats` → `StageUsage`, `PassProgress` → `ScanProgress`, `PhysicalPlanBuilder` → `ComponentsStageBuilder`,
+`ClusterViews` → `ClusterResponses`, `QueryViews` → `QueryResponses`, `SourceSearch` → `ReplicaSearch`, `CatalogGc` →
+`CatalogueGc`, `IndexCatalog` → `IndexCatalogue`, `Sighting` → `ProgressSample`, `Accusation` → `ForwardedSuspicion`, `Heard` →
+`PeerStatus`.

@@ -16,13 +16,13 @@ paths:
   /metrics:
     get:
       summary: This node and the cluster, in Prometheus's text format
-      responses: {"200": {description: Metrics}, default: {$ref: "#/components/responses/Problem"}}
+      responses: {"200": {description: Metrics}, default: {$ref: "#/components/responses/ErrorResponse"}}
   /api/v1/cluster:
     get:
       summary: The nodes and their health
       responses: &cluster
         "200": {description: The cluster, content: {application/json: {schema: {$ref: "#/components/schemas/ClusterStatus"}}}}
-        default: &problem {$ref: "#/components/responses/Problem"}
+        default: &problem {$ref: "#/components/responses/ErrorResponse"}
   /api/v1/nodes/{node}/drain:
     parameters: [{name: node, in: path, required: true, schema: &string {type: string}}]
     post:
@@ -430,7 +430,7 @@ components:
   securitySchemes:
     token: {type: http, scheme: bearer}
   responses:
-    Problem:
+    ErrorResponse:
       description: Why not. Only 503 is worth repeating.
       content:
         application/json:

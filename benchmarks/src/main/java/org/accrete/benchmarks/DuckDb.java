@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** DuckDB in memory, with the SQL that lies beside the programs. */
@@ -37,7 +37,7 @@ record DuckDb(BenchmarkOptions options) implements PeerEngine {
       execute(connection, "SET temp_directory = '" + output.resolve("spill") + "'");
       start = System.nanoTime();
       for (RowSource source : instance.sources()) {
-        execute(connection, load(source.heading(), input));
+        execute(connection, load(source.schema(), input));
       }
       seconds.add(TimedRun.secondsSince(start));
       while (seconds.size() <= runs) {
@@ -58,10 +58,10 @@ record DuckDb(BenchmarkOptions options) implements PeerEngine {
     }
   }
 
-  private String load(Heading heading, Path folder) {
-    Path stem = folder.resolve(heading.relation());
+  private String load(RelationSchema schema, Path folder) {
+    Path stem = folder.resolve(schema.relation());
     String columns =
-        heading.columns().stream()
+        schema.columns().stream()
             .map(column -> "'" + column + "': 'BIGINT'")
             .collect(Collectors.joining(", "));
     String from =
@@ -69,7 +69,7 @@ record DuckDb(BenchmarkOptions options) implements PeerEngine {
             ? "read_csv('%s.facts', delim = '\t', header = false, auto_detect = false, columns = {%s})"
                 .formatted(stem, columns)
             : "'" + stem + ".parquet'";
-    return "CREATE TABLE \"" + heading.relation() + "\" AS FROM " + from;
+    return "CREATE TABLE \"" + schema.relation() + "\" AS FROM " + from;
   }
 
   private void execute(Connection connection, String sql) throws SQLException {

@@ -12,9 +12,9 @@ import org.accrete.client.ParallelJobs;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Digest;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
-import org.accrete.formats.Inputs;
+import org.accrete.formats.InputFiles;
 import org.accrete.workloads.direct.OutputDigest;
 
 /** The files through which peers get their input and give back their answers. */
@@ -23,7 +23,7 @@ final class WorkloadFiles {
 
   static void write(Path folder, List<RowSource> sources, String ending) throws IOException {
     for (RowSource source : sources) {
-      Path file = folder.resolve(source.heading().relation() + ending);
+      Path file = folder.resolve(source.schema().relation() + ending);
       OutputOptions.write(source, file, (_, _) -> {});
     }
   }
@@ -31,7 +31,7 @@ final class WorkloadFiles {
   /** What {@link #write} wrote. */
   static List<RowSource> open(Path folder, List<RowSource> sources) {
     return sources.stream()
-        .map(source -> Inputs.open(folder, source.heading(), Map.of()).orElseThrow())
+        .map(source -> InputFiles.open(folder, source.schema(), Map.of()).orElseThrow())
         .toList();
   }
 
@@ -45,10 +45,10 @@ final class WorkloadFiles {
           IntStream.range(0, program.relation(output).arity())
               .mapToObj(Integer::toString)
               .toArray(String[]::new);
-      Heading heading = Heading.ofNumbers(output, positions);
+      RelationSchema schema = RelationSchema.ofNumbers(output, positions);
       answers.put(
           output,
-          Inputs.open(folder.resolve(output), heading, Map.of("filename", "*.parquet"))
+          InputFiles.open(folder.resolve(output), schema, Map.of("filename", "*.parquet"))
               .map(WorkloadFiles::answer)
               .orElse(new OutputDigest(0, 0)));
     }

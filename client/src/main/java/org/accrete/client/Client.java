@@ -11,13 +11,13 @@ import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
-import org.accrete.client.api.Invitation;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.OutputInfo;
-import org.accrete.client.api.Problem;
 import org.accrete.client.api.QueryLimits;
 import org.accrete.client.api.QueryProfile;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
+import org.accrete.client.api.SignInLink;
 import org.accrete.client.api.SnapshotInfo;
 import org.accrete.client.api.ViewInfo;
 import org.accrete.core.query.QueryState;
@@ -80,8 +80,8 @@ public final class Client {
   }
 
   /** A link that signs one browser in to the console, with this client's token. */
-  public Invitation invite() {
-    return connection.call(ApiRequest.post("invitations"), Invitation.class);
+  public SignInLink invite() {
+    return connection.call(ApiRequest.post("invitations"), SignInLink.class);
   }
 
   /** A load into the data set, which with {@code append} adds to the relations that it has. */
@@ -217,7 +217,8 @@ public final class Client {
   private ResultReader reader(
       String query, String relation, String selector, @Nullable OutputInfo output) {
     if (output == null) {
-      throw new ClusterError(Problem.Kind.NOT_FOUND, "query " + query + " shows no " + relation);
+      throw new ClusterError(
+          ErrorResponse.Kind.NOT_FOUND, "query " + query + " shows no " + relation);
     }
     String path = path(query) + "/outputs/" + escape(relation) + "?format=block&" + selector;
     return new ResultReader(connection, path, output);

@@ -7,8 +7,8 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.Json;
-import org.accrete.client.api.Problem;
 
 /**
  * Makes {@link HedgedCall}s, and remembers between them which nodes answer. Safe for any thread.
@@ -46,7 +46,7 @@ final class ClusterConnection {
       return Json.decode(type, call(request, turn));
     } catch (IllegalArgumentException e) {
       throw new ClusterError(
-          Problem.Kind.UNAVAILABLE,
+          ErrorResponse.Kind.UNAVAILABLE,
           "the answer to " + request.target() + " is not Accrete's. Check the cluster's address.");
     }
   }

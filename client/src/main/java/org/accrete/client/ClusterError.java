@@ -1,15 +1,15 @@
 package org.accrete.client;
 
 import java.util.Objects;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
-import org.accrete.client.api.Problem;
 
 /** The cluster refused a request, or could not be reached. The message is ready to show. */
 public final class ClusterError extends RuntimeException {
-  private final Problem.Kind kind;
+  private final ErrorResponse.Kind kind;
 
-  public ClusterError(Problem.Kind kind, String message) {
+  public ClusterError(ErrorResponse.Kind kind, String message) {
     super(message);
     this.kind = kind;
   }
@@ -17,22 +17,24 @@ public final class ClusterError extends RuntimeException {
   /** What a reply other than a success says. */
   static ClusterError of(HttpReply reply) {
     try {
-      Problem problem = Json.decode(Problem.class, reply.body());
+      ErrorResponse problem = Json.decode(ErrorResponse.class, reply.body());
       return new ClusterError(
-          Objects.requireNonNullElse(problem.kind(), Problem.Kind.UNAVAILABLE), problem.message());
+          Objects.requireNonNullElse(problem.kind(), ErrorResponse.Kind.UNAVAILABLE),
+          problem.message());
     } catch (IllegalArgumentException notOurs) {
       return new ClusterError(
-          Problem.Kind.UNAVAILABLE,
+          ErrorResponse.Kind.UNAVAILABLE,
           "answers with HTTP status " + reply.status() + ", and not as an Accrete node would");
     }
   }
 
   static ClusterError interrupted() {
     Thread.currentThread().interrupt();
-    return new ClusterError(Problem.Kind.UNAVAILABLE, "interrupted while waiting for the cluster");
+    return new ClusterError(
+        ErrorResponse.Kind.UNAVAILABLE, "interrupted while waiting for the cluster");
   }
 
-  public Problem.Kind kind() {
+  public ErrorResponse.Kind kind() {
     return kind;
   }
 

@@ -15,8 +15,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.Problem;
 
 /**
  * One request, sent to as many nodes as it takes to get an answer.
@@ -183,8 +183,8 @@ final class HedgedCall {
       HttpReply reply = transport.exchange(node, what, attempt);
       if (reply.status() != 200) {
         ClusterError error = ClusterError.of(reply);
-        if (error.kind().status() == Problem.Kind.UNAVAILABLE.status()) {
-          if (error.kind() == Problem.Kind.STALLED) {
+        if (error.kind().status() == ErrorResponse.Kind.UNAVAILABLE.status()) {
+          if (error.kind() == ErrorResponse.Kind.STALLED) {
             stalled = true;
           }
           return new Missed(node, error.getMessage(), false);
@@ -214,11 +214,11 @@ final class HedgedCall {
             .collect(joining());
     if (stalled) {
       return new ClusterError(
-          Problem.Kind.STALLED,
+          ErrorResponse.Kind.STALLED,
           "the query is stalled" + nodes + "\nIt goes on when they are back.");
     }
     return new ClusterError(
-        Problem.Kind.UNAVAILABLE,
+        ErrorResponse.Kind.UNAVAILABLE,
         absent.containsAll(errorsByNode.keySet())
             ? "cannot reach the cluster" + nodes + "\nCheck the address, and that it is started."
             : "the cluster cannot answer now" + nodes + "\nTry again once its nodes are back.");

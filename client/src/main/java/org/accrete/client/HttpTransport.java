@@ -16,9 +16,9 @@ import java.util.concurrent.ConcurrentHashMap;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLSocketFactory;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
-import org.accrete.client.api.Problem;
 
 /** HTTP or HTTPS over the JDK's blocking client, which starts faster than its asynchronous one. */
 public final class HttpTransport implements ClientTransport {
@@ -42,7 +42,7 @@ public final class HttpTransport implements ClientTransport {
     String known = boundByNode.get(node);
     HttpReply reply = known == null ? null : send(node, known, request, attempt);
     // A node that has restarted refuses what was bound to its earlier process.
-    if (reply == null || reply.status() == Problem.Kind.UNAUTHENTICATED.status()) {
+    if (reply == null || reply.status() == ErrorResponse.Kind.UNAUTHENTICATED.status()) {
       String bound = bind(node, attempt);
       boundByNode.put(node, bound);
       reply = send(node, bound, request, attempt);

@@ -6,7 +6,7 @@ import java.util.Queue;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import org.accrete.client.api.DatasetInfo;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
@@ -38,7 +38,7 @@ public final class LoadedSnapshots {
     QueryStatus status = client.await(client.submit(submission).id(), _ -> {});
     if (status.state() != QueryState.COMPLETE) {
       throw new ClusterError(
-          Problem.Kind.FAILED,
+          ErrorResponse.Kind.FAILED,
           "cannot tell which snapshots " + dataset.name() + " has: " + status.reason());
     }
     Queue<Integer> snapshots = new ConcurrentLinkedQueue<>();

@@ -12,8 +12,8 @@ import java.util.function.Supplier;
 import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
-import org.accrete.client.api.Problem;
 import org.accrete.client.api.Schema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.GeneratorSpec;
@@ -48,7 +48,7 @@ public final class Loader {
     connection.discoverNodes();
     List<SourceSplit> splits = SourceSplit.allOf(sources);
     String load =
-        begin(sources.stream().map(source -> Schema.of(source.heading())).distinct().toList());
+        begin(sources.stream().map(source -> Schema.of(source.schema())).distinct().toList());
     LoadInterleaving interleaving = interleaving(splits.size());
     return finish(
         load,
@@ -88,7 +88,7 @@ public final class Loader {
     try {
       return runOnNodes(source);
     } catch (ClusterError error) {
-      if (error.kind() != Problem.Kind.CONFLICT) {
+      if (error.kind() != ErrorResponse.Kind.CONFLICT) {
         throw error;
       }
       return new Loader(connection, dataset, append, progress).runOnNodes(comparingEveryByte.get());
@@ -171,7 +171,7 @@ public final class Loader {
 
   /** Only frees disk space sooner: a load that is never committed is never seen. */
   private void abandon(String load, RuntimeException cause) {
-    if (cause instanceof ClusterError error && error.kind() == Problem.Kind.UNAVAILABLE) {
+    if (cause instanceof ClusterError error && error.kind() == ErrorResponse.Kind.UNAVAILABLE) {
       return;
     }
     try {

@@ -2,8 +2,8 @@ package org.accrete.client;
 
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.OutputInfo;
-import org.accrete.client.api.Problem;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -52,7 +52,7 @@ public final class ResultReader {
         });
     if (rows.get() != output.rows() || !Digest.format(digest.get()).equals(output.digest())) {
       throw new ClusterError(
-          Problem.Kind.FAILED,
+          ErrorResponse.Kind.FAILED,
           "received %d rows with digest %s, but the cluster announced %d with %s. Fetch them again."
               .formatted(rows.get(), Digest.format(digest.get()), output.rows(), output.digest()));
     }

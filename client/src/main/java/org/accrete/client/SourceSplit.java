@@ -16,7 +16,7 @@ public record SourceSplit(RowSource source, int number) {
   }
 
   public String relation() {
-    return source.heading().relation();
+    return source.schema().relation();
   }
 
   public void read(Consumer<RowBlock> blocks) {

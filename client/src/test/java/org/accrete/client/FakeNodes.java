@@ -13,8 +13,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.Problem;
 
 /** Nodes that behave as a test says, with a record of what they were asked. */
 final class FakeNodes implements ClientTransport {
@@ -23,7 +23,7 @@ final class FakeNodes implements ClientTransport {
         throw new ConnectException("Connection refused");
       };
   static final Behaviour SILENT = _ -> after(new CountDownLatch(1), HttpReply.json(""));
-  static final Behaviour CUT_OFF = _ -> refusal(Problem.Kind.UNAVAILABLE, "no leader");
+  static final Behaviour CUT_OFF = _ -> refusal(ErrorResponse.Kind.UNAVAILABLE, "no leader");
 
   interface Behaviour {
     HttpReply answer(ApiRequest request) throws IOException;
@@ -63,8 +63,8 @@ final class FakeNodes implements ClientTransport {
         };
   }
 
-  static HttpReply refusal(Problem.Kind kind, String message) {
-    return HttpReply.of(new Problem(kind, message, List.of()));
+  static HttpReply refusal(ErrorResponse.Kind kind, String message) {
+    return HttpReply.of(new ErrorResponse(kind, message, List.of()));
   }
 
   static HttpReply after(CountDownLatch latch, HttpReply reply) throws IOException {

@@ -14,8 +14,8 @@ import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.Problem;
 import org.accrete.client.api.SnapshotInfo;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -67,7 +67,8 @@ class HedgedCallTest {
   @Test
   void takesARefusalAsTheAnswer() {
     FakeNodes nodes =
-        new FakeNodes().with("only", _ -> FakeNodes.refusal(Problem.Kind.NOT_FOUND, "no sky"));
+        new FakeNodes()
+            .with("only", _ -> FakeNodes.refusal(ErrorResponse.Kind.NOT_FOUND, "no sky"));
     ClusterError error = assertThrows(ClusterError.class, () -> nodes.client(AMPLE).drop("sky"));
     assertEquals("no sky", error.getMessage());
     assertEquals(1, nodes.asked("sky").size());
@@ -78,7 +79,7 @@ class HedgedCallTest {
     Client client =
         new FakeNodes().with("a", DEAD).with("b", CUT_OFF).client(Duration.ofSeconds(2));
     ClusterError error = assertThrows(ClusterError.class, client::datasets);
-    assertEquals(Problem.Kind.UNAVAILABLE, error.kind());
+    assertEquals(ErrorResponse.Kind.UNAVAILABLE, error.kind());
     assertTrue(
         error.getMessage().contains("a: Connection refused\n  b: no leader"), error.getMessage());
   }

@@ -7,10 +7,10 @@ import static org.junit.jupiter.api.Assertions.assertThrows;
 import java.time.Duration;
 import java.util.List;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
-import org.accrete.client.api.Problem;
 import org.accrete.client.api.ProgramText;
 import org.junit.jupiter.api.Test;
 
@@ -31,7 +31,7 @@ class LoaderTest {
 
   @Test
   void copiesThatThenDifferAreNeverCommitted() {
-    FakeNodes nodes = cluster(FakeNodes.refusal(Problem.Kind.FAILED, "they differ"));
+    FakeNodes nodes = cluster(FakeNodes.refusal(ErrorResponse.Kind.FAILED, "they differ"));
     assertEquals("they differ", assertThrows(ClusterError.class, () -> read(nodes)).getMessage());
     assertEquals(List.of(), nodes.asked("/commit"));
   }
@@ -62,7 +62,7 @@ class LoaderTest {
               } else if (!request.target().endsWith("/tasks")) {
                 return HttpReply.json(new LoadApi("1"));
               } else if (body.contains("doubtful")) {
-                return FakeNodes.refusal(Problem.Kind.CONFLICT, "their times differ");
+                return FakeNodes.refusal(ErrorResponse.Kind.CONFLICT, "their times differ");
               }
               return body.contains(THOROUGH)
                   ? toThoroughTask

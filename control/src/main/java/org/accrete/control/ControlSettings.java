@@ -1,7 +1,7 @@
 package org.accrete.control;
 
 import java.util.List;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
 
@@ -25,7 +25,7 @@ public record ControlSettings(
     String dataDirectory,
     int partitions,
     long memoryBytes,
-    Tuning tuning) {
+    NodeTuning tuning) {
 
   NodeIdentity identity() {
     return new NodeIdentity(id, host, workers, memoryBytes, incarnation, pid, dataDirectory);

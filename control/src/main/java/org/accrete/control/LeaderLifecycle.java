@@ -17,7 +17,7 @@ final class LeaderLifecycle {
   private @Nullable Leader leader;
   private long term;
   private long termsLed;
-  private Optional<String> objection = Optional.empty();
+  private Optional<String> reasonNotToLead = Optional.empty();
   private long retryAt = Long.MIN_VALUE;
 
   LeaderLifecycle(LeaderContext context, TreeNode treeNode) {
@@ -51,15 +51,17 @@ final class LeaderLifecycle {
   }
 
   /** Why this node does not lead although it was elected, if that is so. */
-  Optional<String> objection() {
-    return context.consensus().leadingTerm().isPresent() ? objection : Optional.empty();
+  Optional<String> reasonNotToLead() {
+    return context.consensus().leadingTerm().isPresent() ? reasonNotToLead : Optional.empty();
   }
 
   /** Whether the log includes the last state that this node acted on. */
   private boolean mayLead(long now) {
-    objection =
-        context.committedState().objection(context.self().id(), treeNode.sharedState().position());
+    reasonNotToLead =
+        context
+            .committedState()
+            .reasonNotToLead(context.self().id(), treeNode.sharedState().position());
     retryAt = now + context.timings().heartbeatNanos();
-    return objection.isEmpty();
+    return reasonNotToLead.isEmpty();
   }
 }

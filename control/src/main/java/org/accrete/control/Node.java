@@ -17,10 +17,10 @@ import org.accrete.control.planning.PlannerWarmUp;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.CommittedState;
-import org.accrete.control.state.Edits;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.control.tree.CoordinatorDirectory;
 import org.accrete.control.tree.PeerMonitor;
@@ -52,7 +52,7 @@ public final class Node implements Network.Receiver {
   private static final long COORDINATOR_NANOS = 10_000_000;
 
   private final NodeIdentity self;
-  private final Timings timings;
+  private final HeartbeatSettings timings;
   private final TreeRouter treeRouter;
   private final ControlSender sender;
   private final Mailbox mailbox = new Mailbox();
@@ -265,11 +265,11 @@ public final class Node implements Network.Receiver {
     }
   }
 
-  private void ifLeading(Consumer<Leader> duty) {
-    lifecycle.leader().ifPresent(duty);
+  private void ifLeading(Consumer<Leader> action) {
+    lifecycle.leader().ifPresent(action);
   }
 
-  private boolean mayJoin(Edits state) {
+  private boolean mayJoin(CatalogueEdits state) {
     Catalogue offered = new Catalogue();
     offered.apply(state);
     return consensus.mayJoin(offered.view().coordinators());
@@ -315,7 +315,7 @@ public final class Node implements Network.Receiver {
       int done = mailbox.run(TASKS_PER_STEP);
       dispatcher.step();
       lifecycle.step();
-      lifecycle.objection().ifPresent(Node.this::keptOut);
+      lifecycle.reasonNotToLead().ifPresent(Node.this::keptOut);
       treeNode.step();
       peerMonitor.step();
       if (dispatcher.epoch().number() != epoch) {

@@ -20,8 +20,8 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.ColumnConversion;
 import org.accrete.formats.common.DeclaredColumn;
@@ -71,11 +71,11 @@ final class ComputedColumns {
     if (stored.size() == wanted.size()) {
       return directive;
     }
-    Heading all = directive.heading();
+    RelationSchema all = directive.schema();
     Map<String, String> options = new HashMap<>(directive.options());
     options.put("columns", String.join(":", stored.stream().map(wanted::get).toList()));
     return new FileDirective(
-        new Heading(
+        new RelationSchema(
             all.relation(),
             stored.stream().map(all.columns()::get).toList(),
             stored.stream().map(all.types()::get).toList()),
@@ -104,7 +104,7 @@ final class ComputedColumns {
   }
 
   private void read(FileSplit split, long first, List<Filler> fillers, Consumer<RowBlock> blocks) {
-    BlockBuilder rows = new BlockBuilder(directive.heading().types(), blocks);
+    BlockBuilder rows = new BlockBuilder(directive.schema().types(), blocks);
     boolean skipsNaN = directive.option("nan").equals(Optional.of("skip"));
     AtomicLong next = new AtomicLong(first);
     split.read(block -> {
@@ -188,7 +188,7 @@ final class ComputedColumns {
   }
 
   private Filler copying(int from, int column) {
-    Type type = directive.heading().types().get(column);
+    Type type = directive.schema().types().get(column);
     if (type == Type.SYMBOL) {
       return (rows, read, row, _) ->
           rows.setSymbol(column, read.symbols().bytes(read.columns()[from][row]));
@@ -222,7 +222,7 @@ final class ComputedColumns {
         file,
         wanted.get(column),
         from,
-        DeclaredColumn.strict(directive.heading().types().get(column)));
+        DeclaredColumn.strict(directive.schema().types().get(column)));
   }
 
   private long replacementForNaN() {

@@ -1,6 +1,6 @@
 /**
- * Files in and out: {@link org.accrete.formats.Inputs} and {@link org.accrete.formats.Outputs} pick
- * the format that a directive asks for.
+ * Files in and out: {@link org.accrete.formats.InputFiles} and {@link
+ * org.accrete.formats.OutputFiles} pick the format that a directive asks for.
  */
 @NullMarked
 package org.accrete.formats;

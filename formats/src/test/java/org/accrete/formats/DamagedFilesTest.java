@@ -36,7 +36,7 @@ class DamagedFilesTest {
     Path file =
         OutputTest.write(
             folder.resolve(name),
-            TestInputs.heading(OutputTest.COLUMNS),
+            TestInputs.schema(OutputTest.COLUMNS),
             TestInputs.options(option),
             OutputTest.varied(8));
     fuzz(file, OutputTest.COLUMNS, option);

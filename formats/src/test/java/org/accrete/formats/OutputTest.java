@@ -12,7 +12,7 @@ import java.util.Random;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,12 +38,13 @@ class OutputTest {
           Double.doubleToRawLongBits(Math.scalb(random.nextGaussian(), row % 200 - 100));
       columns[3][row] = symbols.intern("ω \"" + row % 100 + "\", and so on");
     }
-    return new RowBlock(TestInputs.heading(COLUMNS).types(), columns, rows, symbols);
+    return new RowBlock(TestInputs.schema(COLUMNS).types(), columns, rows, symbols);
   }
 
-  static Path write(Path file, Heading heading, Map<String, String> options, RowBlock... blocks)
+  static Path write(
+      Path file, RelationSchema schema, Map<String, String> options, RowBlock... blocks)
       throws IOException {
-    try (RowWriter writer = Outputs.create(file, heading, options)) {
+    try (RowWriter writer = OutputFiles.create(file, schema, options)) {
       for (RowBlock block : blocks) {
         writer.write(block);
       }
@@ -65,8 +66,7 @@ class OutputTest {
   void whatIsWrittenReadsBackTheSame(String name, String option) throws IOException {
     RowBlock[] blocks = {varied(20_000), varied(0), varied(7)};
     Path file =
-        write(
-            folder.resolve(name), TestInputs.heading(COLUMNS), TestInputs.options(option), blocks);
+        write(folder.resolve(name), TestInputs.schema(COLUMNS), TestInputs.options(option), blocks);
     assertEquals(
         Stream.of(blocks).flatMap(block -> TestInputs.print(block).stream()).toList(),
         TestInputs.of(file, COLUMNS, option).rows());
@@ -74,19 +74,19 @@ class OutputTest {
 
   @Test
   void writesAsSouffleDoes() throws IOException {
-    Heading pairs = TestInputs.heading("a b");
+    RelationSchema pairs = TestInputs.schema("a b");
     RowBlock two =
         new RowBlock(pairs.types(), new long[][] {{1, -20}, {0, 300}}, 2, new SymbolDictionary());
     Path file = folder.resolve("r.csv");
     assertEquals("1\t0\n-20\t300\n", Files.readString(write(file, pairs, Map.of(), two)));
     RowBlock truth = new RowBlock(List.of(), new long[0][], 1, new SymbolDictionary());
-    assertEquals("()\n", Files.readString(write(file, TestInputs.heading(""), Map.of(), truth)));
+    assertEquals("()\n", Files.readString(write(file, TestInputs.schema(""), Map.of(), truth)));
   }
 
   @Test
   void anUncommittedFileNeverAppears() throws IOException {
     Path file = folder.resolve("r.csv");
-    try (RowWriter writer = Outputs.create(file, TestInputs.heading(COLUMNS), Map.of())) {
+    try (RowWriter writer = OutputFiles.create(file, TestInputs.schema(COLUMNS), Map.of())) {
       writer.write(varied(10));
       assertFalse(Files.exists(file));
     }

@@ -79,10 +79,7 @@ class ParquetTest {
     RowBlock block = OutputTest.varied(140_000);
     Path ours =
         OutputTest.write(
-            folder.resolve("ours.parquet"),
-            TestInputs.heading(OutputTest.COLUMNS),
-            Map.of(),
-            block);
+            folder.resolve("ours.parquet"), TestInputs.schema(OutputTest.COLUMNS), Map.of(), block);
     Path theirs = export("FROM '" + ours + "'", "theirs.csv", "FORMAT csv");
     assertEquals(
         TestInputs.print(block), TestInputs.of(theirs, OutputTest.COLUMNS, "format=csv").rows());
@@ -90,7 +87,7 @@ class ParquetTest {
 
   @Test
   void anEmptyRelationIsStillAFile() throws IOException {
-    Path file = OutputTest.write(folder.resolve("r.parquet"), TestInputs.heading("a"), Map.of());
+    Path file = OutputTest.write(folder.resolve("r.parquet"), TestInputs.schema("a"), Map.of());
     assertEquals(List.of(), TestInputs.of(file, "a").rows());
   }
 

@@ -18,21 +18,21 @@ import java.util.stream.IntStream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** A file read as a relation, such as {@code "from to weight:float"}; columns default to number. */
-public record TestInputs(Path folder, Heading heading, Map<String, String> options) {
+public record TestInputs(Path folder, RelationSchema schema, Map<String, String> options) {
   static TestInputs of(Path file, String columns, String... options) {
     Map<String, String> all = options(options);
     all.put("filename", file.getFileName().toString());
-    return new TestInputs(Objects.requireNonNull(file.getParent()), heading(columns), all);
+    return new TestInputs(Objects.requireNonNull(file.getParent()), schema(columns), all);
   }
 
-  static Heading heading(String columns) {
+  static RelationSchema schema(String columns) {
     List<String> declared = columns.isEmpty() ? List.of() : List.of(columns.split(" "));
-    return new Heading(
+    return new RelationSchema(
         "r",
         declared.stream().map(column -> column.replaceFirst(":.*", "")).toList(),
         declared.stream()
@@ -65,7 +65,7 @@ public record TestInputs(Path folder, Heading heading, Map<String, String> optio
   }
 
   RowSource source() {
-    return Inputs.open(folder, heading, options).orElseThrow();
+    return InputFiles.open(folder, schema, options).orElseThrow();
   }
 
   /** Every row, in order, with bars between the values. */

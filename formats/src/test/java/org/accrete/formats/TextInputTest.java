@@ -199,7 +199,7 @@ class TextInputTest {
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(file))) {
       out.write("1\t2\n".repeat(100_000).getBytes(UTF_8));
     }
-    TestInputs testInputs = new TestInputs(folder, TestInputs.heading("a b"), Map.of());
+    TestInputs testInputs = new TestInputs(folder, TestInputs.schema("a b"), Map.of());
     assertEquals(100_000, testInputs.rows().size());
     byte[] whole = Files.readAllBytes(file);
     Files.write(file, Arrays.copyOf(whole, whole.length - 3));
@@ -212,13 +212,13 @@ class TextInputTest {
       Files.createDirectories(folder.resolve(name.substring(0, 2)));
       Files.writeString(folder.resolve(name), name);
     }
-    var heading = TestInputs.heading("s:symbol");
+    var schema = TestInputs.schema("s:symbol");
     assertEquals(
         List.of("s1/a.tsv", "s2/b.tsv"),
-        new TestInputs(folder, heading, Map.of("filename", "s[0-9]/*.tsv")).rows());
-    assertEquals(Optional.empty(), Inputs.open(folder, heading, Map.of("filename", "*/*.dat")));
-    assertEquals(Optional.empty(), Inputs.open(folder, heading, Map.of()));
-    new TestInputs(folder, heading, Map.of("filename", "s1")).fails("not an ordinary file");
-    new TestInputs(folder, heading, Map.of("filename", "s[1")).fails("pattern");
+        new TestInputs(folder, schema, Map.of("filename", "s[0-9]/*.tsv")).rows());
+    assertEquals(Optional.empty(), InputFiles.open(folder, schema, Map.of("filename", "*/*.dat")));
+    assertEquals(Optional.empty(), InputFiles.open(folder, schema, Map.of()));
+    new TestInputs(folder, schema, Map.of("filename", "s1")).fails("not an ordinary file");
+    new TestInputs(folder, schema, Map.of("filename", "s[1")).fails("pattern");
   }
 }

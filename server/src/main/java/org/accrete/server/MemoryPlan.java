@@ -43,8 +43,8 @@ public record MemoryPlan(long heapBytes, long directBytes, long budgetBytes) {
             "--sun-misc-unsafe-memory-access=allow");
     // On the only core the optimising compiler takes its time from the worker, so code must be ten
     // times as hot to be worth it.
-    List<String> frugal =
+    List<String> singleThreaded =
         List.of("-XX:Tier4InvocationThreshold=50000", "-XX:Tier4CompileThreshold=150000");
-    return threads > 1 ? usual : Stream.concat(usual.stream(), frugal.stream()).toList();
+    return threads > 1 ? usual : Stream.concat(usual.stream(), singleThreaded.stream()).toList();
   }
 }

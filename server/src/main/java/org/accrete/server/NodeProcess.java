@@ -22,7 +22,7 @@ import org.accrete.server.consensus.SoloConsensus;
 import org.accrete.server.http.HttpServer;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.DataFolder;
-import org.accrete.server.process.Halt;
+import org.accrete.server.process.FatalExit;
 import org.accrete.server.process.Logs;
 import org.accrete.server.routes.HttpApi;
 import org.accrete.server.routes.LocalNode;
@@ -46,7 +46,7 @@ public final class NodeProcess implements AutoCloseable {
   /** Returns once the node listens. It joins its cluster in the background. */
   public static NodeProcess start(ServerSettings settings) throws StartFailure {
     Logs.configure(Level.INFO);
-    Halt.whenAnyThreadRunsOutOfMemory();
+    FatalExit.whenAnyThreadRunsOutOfMemory();
     ListenerConfig port = ListenerConfig.of(settings);
     NodeProcess process = new NodeProcess(settings);
     try {

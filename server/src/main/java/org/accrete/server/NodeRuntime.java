@@ -13,7 +13,7 @@ import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.server.process.BuildId;
 import org.accrete.server.process.DataFolder;
-import org.accrete.server.process.Halt;
+import org.accrete.server.process.FatalExit;
 import org.accrete.server.process.ThreadScheduler;
 import org.accrete.server.routes.PartRowReader;
 import org.accrete.storage.local.BudgetedMemory;
@@ -37,8 +37,8 @@ record NodeRuntime(
       Consensus consensus)
       throws IOException {
     NodeId self = new NodeId(settings.advertise());
-    ThreadScheduler threads = new ThreadScheduler(settings.threads(), Halt::because);
-    FileDisk disk = new FileDisk(folder.tables(), settings.diskBytes(), Halt::withoutDisk);
+    ThreadScheduler threads = new ThreadScheduler(settings.threads(), FatalExit::because);
+    FileDisk disk = new FileDisk(folder.tables(), settings.diskBytes(), FatalExit::withoutDisk);
     BudgetedMemory memory =
         new BudgetedMemory(MemoryPlan.of(settings.memoryBytes()).budgetBytes(), disk);
     Node node =

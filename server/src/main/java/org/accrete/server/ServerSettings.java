@@ -4,8 +4,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import org.accrete.control.port.Timings;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 
@@ -42,15 +42,17 @@ public record ServerSettings(
     Optional<Path> backupFolder,
     Optional<Duration> failureTimeout) {
 
-  Tuning tuning() {
-    long usualNanos = Timings.DEFAULT.silenceNanos() * ClusterSize.timeoutMultiplier(expectedNodes);
-    return Tuning.DEFAULT.forCluster(
+  NodeTuning tuning() {
+    long usualNanos =
+        HeartbeatSettings.DEFAULT.silenceNanos() * ClusterSize.timeoutMultiplier(expectedNodes);
+    return NodeTuning.DEFAULT.forCluster(
         expectedNodes, failureTimeout.map(Duration::toNanos).orElse(usualNanos));
   }
 
   /** How many times their usual patience the sockets have. */
   int timeoutMultiplier() {
-    return (int) Math.ceilDiv(tuning().timings().silenceNanos(), Timings.DEFAULT.silenceNanos());
+    return (int)
+        Math.ceilDiv(tuning().timings().silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
   }
 
   /** The only node of a cluster that lives inside one process. */

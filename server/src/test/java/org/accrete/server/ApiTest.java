@@ -20,7 +20,7 @@ import org.accrete.client.api.Schema;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -84,7 +84,7 @@ class ApiTest {
   }
 
   private static void loadChain(InProcessCluster nodes) throws Exception {
-    Heading edge = Heading.ofNumbers("edge", "x", "y");
+    RelationSchema edge = RelationSchema.ofNumbers("edge", "x", "y");
     LoadApi.Begin begin = new LoadApi.Begin("load", "chain", false, List.of(Schema.of(edge)));
     String load = "/api/v1/loads/" + nodes.post(0, "/api/v1/loads", begin, LoadApi.class).id();
     int rows = CHAIN / 3;

@@ -16,10 +16,10 @@ import java.util.Random;
 import org.accrete.client.api.AccessToken;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
 import org.accrete.client.api.LoadApi;
-import org.accrete.client.api.Problem;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
@@ -120,8 +120,8 @@ class SafetyTest {
   void aBadProgramIsRefusedWithItsPlace() throws Exception {
     ProgramText program = new ProgramText("bad.dl", ".decl a(x: number)\na(y) :- a(x).");
     HttpReply reply = nodes.send(0, nodes.operator(), "POST", "/api/v1/check", program);
-    Problem problem = Json.decode(Problem.class, reply.body());
-    assertEquals(Problem.Kind.INVALID, problem.kind());
+    ErrorResponse problem = Json.decode(ErrorResponse.class, reply.body());
+    assertEquals(ErrorResponse.Kind.INVALID, problem.kind());
     assertEquals(2, problem.diagnostics().getFirst().line());
   }
 

@@ -131,7 +131,7 @@ final class StorageAgent implements Agent {
   }
 
   void suspect(Part part) {
-    local.distrust(part);
+    local.markSuspect(part);
     scrubber.suspect(part);
   }
 

@@ -1,7 +1,7 @@
 package org.accrete.workloads;
 
 import java.util.List;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /**
@@ -24,27 +24,27 @@ final class ClusteredLinks {
 
   /** Random recursive trees: everyone but a cluster's founder has an earlier member as parent. */
   List<RowSource> families() {
-    return List.of(toEarlierMembers(Heading.ofNumbers("parent", "child", "parent"), 1));
+    return List.of(toEarlierMembers(RelationSchema.ofNumbers("parent", "child", "parent"), 1));
   }
 
   /** Each paper cites two earlier ones of its field. */
   List<RowSource> citations() {
-    return List.of(toEarlierMembers(Heading.ofNumbers("cites", "citing", "cited"), 2));
+    return List.of(toEarlierMembers(RelationSchema.ofNumbers("cites", "citing", "cited"), 2));
   }
 
   /** The four statements of Andersen's analysis, with a variable for each statement. */
   List<RowSource> pointers() {
     return List.of(
-        statements(Heading.ofNumbers("copy", "to", "from"), 50),
-        statements(Heading.ofNumbers("address", "pointer", "target"), 30),
-        statements(Heading.ofNumbers("load", "to", "pointer"), 10),
-        statements(Heading.ofNumbers("store", "pointer", "from"), 10));
+        statements(RelationSchema.ofNumbers("copy", "to", "from"), 50),
+        statements(RelationSchema.ofNumbers("address", "pointer", "target"), 30),
+        statements(RelationSchema.ofNumbers("load", "to", "pointer"), 10),
+        statements(RelationSchema.ofNumbers("store", "pointer", "from"), 10));
   }
 
-  private RowSource toEarlierMembers(Heading heading, int linksPerMember) {
-    StatelessRandom choices = spec.random(heading.relation());
+  private RowSource toEarlierMembers(RelationSchema schema, int linksPerMember) {
+    StatelessRandom choices = spec.random(schema.relation());
     return GeneratedRelation.rowByRow(
-        heading,
+        schema,
         spec.rows(),
         (link, rows) -> {
           long linking = link / linksPerMember;
@@ -54,11 +54,11 @@ final class ClusteredLinks {
         });
   }
 
-  private RowSource statements(Heading heading, int percent) {
-    StatelessRandom choices = spec.random(heading.relation());
+  private RowSource statements(RelationSchema schema, int percent) {
+    StatelessRandom choices = spec.random(schema.relation());
     long count = Math.ceilDiv(spec.rows() * percent, 100);
     return GeneratedRelation.rowByRow(
-        heading,
+        schema,
         count,
         (statement, rows) -> {
           long first = statement * 100 / percent / size * size;

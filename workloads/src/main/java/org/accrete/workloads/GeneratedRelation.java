@@ -3,7 +3,7 @@ package org.accrete.workloads;
 import java.util.function.Consumer;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** A relation made from a range of positions, each of which gives a bounded number of rows. */
@@ -49,7 +49,7 @@ final class GeneratedRelation implements RowSource {
     }
   }
 
-  private final Heading heading;
+  private final RelationSchema schema;
   private final long positions;
   private final int mostRowsPerPosition;
   private final long positionsPerBlock;
@@ -57,8 +57,8 @@ final class GeneratedRelation implements RowSource {
   private final RangeGenerator range;
 
   GeneratedRelation(
-      Heading heading, long positions, int mostRowsPerPosition, RangeGenerator range) {
-    this.heading = heading;
+      RelationSchema schema, long positions, int mostRowsPerPosition, RangeGenerator range) {
+    this.schema = schema;
     this.positions = positions;
     this.mostRowsPerPosition = mostRowsPerPosition;
     this.range = range;
@@ -66,14 +66,14 @@ final class GeneratedRelation implements RowSource {
         RowSource.splitSize(
             positions * mostRowsPerPosition,
             FEWEST_ROWS_PER_SPLIT,
-            RowSource.blockRows(heading.arity()));
+            RowSource.blockRows(schema.arity()));
     positionsPerBlock = rowsPerSplit / mostRowsPerPosition;
     positionsPerSplit = Math.max(positionsPerBlock, Math.ceilDiv(positions, MOST_SPLITS));
   }
 
-  static GeneratedRelation rowByRow(Heading heading, long count, RowGenerator row) {
+  static GeneratedRelation rowByRow(RelationSchema schema, long count, RowGenerator row) {
     return new GeneratedRelation(
-        heading,
+        schema,
         count,
         1,
         (from, to, rows) -> {
@@ -84,8 +84,8 @@ final class GeneratedRelation implements RowSource {
   }
 
   @Override
-  public Heading heading() {
-    return heading;
+  public RelationSchema schema() {
+    return schema;
   }
 
   @Override
@@ -103,13 +103,13 @@ final class GeneratedRelation implements RowSource {
             : Math.ceilDiv(positionsPerBlock, STEPS_PER_BLOCK);
     int capacity = (int) Math.min(to - from, positionsPerBlock) * mostRowsPerPosition;
     while (from < to) {
-      RowAppender rows = new RowAppender(heading.arity(), capacity);
+      RowAppender rows = new RowAppender(schema.arity(), capacity);
       for (; from < to && rows.count + step * mostRowsPerPosition <= capacity; from += step) {
         range.make(from, Math.min(to, from + step), rows);
       }
       if (rows.count > 0) {
         blocks.accept(
-            new RowBlock(heading.types(), rows.columns, rows.count, new SymbolDictionary()));
+            new RowBlock(schema.types(), rows.columns, rows.count, new SymbolDictionary()));
       }
     }
   }

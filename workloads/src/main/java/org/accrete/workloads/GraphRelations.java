@@ -1,12 +1,12 @@
 package org.accrete.workloads;
 
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** What every generated graph has in common, so that the same programs run on all of them. */
 final class GraphRelations {
-  static final Heading EDGE = Heading.ofNumbers("edge", "from", "to", "weight");
-  static final Heading SOURCE = Heading.ofNumbers("source", "vertex");
+  static final RelationSchema EDGE = RelationSchema.ofNumbers("edge", "from", "to", "weight");
+  static final RelationSchema SOURCE = RelationSchema.ofNumbers("source", "vertex");
   private static final int HEAVIEST = 255;
 
   private GraphRelations() {}

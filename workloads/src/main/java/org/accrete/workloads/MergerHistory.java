@@ -2,7 +2,7 @@ package org.accrete.workloads;
 
 import java.util.Arrays;
 import java.util.stream.IntStream;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /**
@@ -108,10 +108,10 @@ final class MergerHistory {
   }
 
   /** The ids of the {@link #galaxyCells} of every period. */
-  RowSource galaxies(Heading heading) {
+  RowSource galaxies(RelationSchema schema) {
     int[] chosen = galaxyCells();
     return GeneratedRelation.rowByRow(
-        heading,
+        schema,
         (long) chosen.length * (cells / period()),
         (index, rows) -> {
           int start = (int) (index / chosen.length) * period();
@@ -139,9 +139,9 @@ final class MergerHistory {
   }
 
   /** A relation that runs through the snapshots in order, as a simulation's files do. */
-  RowSource bySnapshot(Heading heading, int mostRowsPerCell, CellRangeGenerator cellRange) {
+  RowSource bySnapshot(RelationSchema schema, int mostRowsPerCell, CellRangeGenerator cellRange) {
     return new GeneratedRelation(
-        heading,
+        schema,
         position(snapshots, 0),
         mostRowsPerCell,
         (from, to, rows) -> {

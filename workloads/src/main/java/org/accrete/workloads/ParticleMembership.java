@@ -3,7 +3,7 @@ package org.accrete.workloads;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.direct.OutputDigest;
 
@@ -34,10 +34,10 @@ final class ParticleMembership {
   List<RowSource> sources() {
     return List.of(
         history.bySnapshot(
-            Heading.ofNumbers("member", "particle", "snapshot", "halo"),
+            RelationSchema.ofNumbers("member", "particle", "snapshot", "halo"),
             PARTICLES_PER_CELL,
             this::members),
-        history.galaxies(Heading.ofNumbers("galaxy", "halo")));
+        history.galaxies(RelationSchema.ofNumbers("galaxy", "halo")));
   }
 
   Map<String, OutputDigest> lineage() {

@@ -26,7 +26,7 @@ record GeneratedSample(List<RowSource> sources) {
 
   List<List<Long>> rows(String relation) {
     return sources.stream()
-        .filter(source -> source.heading().relation().equals(relation))
+        .filter(source -> source.schema().relation().equals(relation))
         .flatMap(source ->
             IntStream.range(0, source.splits()).boxed().flatMap(i -> split(source, i).stream()))
         .toList();

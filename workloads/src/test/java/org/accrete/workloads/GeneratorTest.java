@@ -48,7 +48,7 @@ class GeneratorTest {
   void makesAboutTheRowsAskedForWithSparseIdsThatFollowTheSeed(GeneratorKind kind) {
     GeneratedSample sample = GeneratedSample.of(kind.label(), 1, 400_000, Map.of());
     long rows =
-        sample.sources().stream().mapToLong(s -> sample.rows(s.heading().relation()).size()).sum();
+        sample.sources().stream().mapToLong(s -> sample.rows(s.schema().relation()).size()).sum();
     assertEquals(400_000, (double) rows, 40_000);
     List<List<Long>> first = GeneratedSample.split(sample.sources().getFirst(), 0);
     assertTrue(first.stream().allMatch(row -> Math.abs((double) row.getFirst()) > 1e9));

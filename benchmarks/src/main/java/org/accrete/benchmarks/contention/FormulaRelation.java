@@ -6,12 +6,12 @@ import java.util.function.LongUnaryOperator;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.direct.OutputDigest;
 
 /** Rows in which each column follows from the row's number: an input, or an expected answer. */
-public record FormulaRelation(Heading heading, long rows, List<LongUnaryOperator> columns)
+public record FormulaRelation(RelationSchema schema, long rows, List<LongUnaryOperator> columns)
     implements RowSource {
   private static final int SPLIT_ROWS = 1 << 17;
 
@@ -20,7 +20,7 @@ public record FormulaRelation(Heading heading, long rows, List<LongUnaryOperator
     List<String> names = List.of(declaration.split(" ", -1));
     String[] columnNames = names.stream().skip(1).toArray(String[]::new);
     return new FormulaRelation(
-        Heading.ofNumbers(names.getFirst(), columnNames), rows, List.of(columns));
+        RelationSchema.ofNumbers(names.getFirst(), columnNames), rows, List.of(columns));
   }
 
   /** A different, random-looking number for each. */
@@ -56,6 +56,6 @@ public record FormulaRelation(Heading heading, long rows, List<LongUnaryOperator
         values[column][i] = columns.get(column).applyAsLong(first + i);
       }
     }
-    blocks.accept(new RowBlock(heading.types(), values, count, new SymbolDictionary()));
+    blocks.accept(new RowBlock(schema.types(), values, count, new SymbolDictionary()));
   }
 }

@@ -50,8 +50,8 @@ final class ShortestPathQueries {
     distance(y, d + w) :- distance(x, d), edge(x, y, w%s).
     """
         .formatted(
-            String.join(": number, ", edges.heading().columns()),
-            ", _".repeat(edges.heading().arity() - 3));
+            String.join(": number, ", edges.schema().columns()),
+            ", _".repeat(edges.schema().arity() - 3));
   }
 
   static CheckedQuery load(ScenarioContext context, RowSource edges) throws InterruptedException {

@@ -3,7 +3,7 @@ package org.accrete.benchmarks.contention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongUnaryOperator;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.workloads.direct.DirectSolution;
 
 /** The same edges with 3 columns and with 25, which makes 200 bytes that do not compress. */
@@ -57,7 +57,7 @@ record WideRowsScenario(ScenarioContext context) {
   }
 
   private static FormulaRelation widen(FormulaRelation narrow) {
-    List<String> names = new ArrayList<>(narrow.heading().columns());
+    List<String> names = new ArrayList<>(narrow.schema().columns());
     List<LongUnaryOperator> columns = new ArrayList<>(narrow.columns());
     while (columns.size() < COLUMNS) {
       int column = columns.size();
@@ -65,6 +65,6 @@ record WideRowsScenario(ScenarioContext context) {
       columns.add(edge -> FormulaRelation.scatter(edge * COLUMNS + column));
     }
     return new FormulaRelation(
-        Heading.ofNumbers("edge", names.toArray(String[]::new)), narrow.rows(), columns);
+        RelationSchema.ofNumbers("edge", names.toArray(String[]::new)), narrow.rows(), columns);
   }
 }

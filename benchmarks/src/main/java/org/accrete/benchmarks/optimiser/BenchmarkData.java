@@ -8,7 +8,7 @@ import java.util.function.LongUnaryOperator;
 import org.accrete.benchmarks.contention.FormulaRelation;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.GeneratorSpec;
 
@@ -188,12 +188,12 @@ enum BenchmarkData {
 
   private static RowSource withFloats(
       String declaration, String floats, long rows, LongUnaryOperator... columns) {
-    Heading numbers = FormulaRelation.of(declaration, rows, columns).heading();
+    RelationSchema numbers = FormulaRelation.of(declaration, rows, columns).schema();
     List<Type> types =
         numbers.columns().stream()
             .map(name -> List.of(floats.split(" ")).contains(name) ? Type.FLOAT : Type.NUMBER)
             .toList();
     return new FormulaRelation(
-        new Heading(numbers.relation(), numbers.columns(), types), rows, List.of(columns));
+        new RelationSchema(numbers.relation(), numbers.columns(), types), rows, List.of(columns));
   }
 }

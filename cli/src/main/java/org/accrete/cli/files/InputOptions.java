@@ -9,10 +9,10 @@ import java.util.Map;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.compiler.program.Program;
 import org.accrete.compiler.program.Relation;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
-import org.accrete.formats.Inputs;
+import org.accrete.formats.InputFiles;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Option;
 
@@ -75,13 +75,13 @@ public final class InputOptions {
     List<RowSource> sources = new ArrayList<>();
     for (Relation relation : program.inputs()) {
       List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
-      Heading heading = new Heading(relation.name(), columns, relation.types());
+      RelationSchema schema = new RelationSchema(relation.name(), columns, relation.types());
       String pattern = files.get(relation.name());
       if (pattern != null) {
         Map<String, String> options = options(relation, relation.inputs().getFirst());
         options.put("filename", pattern);
         sources.add(
-            Inputs.open(Path.of(""), heading, options)
+            InputFiles.open(Path.of(""), schema, options)
                 .orElseThrow(() -> CommandFailure.badInput(pattern + ": no file has this name.")));
       } else if (folder != null) {
         // Naming a data set does not keep a file from taking the place of its relation.
@@ -89,7 +89,7 @@ public final class InputOptions {
             relation.inputs().stream().filter(each -> !each.namesDataset()).toList();
         for (IoDirective directive :
             ofFiles.isEmpty() ? relation.inputs().subList(0, 1) : ofFiles) {
-          Inputs.open(folder, heading, options(relation, directive)).ifPresent(sources::add);
+          InputFiles.open(folder, schema, options(relation, directive)).ifPresent(sources::add);
         }
       }
     }
@@ -98,7 +98,7 @@ public final class InputOptions {
 
   /** The program's inputs that none of the sources brings. */
   public static List<Relation> missing(Program program, List<RowSource> sources) {
-    List<String> found = sources.stream().map(source -> source.heading().relation()).toList();
+    List<String> found = sources.stream().map(source -> source.schema().relation()).toList();
     return program.inputs().stream().filter(input -> !found.contains(input.name())).toList();
   }
 

@@ -16,10 +16,10 @@ import org.accrete.client.ResultReader;
 import org.accrete.client.api.OutputInfo;
 import org.accrete.client.api.Schema;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
-import org.accrete.formats.Outputs;
+import org.accrete.formats.OutputFiles;
 import org.accrete.formats.RowWriter;
 import org.accrete.formats.common.RowEncoder;
 import org.jspecify.annotations.Nullable;
@@ -100,12 +100,13 @@ public final class OutputOptions {
     Map<Path, RowWriter> drafts = new LinkedHashMap<>();
     try {
       for (Map.Entry<String, OutputInfo> output : outputs.entrySet()) {
-        Heading heading = new Schema(output.getKey(), output.getValue().columns()).heading();
+        RelationSchema schema =
+            new Schema(output.getKey(), output.getValue().columns()).toRelationSchema();
         for (IoDirective directive : output.getValue().directives()) {
           ResultReader reader = rows.apply(output.getKey());
           if (printed()
               || ("stdout".equals(directive.parameters().get("IO")) && !terminal.json())) {
-            print(heading, directive, reader, outputs.size() > 1 || !printed(), terminal);
+            print(schema, directive, reader, outputs.size() > 1 || !printed(), terminal);
             continue;
           }
           Path file = file(directive, content);
@@ -114,7 +115,7 @@ public final class OutputOptions {
                 file + ": two outputs have this name. Give each its own filename.");
           }
           Files.createDirectories(file.toAbsolutePath().getParent());
-          RowWriter draft = Outputs.create(file, heading, options(directive));
+          RowWriter draft = OutputFiles.create(file, schema, options(directive));
           drafts.put(file, draft);
           reader.read(
               block -> write(draft::write, block), terminal.progressListener("Writing " + file));
@@ -152,7 +153,7 @@ public final class OutputOptions {
   public static long write(RowSource source, Path file, ProgressListener progress)
       throws IOException {
     AtomicLong written = new AtomicLong();
-    try (RowWriter writer = Outputs.create(file, source.heading(), Map.of())) {
+    try (RowWriter writer = OutputFiles.create(file, source.schema(), Map.of())) {
       ParallelJobs.forEach(
           source.splits(),
           ParallelJobs.threads(),
@@ -171,7 +172,7 @@ public final class OutputOptions {
 
   /** The frame is Soufflé's. A lone relation goes without it, so that it can be piped. */
   private void print(
-      Heading heading,
+      RelationSchema schema,
       IoDirective directive,
       ResultReader reader,
       boolean framed,
@@ -180,10 +181,10 @@ public final class OutputOptions {
     String rule = "===============";
     terminal.eraseProgress();
     if (framed) {
-      String columns = String.join("\t", heading.columns());
-      terminal.print(String.join("\n", "---------------", heading.relation(), columns, rule));
+      String columns = String.join("\t", schema.columns());
+      terminal.print(String.join("\n", "---------------", schema.relation(), columns, rule));
     }
-    RowEncoder text = Outputs.text(terminal.out(), heading, options(directive));
+    RowEncoder text = OutputFiles.text(terminal.out(), schema, options(directive));
     reader.read(block -> write(text::write, block), ProgressListener.NONE);
     text.finish();
     terminal.print(framed ? rule : "");

@@ -17,7 +17,7 @@ import org.accrete.compiler.link.IncludedFiles;
 import org.accrete.compiler.link.LinkOptions;
 import org.accrete.compiler.link.Linker;
 import org.accrete.compiler.program.Program;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.server.library.RuleLibrary;
 import org.jspecify.annotations.Nullable;
 
@@ -36,7 +36,7 @@ public final class ProgramFile {
 
   private final ProgramText source;
   private final LinkOptions options;
-  private final Function<String, List<Heading>> catalogue;
+  private final Function<String, List<RelationSchema>> catalogue;
   private @Nullable Program program;
 
   public ProgramFile(ProgramText source) {
@@ -48,7 +48,7 @@ public final class ProgramFile {
   }
 
   private ProgramFile(
-      ProgramText source, LinkOptions options, Function<String, List<Heading>> catalogue) {
+      ProgramText source, LinkOptions options, Function<String, List<RelationSchema>> catalogue) {
     this.source = source;
     this.options = options;
     this.catalogue = catalogue;
@@ -81,7 +81,7 @@ public final class ProgramFile {
    *
    * @param catalogue gives a data set's relations, should the program be compiled here
    */
-  public ProgramFile with(LinkOptions options, Function<String, List<Heading>> catalogue) {
+  public ProgramFile with(LinkOptions options, Function<String, List<RelationSchema>> catalogue) {
     return new ProgramFile(source, options, catalogue);
   }
 

@@ -12,7 +12,7 @@ import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.Client;
 import org.accrete.client.ClusterError;
 import org.accrete.client.api.ClusterStatus;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 
 /** Waits until the cluster takes work and counts every process that was just launched as up. */
 record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal terminal) {
@@ -50,7 +50,7 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
         }
         notReadyBecause = up + " of the " + launched.size() + " nodes that were started are up";
       } catch (ClusterError notYet) {
-        if (notYet.kind() != Problem.Kind.UNAVAILABLE) {
+        if (notYet.kind() != ErrorResponse.Kind.UNAVAILABLE) {
           throw notYet;
         }
         notReadyBecause = notYet.getMessage();

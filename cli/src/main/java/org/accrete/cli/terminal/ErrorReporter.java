@@ -16,7 +16,7 @@ import java.nio.file.NoSuchFileException;
 import java.util.Objects;
 import java.util.regex.Pattern;
 import org.accrete.client.ClusterError;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.core.rows.InputError;
 import org.accrete.server.StartFailure;
@@ -44,7 +44,8 @@ public final class ErrorReporter {
             || failure instanceof InputError
             || LABELLED.matcher(report.error()).lookingAt();
     terminal.warn((labelled ? "" : "error: ") + report.error());
-    boolean stalled = failure instanceof ClusterError error && error.kind() == Problem.Kind.STALLED;
+    boolean stalled =
+        failure instanceof ClusterError error && error.kind() == ErrorResponse.Kind.STALLED;
     terminal.result(
         stalled ? new Stall("stalled", report.error(), report.error(), report.exitCode()) : report,
         "");

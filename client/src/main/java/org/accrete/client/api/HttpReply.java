@@ -2,7 +2,7 @@ package org.accrete.client.api;
 
 import java.util.List;
 
-/** An HTTP answer. Unless the status is 200, the body is a {@link Problem}. */
+/** An HTTP answer. Unless the status is 200, the body is an {@link ErrorResponse}. */
 @SuppressWarnings("ArrayRecordComponent")
 public record HttpReply(int status, String contentType, byte[] body) {
 
@@ -10,11 +10,11 @@ public record HttpReply(int status, String contentType, byte[] body) {
     return new HttpReply(200, "application/json", Json.encode(value));
   }
 
-  public static HttpReply of(Problem.Kind kind, String message) {
-    return of(new Problem(kind, message, List.of()));
+  public static HttpReply of(ErrorResponse.Kind kind, String message) {
+    return of(new ErrorResponse(kind, message, List.of()));
   }
 
-  public static HttpReply of(Problem problem) {
+  public static HttpReply of(ErrorResponse problem) {
     return new HttpReply(problem.kind().status(), "application/json", Json.encode(problem));
   }
 }

@@ -29,7 +29,8 @@ public record LoadApi(String id) {
    * {@code POST /api/v1/sources/files}: each {@code .input} of a program, read on the nodes from a
    * folder that the operator allows and that all of them see.
    *
-   * @param compareEveryByte for a second try, after a task has met a {@link Problem.Kind#CONFLICT}
+   * @param compareEveryByte for a second try, after a task has met a {@link
+   *     ErrorResponse.Kind#CONFLICT}
    */
   public record ServerFiles(ProgramText schema, String folder, @Nullable Boolean compareEveryByte) {
     public ServerFiles(ProgramText schema, String folder) {

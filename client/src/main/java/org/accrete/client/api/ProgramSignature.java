@@ -11,7 +11,7 @@ public record ProgramSignature(
     List<Schema> inputs,
     List<Schema> outputs,
     List<Parameter> parameters,
-    List<Problem.Diagnostic> warnings) {
+    List<ErrorResponse.Diagnostic> warnings) {
   /** A {@code .param}, with its default or the value that it was given. */
   public record Parameter(String name, Type type, String value) {}
 

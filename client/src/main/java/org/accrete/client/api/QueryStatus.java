@@ -32,7 +32,7 @@ public record QueryStatus(
     long submittedMillis,
     @Nullable Running progress,
     List<Stage> stages,
-    List<Problem.Diagnostic> warnings,
+    List<ErrorResponse.Diagnostic> warnings,
     List<String> notes) {
 
   /** One fault that the query lived through, {@code atSeconds} after it was submitted. */

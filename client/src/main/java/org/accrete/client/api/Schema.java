@@ -3,7 +3,7 @@ package org.accrete.client.api;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 
 /** A relation's name and columns. */
 public record Schema(String name, List<Column> columns) {
@@ -11,11 +11,11 @@ public record Schema(String name, List<Column> columns) {
   /** One column. */
   public record Column(String name, Type type) {}
 
-  public static Schema of(Heading heading) {
+  public static Schema of(RelationSchema schema) {
     return new Schema(
-        heading.relation(),
-        IntStream.range(0, heading.arity())
-            .mapToObj(i -> new Column(heading.columns().get(i), heading.types().get(i)))
+        schema.relation(),
+        IntStream.range(0, schema.arity())
+            .mapToObj(i -> new Column(schema.columns().get(i), schema.types().get(i)))
             .toList());
   }
 
@@ -23,7 +23,7 @@ public record Schema(String name, List<Column> columns) {
     return columns.stream().map(Column::type).toList();
   }
 
-  public Heading heading() {
-    return new Heading(name, columns.stream().map(Column::name).toList(), types());
+  public RelationSchema toRelationSchema() {
+    return new RelationSchema(name, columns.stream().map(Column::name).toList(), types());
   }
 }

@@ -30,7 +30,7 @@ final class Monotonicity {
    * @param origin the relation whose merged column moves it
    * @param blame the smallest part of the term that already moves this way
    */
-  private record Dependence(Trend trend, Relation origin, Term blame) {}
+  private record Dependence(ValueDirection trend, Relation origin, Term blame) {}
 
   private final Rule rule;
   private final Declarations declarations;
@@ -75,7 +75,7 @@ final class Monotonicity {
     List<Term> matched = new ArrayList<>(atom.arguments());
     if (relation.mark().improves() && dependencies.isRecursive(rule, atom.relation())) {
       Term value = matched.removeLast();
-      Dependence dependence = new Dependence(Trend.of(relation.mark()), relation, value);
+      Dependence dependence = new Dependence(ValueDirection.of(relation.mark()), relation, value);
       if (!(value instanceof Term.Variable variable)
           || improving.put(variable, dependence) != null) {
         throw error(
@@ -124,7 +124,7 @@ final class Monotonicity {
   private void test(Literal literal) {
     if (literal instanceof Literal.Test(Term condition)) {
       Dependence dependence = dependence(condition).orElse(null);
-      if (dependence != null && dependence.trend() != Trend.RISES) {
+      if (dependence != null && dependence.trend() != ValueDirection.RISES) {
         requireMonotone(dependence, condition);
         String use = "tested by " + sourceMap.of(literal).quoted() + ", which can turn false";
         throw error(literal, dependence, use, monotoneTestAdvice(dependence));
@@ -152,14 +152,14 @@ final class Monotonicity {
       Mark mark = column == head.arity() - 1 ? head.mark() : Mark.NONE;
       String target =
           "column `%s` of `%s`".formatted(head.columns().get(column).name(), head.name());
-      String suitable = dependence.trend() == Trend.FALLS ? "`min`" : "`max`";
+      String suitable = dependence.trend() == ValueDirection.FALLS ? "`min`" : "`max`";
       if (mark != Mark.MIN && mark != Mark.MAX) {
         String use =
             "copied into " + target + ", which would keep the values that it passes through";
         throw error(argument, dependence, use, "put it in a last column marked " + suitable);
       }
       requireMonotone(dependence, null);
-      if (dependence.trend() != Trend.of(mark)) {
+      if (dependence.trend() != ValueDirection.of(mark)) {
         String use =
             "merged into " + target + ", which would keep the worst value that it passes through";
         throw error(argument, dependence, use, "mark that column " + suitable);
@@ -179,7 +179,7 @@ final class Monotonicity {
    * refuse.
    */
   private void requireMonotone(Dependence dependence, @Nullable Term test) {
-    if (dependence.trend() == Trend.NON_MONOTONE && !dependence.blame().equals(test)) {
+    if (dependence.trend() == ValueDirection.NON_MONOTONE && !dependence.blame().equals(test)) {
       throw error(
           dependence.blame(),
           dependence,
@@ -198,11 +198,11 @@ final class Monotonicity {
           term instanceof Term.Variable variable ? improving.get(variable) : null);
     }
     List<Optional<Dependence>> operands = apply.operands().stream().map(this::dependence).toList();
-    Trend trend =
-        Trend.of(
+    ValueDirection trend =
+        ValueDirection.of(
             apply,
             operands.stream()
-                .map(each -> each.map(Dependence::trend).orElse(Trend.FIXED))
+                .map(each -> each.map(Dependence::trend).orElse(ValueDirection.FIXED))
                 .toList());
     List<Dependence> causes = operands.stream().flatMap(Optional::stream).toList();
     return causes.stream()

@@ -90,7 +90,7 @@ final class ComponentExpansion {
     }
     Visible visible = user.find(use.name());
     Component component = visible.component();
-    Renaming binding = new Renaming(Map.of(), typeArguments(component.type(), use));
+    StatementRenamer binding = new StatementRenamer(Map.of(), typeArguments(component.type(), use));
     Scope scope = new Scope(new HashMap<>(), visible.scope());
     List<Statement> statements = new ArrayList<>();
     for (ComponentType base : component.bases()) {
@@ -160,7 +160,7 @@ final class ComponentExpansion {
       }
     }
     copiedCharacters += (long) prefix.length() * statements.size();
-    return statements.stream().map(new Renaming(relations, types)::apply).toList();
+    return statements.stream().map(new StatementRenamer(relations, types)::apply).toList();
   }
 
   private void charge(Token place, List<Statement> copied) {

@@ -10,7 +10,7 @@ import org.accrete.compiler.syntax.Parser;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.SourceText;
 import org.accrete.compiler.syntax.Statement;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 
 /** Writes what a program depends on into its text. The result needs no more linking. */
 public final class Linker {
@@ -44,7 +44,7 @@ public final class Linker {
       String text,
       IncludedFiles files,
       LinkOptions options,
-      Function<String, List<Heading>> catalogue) {
+      Function<String, List<RelationSchema>> catalogue) {
     String whole = include(name, text, files);
     if (options.equals(LinkOptions.NONE)) {
       return whole;

@@ -20,7 +20,7 @@ import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 
 /**
  * Writes the {@code .decl} and {@code .input} that a program may leave out for a stored relation,
@@ -34,8 +34,8 @@ final class StoredRelations {
   private record Location(String dataset, String relation) {}
 
   private final LinkOptions options;
-  private final Function<String, List<Heading>> catalogue;
-  private final Map<String, List<Heading>> fetched = new HashMap<>();
+  private final Function<String, List<RelationSchema>> catalogue;
+  private final Map<String, List<RelationSchema>> fetched = new HashMap<>();
   private final Map<String, SourceSpan> mentioned = new LinkedHashMap<>();
   private final Set<String> declared = new HashSet<>();
   private final Set<String> derived = new HashSet<>();
@@ -45,7 +45,9 @@ final class StoredRelations {
   private final Map<String, Location> located = new HashMap<>();
 
   StoredRelations(
-      List<Statement> program, LinkOptions options, Function<String, List<Heading>> catalogue) {
+      List<Statement> program,
+      LinkOptions options,
+      Function<String, List<RelationSchema>> catalogue) {
     this.options = options;
     this.catalogue = catalogue;
     ClauseRewriter atoms =
@@ -91,9 +93,9 @@ final class StoredRelations {
           throw unknown(name, place);
         }
         found
-            .flatMap(this::heading)
+            .flatMap(this::schema)
             .filter(_ -> !declared.contains(name))
-            .ifPresent(heading -> statements.add(declaration(name, heading)));
+            .ifPresent(schema -> statements.add(declaration(name, schema)));
         found
             .filter(_ -> !located.containsKey(name))
             .ifPresent(location -> statements.add(input(name, location)));
@@ -136,7 +138,7 @@ final class StoredRelations {
             .stream()
                 .distinct()
                 .map(dataset -> new Location(dataset, name))
-                .filter(location -> heading(location).isPresent())
+                .filter(location -> schema(location).isPresent())
                 .toList();
     if (found.size() > 1) {
       String dataset = found.getFirst().dataset();
@@ -155,7 +157,7 @@ final class StoredRelations {
     return options.datasets().stream()
         .filter(dataset -> dot > 0 && identifier(dataset).equals(name.substring(0, dot)))
         .map(dataset -> new Location(dataset, name.substring(dot + 1)))
-        .filter(location -> heading(location).isPresent())
+        .filter(location -> schema(location).isPresent())
         .findFirst();
   }
 
@@ -179,32 +181,32 @@ final class StoredRelations {
       throw place.error("the program does not read `" + relation + "`", "name one of its inputs");
     }
     if (!options.datasets().contains(dataset)
-        || heading(new Location(dataset, relation)).isEmpty()) {
+        || schema(new Location(dataset, relation)).isEmpty()) {
       throw place.error(
           "the query has no data set %s with a relation `%s`".formatted(dataset, relation),
           "name one of its data sets that has it");
     }
   }
 
-  private Optional<Heading> heading(Location location) {
+  private Optional<RelationSchema> schema(Location location) {
     return relationsOf(location.dataset()).stream()
-        .filter(heading -> heading.relation().equals(location.relation()))
+        .filter(schema -> schema.relation().equals(location.relation()))
         .findFirst();
   }
 
-  private List<Heading> relationsOf(String dataset) {
+  private List<RelationSchema> relationsOf(String dataset) {
     return fetched.computeIfAbsent(dataset, catalogue);
   }
 
-  private static String declaration(String name, Heading heading) {
+  private static String declaration(String name, RelationSchema schema) {
     Set<String> names = new HashSet<>();
     List<String> columns = new ArrayList<>();
-    for (int index = 0; index < heading.arity(); index++) {
-      String column = identifier(heading.columns().get(index));
+    for (int index = 0; index < schema.arity(); index++) {
+      String column = identifier(schema.columns().get(index));
       while (!names.add(column)) {
         column = column + "_" + index;
       }
-      columns.add(column + ": " + heading.types().get(index).name().toLowerCase(Locale.ROOT));
+      columns.add(column + ": " + schema.types().get(index).name().toLowerCase(Locale.ROOT));
     }
     return ".decl " + name + "(" + String.join(", ", columns) + ")";
   }

@@ -101,7 +101,7 @@ final class LogicalPlan {
   Worklist worklist() {
     Worklist worklist = new Worklist(context);
     lowered.inputs().values().forEach(worklist::give);
-    Strata.enter(StructuralIdentity.assign(optimized.program()), worklist);
+    StratumRegistrar.enter(StructuralIdentity.assign(optimized.program()), worklist);
     return worklist;
   }
 

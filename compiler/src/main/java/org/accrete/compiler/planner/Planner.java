@@ -11,7 +11,7 @@ import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.LogicalProgram;
 import org.accrete.compiler.planner.lowering.ErrorCheck;
-import org.accrete.compiler.planner.lowering.Lowering;
+import org.accrete.compiler.planner.lowering.RuleLowering;
 import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.compiler.planner.passes.Pass;
 import org.accrete.compiler.planner.statistics.RelationStats;
@@ -35,7 +35,7 @@ public final class Planner {
   public static NextAction next(Program program, PlanningContext context) {
     try {
       return decide(program, context);
-    } catch (Lowering.TooManyCases cause) {
+    } catch (RuleLowering.TooManyCases cause) {
       return new NextAction.Fail(reason(program, cause));
     }
   }
@@ -71,13 +71,13 @@ public final class Planner {
   /** The stages that are left, as they would be if the estimates came true. */
   public static String explain(Program program, PlanningContext context) {
     try {
-      return Explanation.of(program, context);
-    } catch (Lowering.TooManyCases cause) {
+      return QueryExplainer.of(program, context);
+    } catch (RuleLowering.TooManyCases cause) {
       return reason(program, cause);
     }
   }
 
-  private static String reason(Program program, Lowering.TooManyCases cause) {
+  private static String reason(Program program, RuleLowering.TooManyCases cause) {
     return "%s: %s in this rule. Derive some of them in rules of their own."
         .formatted(program.rules().get(cause.rule()).position(), cause.getMessage());
   }
@@ -96,7 +96,7 @@ public final class Planner {
     for (Rule rule : plan.rules()) {
       if (reported.contains(rule.number()) || (cleared && unwitnessed.contains(rule.number()))) {
         LogicalProgram check = ErrorCheck.of(rule, plan.statistics());
-        Strata.enter(check, worklist);
+        StratumRegistrar.enter(check, worklist);
         Optional<RelationStats> result = worklist.need(check.answers().getFirst());
         Optional<String> verdict = result.flatMap(stats -> ErrorCheck.verdict(rule, stats));
         if (cleared && verdict.isPresent() && worklist.needAll(plan.fallibleInputsOf(rule))) {

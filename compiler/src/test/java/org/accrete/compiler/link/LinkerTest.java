@@ -14,7 +14,7 @@ import org.accrete.compiler.program.ProgramError;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Term;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.junit.jupiter.api.Test;
 
 final class LinkerTest {
@@ -31,13 +31,16 @@ final class LinkerTest {
           "row.dl", ".decl row(x: number)",
           "bad.dl", "\n\n  oops(1).");
 
-  private static final Map<String, List<Heading>> DATASETS =
+  private static final Map<String, List<RelationSchema>> DATASETS =
       Map.of(
           "sky",
               List.of(
-                  Heading.ofNumbers("halo", "id", "Mass [Msun]"),
-                  Heading.ofNumbers("member", "particle", "halo")),
-          "run-2", List.of(Heading.ofNumbers("halo", "id"), Heading.ofNumbers("galaxy", "halo")));
+                  RelationSchema.ofNumbers("halo", "id", "Mass [Msun]"),
+                  RelationSchema.ofNumbers("member", "particle", "halo")),
+          "run-2",
+              List.of(
+                  RelationSchema.ofNumbers("halo", "id"),
+                  RelationSchema.ofNumbers("galaxy", "halo")));
 
   @Test
   void oneFilesRulesFeedAnotherFilesInput() {

@@ -1,7 +1,7 @@
 package org.accrete.control.api;
 
 import java.util.List;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 
 /**
@@ -30,14 +30,14 @@ public record DatasetStatus(String name, String owner, List<Relation> relations,
    * @param uncounted its parts, if the rows are not exact and are few enough to count on one node
    */
   public record Relation(
-      Heading heading,
+      RelationSchema schema,
       long rows,
       boolean exact,
       long loadedRows,
       long bytes,
       List<Part> uncounted) {
     public Relation counted(long distinctRows) {
-      return new Relation(heading, distinctRows, true, loadedRows, bytes, List.of());
+      return new Relation(schema, distinctRows, true, loadedRows, bytes, List.of());
     }
   }
 

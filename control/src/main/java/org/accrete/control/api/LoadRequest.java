@@ -1,7 +1,7 @@
 package org.accrete.control.api;
 
 import java.util.List;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -15,5 +15,5 @@ import org.accrete.core.wire.Tag;
 public record LoadRequest(
     @Tag(1) String requestId,
     @Tag(2) String dataset,
-    @Tag(3) List<Heading> relations,
+    @Tag(3) List<RelationSchema> relations,
     @Tag(4) boolean append) {}

@@ -4,8 +4,8 @@ import java.util.List;
 import java.util.Optional;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.wire.Tag;
-import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 
 /**
  * A query as the leader sees it. Times are in seconds since its submission.
@@ -64,7 +64,7 @@ public record QueryReport(
       @Tag(5) int hubs,
       @Tag(6) List<Count> joinedByRule,
       @Tag(7) List<Count> rowsByRelation,
-      @Tag(8) LoadStats loadStats,
+      @Tag(8) StageUsage loadStats,
       @Tag(value = 9, buildSpecific = true) Optional<StageProgress> progress) {
     public Stage withoutCounts() {
       return new Stage(

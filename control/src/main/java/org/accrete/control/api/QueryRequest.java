@@ -60,7 +60,7 @@ public record QueryRequest(
 
   /** Refuses a program that is too long, before any time is spent on it. */
   public static void checkProgram(String name, String text) {
-    Names.check("a program's name", name);
+    NameLimit.check("a program's name", name);
     if (text.length() > MAX_PROGRAM_BYTES || text.getBytes(UTF_8).length > MAX_PROGRAM_BYTES) {
       throw Refusal.badRequest(
           "a program may take %d MiB; move its facts to `.input` files"

@@ -1,7 +1,7 @@
 package org.accrete.control.api;
 
 import java.util.List;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 
 /**
@@ -15,5 +15,5 @@ public record QueryResult(
     long query, boolean complete, long sequence, String program, List<Relation> relations) {
 
   /** One output relation, with no parts if it has no rows yet. */
-  public record Relation(Heading heading, long rows, long digest, List<Part> parts) {}
+  public record Relation(RelationSchema schema, long rows, long digest, List<Part> parts) {}
 }

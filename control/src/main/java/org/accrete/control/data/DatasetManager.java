@@ -27,7 +27,7 @@ import org.accrete.control.state.RequestReceipt;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.FairShare;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 
 /**
@@ -56,7 +56,8 @@ public final class DatasetManager {
   }
 
   /** Refuses unless the caller could add these relations, or append to them. */
-  public void checkAddition(Caller caller, String name, List<Heading> relations, boolean append) {
+  public void checkAddition(
+      Caller caller, String name, List<RelationSchema> relations, boolean append) {
     if (!NAME.matcher(name).matches()) {
       throw Refusal.badRequest(
           "'" + name + "' cannot name a data set; use up to 128 letters, digits, '_', '.' and '-'");
@@ -67,25 +68,25 @@ public final class DatasetManager {
     }
     DatasetEntry dataset = named(name);
     caller.mustOwn(dataset.owner(), "data set " + name);
-    for (Heading heading : relations) {
-      Optional<DatasetEntry.StoredRelation> stored = dataset.find(heading.relation());
+    for (RelationSchema schema : relations) {
+      Optional<DatasetEntry.StoredRelation> stored = dataset.find(schema.relation());
       if (stored.isPresent() && !append) {
         throw Refusal.badRequest(
             "data set %s already has %s; append to it (--append), or drop it first (accrete drop %1$s --relation %2$s)"
-                .formatted(name, heading.relation()));
+                .formatted(name, schema.relation()));
       }
-      stored.ifPresent(relation -> checkSchema(name, relation.heading(), heading));
+      stored.ifPresent(relation -> checkSchema(name, relation.schema(), schema));
     }
   }
 
   /** Refuses unless the caller could save a query's outputs in this data set. */
-  public void checkSave(Caller caller, String name, List<Heading> outputs, boolean replace) {
+  public void checkSave(Caller caller, String name, List<RelationSchema> outputs, boolean replace) {
     checkAddition(caller, name, List.of(), false);
     checkRoom(caller, name, outputs);
     if (outputs.isEmpty()) {
       throw Refusal.badRequest("the program has no .output, so there is nothing to save");
     }
-    for (Heading output : outputs) {
+    for (RelationSchema output : outputs) {
       if (!replace
           && state
               .find(DatasetEntry.class, name)
@@ -99,8 +100,8 @@ public final class DatasetManager {
   }
 
   /** Makes each table all of its relation, whatever that was. It has passed {@link #checkSave}. */
-  public void save(Caller caller, String name, List<Heading> outputs, List<Long> tables) {
-    List<String> replaced = outputs.stream().map(Heading::relation).toList();
+  public void save(Caller caller, String name, List<RelationSchema> outputs, List<Long> tables) {
+    List<String> replaced = outputs.stream().map(RelationSchema::relation).toList();
     state
         .find(DatasetEntry.class, name)
         .ifPresent(dataset -> workingState.put(without(dataset, replaced)));
@@ -108,7 +109,7 @@ public final class DatasetManager {
   }
 
   /** Refuses unless a relation that is declared this way can be read from the stored one. */
-  public static void checkSchema(String dataset, Heading stored, Heading declared) {
+  public static void checkSchema(String dataset, RelationSchema stored, RelationSchema declared) {
     if (!stored.types().equals(declared.types())) {
       throw Refusal.badRequest(
           "schema mismatch: data set %s has %s, but the program declares %s; make the types agree"
@@ -138,33 +139,31 @@ public final class DatasetManager {
   }
 
   /** A relation as a program would declare it. */
-  public static String declaration(Heading heading) {
-    return IntStream.range(0, heading.arity())
+  public static String declaration(RelationSchema schema) {
+    return IntStream.range(0, schema.arity())
         .mapToObj(i ->
-            heading.columns().get(i)
-                + ": "
-                + heading.types().get(i).name().toLowerCase(Locale.ROOT))
-        .collect(Collectors.joining(", ", heading.relation() + "(", ")"));
+            schema.columns().get(i) + ": " + schema.types().get(i).name().toLowerCase(Locale.ROOT))
+        .collect(Collectors.joining(", ", schema.relation() + "(", ")"));
   }
 
   /** Adds one table to each relation. It has passed {@link #checkAddition}. */
-  public void add(Caller caller, String name, List<Heading> relations, List<Long> tables) {
+  public void add(Caller caller, String name, List<RelationSchema> relations, List<Long> tables) {
     DatasetEntry dataset =
         state
             .find(DatasetEntry.class, name)
             .orElse(new DatasetEntry(name, caller.analyst(), List.of()));
     Map<String, DatasetEntry.StoredRelation> byName = new TreeMap<>();
-    dataset.relations().forEach(stored -> byName.put(stored.heading().relation(), stored));
+    dataset.relations().forEach(stored -> byName.put(stored.schema().relation(), stored));
     for (int i = 0; i < relations.size(); i++) {
-      Heading heading = relations.get(i);
+      RelationSchema schema = relations.get(i);
       DatasetEntry.StoredRelation old =
           byName.getOrDefault(
-              heading.relation(), new DatasetEntry.StoredRelation(heading, List.of()));
+              schema.relation(), new DatasetEntry.StoredRelation(schema, List.of()));
       keptFrom(old.tables()).stream()
           .filter(kept -> !kept.survivesAppends())
           .forEach(workingState::remove);
       List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
-      byName.put(heading.relation(), new DatasetEntry.StoredRelation(old.heading(), more));
+      byName.put(schema.relation(), new DatasetEntry.StoredRelation(old.schema(), more));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
     workingState.put(new DatasetEntry(name, dataset.owner(), List.copyOf(byName.values())));
@@ -216,7 +215,7 @@ public final class DatasetManager {
     List<Part> parts =
         stored.tables().stream().flatMap(table -> state.parts(table).stream()).toList();
     return new QueryResult.Relation(
-        stored.heading(), parts.stream().mapToLong(Part::rows).sum(), 0, parts);
+        stored.schema(), parts.stream().mapToLong(Part::rows).sum(), 0, parts);
   }
 
   public List<DatasetStatus> statuses() {
@@ -238,7 +237,7 @@ public final class DatasetManager {
     List<String> relations =
         dataset.relations().stream()
             .filter(stored -> !Collections.disjoint(stored.tables(), cached.sources()))
-            .map(stored -> stored.heading().relation())
+            .map(stored -> stored.schema().relation())
             .toList();
     List<Long> table = List.of(cached.table());
     return new DatasetStatus.View(
@@ -261,10 +260,10 @@ public final class DatasetManager {
     boolean exact =
         rows <= 1 || (tables.size() == 1 && tables.getFirst().route() instanceof Route.Hashed);
     boolean isSmall =
-        rows * stored.heading().arity() <= MOST_COUNTED_VALUES
+        rows * stored.schema().arity() <= MOST_COUNTED_VALUES
             && total(counted, Part::bytes) <= MOST_COUNTED_VALUES * Long.BYTES;
     return new DatasetStatus.Relation(
-        stored.heading(),
+        stored.schema(),
         rows,
         exact,
         total(stored.tables(), Part::rows),
@@ -284,17 +283,17 @@ public final class DatasetManager {
     return tables.stream().flatMap(table -> state.parts(table).stream()).mapToLong(measure).sum();
   }
 
-  private void checkRoom(Caller caller, String name, List<Heading> added) {
+  private void checkRoom(Caller caller, String name, List<RelationSchema> added) {
     Optional<DatasetEntry> target = state.find(DatasetEntry.class, name);
     if (added.stream()
-        .allMatch(heading -> target.flatMap(found -> found.find(heading.relation())).isPresent())) {
+        .allMatch(schema -> target.flatMap(found -> found.find(schema.relation())).isPresent())) {
       return;
     }
     long own = 0;
     long total = 0;
     for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
       long size =
-          dataset.relations().stream().mapToLong(each -> 1 + each.heading().arity() / 16).sum();
+          dataset.relations().stream().mapToLong(each -> 1 + each.schema().arity() / 16).sum();
       own += dataset.owner().equals(caller.analyst()) ? size : 0;
       total += size;
     }
@@ -308,7 +307,7 @@ public final class DatasetManager {
   private DatasetEntry without(DatasetEntry dataset, List<String> relations) {
     List<DatasetEntry.StoredRelation> rest = new ArrayList<>();
     for (DatasetEntry.StoredRelation stored : dataset.relations()) {
-      if (relations.contains(stored.heading().relation())) {
+      if (relations.contains(stored.schema().relation())) {
         keptFrom(stored.tables()).forEach(workingState::remove);
       } else {
         rest.add(stored);
@@ -319,7 +318,7 @@ public final class DatasetManager {
 
   private static DatasetEntry.StoredRelation stored(DatasetEntry dataset, String relation) {
     List<String> known =
-        dataset.relations().stream().map(stored -> stored.heading().relation()).toList();
+        dataset.relations().stream().map(stored -> stored.schema().relation()).toList();
     return dataset
         .find(relation)
         .orElseThrow(() ->

@@ -26,7 +26,7 @@ import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.FairShare;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 
 /**
@@ -67,9 +67,9 @@ public final class LoadManager {
   }
 
   public DeferredReply begin(Caller caller, LoadRequest request) {
-    List<Heading> relations = request.relations();
+    List<RelationSchema> relations = request.relations();
     if (relations.isEmpty()
-        || relations.stream().map(Heading::relation).distinct().count() < relations.size()) {
+        || relations.stream().map(RelationSchema::relation).distinct().count() < relations.size()) {
       throw Refusal.badRequest("a load needs at least one relation, and each only once");
     }
     DeferredReply begun =
@@ -103,8 +103,9 @@ public final class LoadManager {
 
   public LeaderReply place(NodeId gateway, LeaderRequest.PlaceBlock request) {
     LoadEntry load = owned(request.caller(), request.load());
-    List<Heading> relations = load.request().relations();
-    int index = relations.stream().map(Heading::relation).toList().indexOf(request.relation());
+    List<RelationSchema> relations = load.request().relations();
+    int index =
+        relations.stream().map(RelationSchema::relation).toList().indexOf(request.relation());
     if (index < 0 || !relations.get(index).types().equals(request.types()) || request.block() < 0) {
       throw Refusal.badRequest(
           "block %d of %s, with columns %s, is none of this load's: %s"

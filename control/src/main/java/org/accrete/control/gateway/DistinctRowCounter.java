@@ -83,7 +83,7 @@ public final class DistinctRowCounter {
   }
 
   private CompletableFuture<Long> readAndCount(DatasetStatus.Relation relation) {
-    List<Type> types = relation.heading().types();
+    List<Type> types = relation.schema().types();
     Rows rows = new Rows(memory, types.size());
     SymbolDictionary symbols = new SymbolDictionary();
     CompletableFuture<Void> read = CompletableFuture.completedFuture(null);

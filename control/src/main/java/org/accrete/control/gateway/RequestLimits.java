@@ -2,7 +2,7 @@ package org.accrete.control.gateway;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import org.accrete.control.api.Names;
+import org.accrete.control.api.NameLimit;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderRequest;
@@ -43,7 +43,7 @@ final class RequestLimits {
   }
 
   private static int checkId(String requestId) {
-    Names.check("a request id", requestId);
+    NameLimit.check("a request id", requestId);
     return requestId.length();
   }
 }

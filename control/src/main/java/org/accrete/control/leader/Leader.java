@@ -12,7 +12,7 @@ import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.PolicyChange;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.data.CatalogGc;
+import org.accrete.control.data.CatalogueGc;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.data.LoadManager;
 import org.accrete.control.leadership.DeferredReply;
@@ -51,7 +51,7 @@ public final class Leader {
   private final DatasetManager datasets;
   private final LoadManager loads;
   private final QueryManager queries;
-  private final CatalogGc catalogGc;
+  private final CatalogueGc catalogGc;
   private final StageDecisions decisions;
   private final PendingRequests requests;
   private long flushBy = Long.MAX_VALUE;
@@ -75,7 +75,7 @@ public final class Leader {
     datasets = new DatasetManager(workingState);
     loads = new LoadManager(workingState, replicaTracker, rebalancer, datasets);
     queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
-    catalogGc = new CatalogGc(workingState);
+    catalogGc = new CatalogueGc(workingState);
     membership =
         new MembershipManager(
             context,
@@ -140,7 +140,7 @@ public final class Leader {
 
   private DeferredReply begin(NodeId from, HistoryPosition position, LeaderRequest request) {
     // The node's clients would be told that their data is gone, and their loads would go astray.
-    Optional<String> refusal = workingState.state().history().objection(from, position);
+    Optional<String> refusal = workingState.state().history().reasonNotToLead(from, position);
     if (refusal.isPresent()) {
       throw Refusal.unavailable(refusal.get());
     }

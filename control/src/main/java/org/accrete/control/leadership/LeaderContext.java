@@ -9,7 +9,7 @@ import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.Scheduler;
@@ -28,7 +28,7 @@ public record LeaderContext(
     NodeIdentity self,
     String build,
     int partitions,
-    Timings timings,
+    HeartbeatSettings timings,
     PlannerThresholds thresholds,
     Scheduler scheduler,
     InstantSource wallClock,

@@ -14,10 +14,10 @@ import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.CatalogueEntry;
 import org.accrete.control.state.ClusterHistory;
 import org.accrete.control.state.CommittedState;
-import org.accrete.control.state.Edits;
 import org.accrete.control.state.EntryKey;
 import org.accrete.control.state.IdCounters;
 import org.accrete.control.state.LogEntry;
@@ -44,7 +44,7 @@ public final class WorkingState {
   private static final long SLOW_COMMIT_MILLIS = 2_000;
 
   /** One trip to a quorum, which settles the first so many of the waiting actions. */
-  private record QuorumRound(boolean commits, long began, Edits shared, int actions) {}
+  private record QuorumRound(boolean commits, long began, CatalogueEdits shared, int actions) {}
 
   private final CommittedState committedState;
   private final Consensus consensus;
@@ -173,12 +173,13 @@ public final class WorkingState {
       return;
     }
     if (!unsent.isEmpty() || (round != null && clock.nanos() - round.began > READ_PATIENCE_NANOS)) {
-      Edits edits = takeUnsent();
-      Edits shared = (published == ControlMessage.Update.ANY ? state.everything() : edits).shared();
+      CatalogueEdits edits = takeUnsent();
+      CatalogueEdits shared =
+          (published == ControlMessage.Update.ANY ? state.everything() : edits).shared();
       LogEntry logEntry = new LogEntry(++version, author, time.now(), edits);
       begin(true, shared, consensus.propose(StoredCodec.encode(LogEntry.class, logEntry)));
     } else if (round == null && !waiting.isEmpty()) {
-      begin(false, Edits.NONE, consensus.confirm());
+      begin(false, CatalogueEdits.NONE, consensus.confirm());
     }
   }
 
@@ -192,7 +193,7 @@ public final class WorkingState {
     state.all(SealedWork.class).forEach(work -> put(SealedWork.none(work.query())));
   }
 
-  private void begin(boolean commits, Edits shared, CompletableFuture<Void> outcome) {
+  private void begin(boolean commits, CatalogueEdits shared, CompletableFuture<Void> outcome) {
     QuorumRound next = new QuorumRound(commits, clock.nanos(), shared, waiting.size());
     round = next;
     var _ =
@@ -200,12 +201,12 @@ public final class WorkingState {
             (_, failure) -> controlThread.execute(() -> finish(next, failure == null)));
   }
 
-  private Edits takeUnsent() {
+  private CatalogueEdits takeUnsent() {
     List<CatalogueEntry> puts = new ArrayList<>();
     List<EntryKey> removals = new ArrayList<>();
     unsent.forEach((key, entry) -> entry.ifPresentOrElse(puts::add, () -> removals.add(key)));
     unsent.clear();
-    return new Edits(puts, removals);
+    return new CatalogueEdits(puts, removals);
   }
 
   private void finish(QuorumRound finished, boolean completed) {

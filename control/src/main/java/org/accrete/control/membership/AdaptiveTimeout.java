@@ -1,6 +1,6 @@
 package org.accrete.control.membership;
 
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 
 /**
  * The failure timeout: how long silence is tolerated. It starts from the floor that the operator
@@ -10,11 +10,11 @@ public final class AdaptiveTimeout {
   private static final double HALF_LIFE_NANOS = 20e9;
   private static final int MOST_TIMES_USUAL = 4;
 
-  private final Timings timings;
+  private final HeartbeatSettings timings;
   private long worstNanos;
   private long worstAt;
 
-  public AdaptiveTimeout(Timings timings) {
+  public AdaptiveTimeout(HeartbeatSettings timings) {
     this.timings = timings;
   }
 

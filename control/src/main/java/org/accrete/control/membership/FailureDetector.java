@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.tree.ControlTree;
 import org.accrete.control.tree.PauseFreeClock;
@@ -24,7 +24,7 @@ import org.accrete.core.env.Scheduler;
  * <p>It never takes another node's word: a suspicion only makes the leader probe for itself, both
  * the accused and the accuser. A member is lost if the leader's connection to it is refused, if it
  * stays silent to the leader too, or if it answers the leader but not its peers. The nodes of
- * {@link SlowHosts} are given longer.
+ * {@link SlowHostDetector} are given longer.
  *
  * <p>It takes up only as many suspicions as its {@link ProbeRateLimiter} has room for. The others
  * are repeated for as long as they are true, and nobody is lost without having been probed.
@@ -63,12 +63,12 @@ final class FailureDetector {
   }
 
   private final Supplier<ClusterView> view;
-  private final Timings timings;
+  private final HeartbeatSettings timings;
   private final PauseFreeClock clock;
   private final ControlSender sender;
   private final AdaptiveTimeout timeout;
   private final Map<NodeId, AdaptiveTimeout> timeoutByNode = new TreeMap<>();
-  private final SlowHosts hosts;
+  private final SlowHostDetector hosts;
   private final PartialNetworkPartitions networkPartitions;
   private final Map<NodeId, Suspect> suspects = new TreeMap<>();
   private final Map<NodeId, Long> heardAt = new HashMap<>();
@@ -78,13 +78,16 @@ final class FailureDetector {
   private long probeAt;
 
   FailureDetector(
-      Supplier<ClusterView> view, Timings timings, Scheduler scheduler, ControlSender sender) {
+      Supplier<ClusterView> view,
+      HeartbeatSettings timings,
+      Scheduler scheduler,
+      ControlSender sender) {
     this.view = view;
     this.timings = timings;
     this.clock = new PauseFreeClock(scheduler, timings);
     this.sender = sender;
     this.timeout = new AdaptiveTimeout(timings);
-    this.hosts = new SlowHosts(view, timings, heardAt);
+    this.hosts = new SlowHostDetector(view, timings, heardAt);
     this.networkPartitions = new PartialNetworkPartitions(timings, hosts);
     this.parties = new ProbeRateLimiter(MOST_PARTIES, timings.suspicionNanos());
     this.bystanders = new ProbeRateLimiter(MOST_BYSTANDERS, timings.suspicionNanos());

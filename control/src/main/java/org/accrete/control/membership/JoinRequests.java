@@ -6,7 +6,7 @@ import java.util.OptionalLong;
 import java.util.TreeMap;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +37,7 @@ final class JoinRequests {
   private final Map<NodeId, Joiner> answered = new TreeMap<>();
   private final Map<NodeId, Eviction> evictions = new TreeMap<>();
 
-  JoinRequests(ControlSender sender, Timings timings) {
+  JoinRequests(ControlSender sender, HeartbeatSettings timings) {
     this.sender = sender;
     this.answerLastsMillis =
         Math.max(ANSWER_LASTS_AT_LEAST_MILLIS, 2 * timings.joinRequestNanos() / 1_000_000);

@@ -6,7 +6,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.core.env.NodeId;
 
@@ -23,13 +23,13 @@ final class PartialNetworkPartitions {
 
   private record Span(long silentSince, long firstHeard, long lastHeard) {}
 
-  private final Timings timings;
-  private final SlowHosts hosts;
+  private final HeartbeatSettings timings;
+  private final SlowHostDetector hosts;
   private final AdaptiveTimeout timeout;
   private final Map<Pair, Span> open = new LinkedHashMap<>();
   private final Set<NodeId> losers = new HashSet<>();
 
-  PartialNetworkPartitions(Timings timings, SlowHosts hosts) {
+  PartialNetworkPartitions(HeartbeatSettings timings, SlowHostDetector hosts) {
     this.timings = timings;
     this.hosts = hosts;
     this.timeout = new AdaptiveTimeout(timings);

@@ -48,7 +48,7 @@ public final class Rebalancer {
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
-  private final FullDisks fullDisks;
+  private final FullDiskExclusions fullDisks;
   private List<ReplicaSet> target = List.of();
   private List<ReplicaSet> moving = List.of();
   private boolean targetsAreBackups;
@@ -67,7 +67,7 @@ public final class Rebalancer {
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
-    fullDisks = new FullDisks(workingState, replicaTracker);
+    fullDisks = new FullDiskExclusions(workingState, replicaTracker);
   }
 
   /**

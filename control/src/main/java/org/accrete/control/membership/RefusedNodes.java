@@ -7,8 +7,8 @@ import java.util.TreeMap;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.message.ControlMessage;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
-import org.accrete.control.port.Timings;
 import org.accrete.core.env.NodeId;
 
 /** The nodes that this leader keeps out, because their folders are not of its history. */
@@ -34,7 +34,7 @@ final class RefusedNodes {
    * to a deposed one every node looks as if it were ahead of the log.
    */
   boolean refuses(NodeId node, HistoryPosition position) {
-    String reason = workingState.state().history().objection(node, position).orElse(null);
+    String reason = workingState.state().history().reasonNotToLead(node, position).orElse(null);
     if (reason == null) {
       refused.remove(node);
       return false;
@@ -59,7 +59,7 @@ final class RefusedNodes {
   }
 
   private boolean isRecent(Refused node) {
-    Timings timings = context.timings();
+    HeartbeatSettings timings = context.timings();
     long nanos = TIMEOUTS_REMEMBERED * (timings.silenceNanos() + timings.joinRequestNanos());
     return workingState.millis() - node.heardAtMillis < nanos / 1_000_000;
   }

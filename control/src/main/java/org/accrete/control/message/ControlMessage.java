@@ -2,7 +2,7 @@ package org.accrete.control.message;
 
 import java.util.List;
 import org.accrete.control.port.HistoryPosition;
-import org.accrete.control.state.Edits;
+import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
 
@@ -36,7 +36,7 @@ public sealed interface ControlMessage {
    *
    * @param term that of the leader who committed the later version
    */
-  record Update(long term, long from, long to, Edits edits) implements ControlMessage {
+  record Update(long term, long from, long to, CatalogueEdits edits) implements ControlMessage {
     /** The {@code from} of an update that replaces everything. */
     public static final long ANY = -1;
   }

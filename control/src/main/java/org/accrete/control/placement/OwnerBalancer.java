@@ -55,18 +55,18 @@ final class OwnerBalancer {
     return owners;
   }
 
-  private void handOver(Function<ReplicaSet, Stream<NodeId>> heirs) {
+  private void handOver(Function<ReplicaSet, Stream<NodeId>> successors) {
     for (ReplicaSet replicaSet : placement) {
       NodeId owner = owners.get(replicaSet.partition());
       if (surplus(owner) > 0) {
-        heirs
+        successors
             .apply(replicaSet)
             .filter(node -> surplus(node) < 0)
             .min(Comparator.comparingInt(this::surplus))
-            .ifPresent(heir -> {
-              owners.set(replicaSet.partition(), heir);
+            .ifPresent(successor -> {
+              owners.set(replicaSet.partition(), successor);
               surplus.merge(owner, -1, Integer::sum);
-              surplus.merge(heir, 1, Integer::sum);
+              surplus.merge(successor, 1, Integer::sum);
             });
       }
     }

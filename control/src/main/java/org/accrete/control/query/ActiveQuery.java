@@ -32,7 +32,7 @@ final class ActiveQuery {
   final SubmissionEntry submission;
   final CompletableFuture<CompiledQuery> compiled;
   final QuerySpace space = new QuerySpace();
-  final TimeLeft timeLeft = new TimeLeft();
+  final RemainingTimeEstimator timeLeft = new RemainingTimeEstimator();
 
   @Nullable PendingPlan pendingPlan;
 

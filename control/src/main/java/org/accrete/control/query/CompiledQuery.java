@@ -18,8 +18,8 @@ import org.accrete.control.state.DatasetEntry;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.RelationSchema;
 
 /** A request's program and facts, checked. Making one can take a while. */
 record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
@@ -71,8 +71,8 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
         + values * Long.BYTES;
   }
 
-  List<Heading> outputs() {
-    return program.outputs().stream().map(output -> heading(output, output.readTypes())).toList();
+  List<RelationSchema> outputs() {
+    return program.outputs().stream().map(output -> schema(output, output.readTypes())).toList();
   }
 
   /**
@@ -129,7 +129,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
                                 .orElse("no data set was named"),
                             derived)));
     DatasetManager.checkSchema(
-        dataset.orElseThrow().name(), stored.heading(), heading(input, input.types()));
+        dataset.orElseThrow().name(), stored.schema(), schema(input, input.types()));
     return stored.tables();
   }
 
@@ -143,7 +143,7 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
     if (!block.types().equals(relation.types())) {
       throw misfit(
           relation.name(),
-          "they do not fit " + DatasetManager.declaration(heading(relation, relation.types())));
+          "they do not fit " + DatasetManager.declaration(schema(relation, relation.types())));
     }
     return block;
   }
@@ -152,8 +152,8 @@ record CompiledQuery(Program program, Map<String, List<RowBlock>> supplied) {
     return Refusal.badRequest("facts were given for " + relation + ", but " + problem);
   }
 
-  private static Heading heading(Relation relation, List<Type> types) {
+  private static RelationSchema schema(Relation relation, List<Type> types) {
     List<String> columns = relation.columns().stream().map(Relation.Column::name).toList();
-    return new Heading(relation.name(), columns, types);
+    return new RelationSchema(relation.name(), columns, types);
   }
 }

@@ -20,9 +20,9 @@ import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.TimelineEntry;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.StagePlan;
-import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.PipelineStats;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 
 /** Keeps each query's account of its stages, and of what faults cost it. */
 final class HistoryRecorder {
@@ -52,7 +52,7 @@ final class HistoryRecorder {
     long atMillis = Math.max(faultMillis, run.submission.atMillis());
     List<QueryHistoryEntry.Recovery> recoveries = new ArrayList<>(history.recoveries());
     long epoch = state.epoch().number();
-    QueryHistoryEntry.Recovery open = history.openSetback().orElse(null);
+    QueryHistoryEntry.Recovery open = history.openRecovery().orElse(null);
     if (open != null && atMillis - open.atMillis() < SAME_FAULT_MILLIS) {
       String causes = open.cause() + (open.cause().length() < LONGEST_CAUSE ? "; " + cause : "");
       recoveries.set(
@@ -62,7 +62,7 @@ final class HistoryRecorder {
     } else if (recoveries.size() < MOST_RECOVERIES) {
       recoveries.add(new QueryHistoryEntry.Recovery(cause, epoch, atMillis, Optional.empty()));
     }
-    workingState.put(history.withSetbacks(recoveries));
+    workingState.put(history.withRecoveries(recoveries));
   }
 
   /** Notes when the running stage has redone what each fault cost, the oldest first. */
@@ -75,7 +75,7 @@ final class HistoryRecorder {
                 lost.isRedoneBy(stage.plan())
                     && workingState.millis() - stage.startedAtMillis() >= lost.millis())
             .orElse(!run.rebuilding);
-    if (caughtUp && state.get(QueryHistoryEntry.class, run.id()).openSetback().isPresent()) {
+    if (caughtUp && state.get(QueryHistoryEntry.class, run.id()).openRecovery().isPresent()) {
       progress(stage)
           .filter(seen -> seen.epoch() == state.epoch().number())
           .ifPresent(seen -> {
@@ -101,7 +101,7 @@ final class HistoryRecorder {
             .map(each -> each.epoch() < redoneEpoch ? each.redoneAt(workingState.millis()) : each)
             .toList();
     if (!recoveries.equals(history.recoveries())) {
-      workingState.put(history.withSetbacks(recoveries));
+      workingState.put(history.withRecoveries(recoveries));
     }
   }
 
@@ -164,7 +164,7 @@ final class HistoryRecorder {
             plan.hubs(),
             counts(joined),
             counts(rows),
-            progress.map(StageProgress::loadStats).orElse(LoadStats.NONE),
+            progress.map(StageProgress::loadStats).orElse(StageUsage.NONE),
             progress.filter(_ -> withProgress));
     return state
         .get(QueryHistoryEntry.class, run.id())

@@ -22,7 +22,7 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 
 /** The edits with which a query ends. Whatever it alone named is then swept away. */
 final class QueryFinisher {
@@ -68,7 +68,7 @@ final class QueryFinisher {
         return;
       }
       List<Long> saved =
-          submission.outputs().stream().map(Heading::relation).map(tables::get).toList();
+          submission.outputs().stream().map(RelationSchema::relation).map(tables::get).toList();
       datasets.save(submission.caller(), saveAs.get(), submission.outputs(), saved);
     } else {
       answers

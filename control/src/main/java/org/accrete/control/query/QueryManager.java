@@ -217,7 +217,7 @@ public final class QueryManager {
     request
         .saveAs()
         .ifPresent(name -> datasets.checkSave(caller, name, compiled.outputs(), request.replace()));
-    Ceilings.check(caller, request, stored, state);
+    QueryLimitPolicy.check(caller, request, stored, state);
     long query = workingState.issueQuery();
     queryScheduler.add(
         new SubmissionEntry(

@@ -137,7 +137,7 @@ final class QueryScheduler {
     List<ActiveQuery> queue = new ArrayList<>();
     for (ActiveQuery run : List.copyOf(runs.values())) {
       Optional<RunningStage> stage = state.find(RunningStage.class, run.id());
-      long limitMillis = Ceilings.timeLimitMillis(run.submission, state.policy());
+      long limitMillis = QueryLimitPolicy.timeLimitMillis(run.submission, state.policy());
       if (workingState.millis() - run.submission.atMillis() > limitMillis) {
         stop(
             run,

@@ -27,7 +27,7 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.accrete.runtime.port.StageDecisions;
@@ -84,7 +84,9 @@ final class SnapshotManager {
       }
       if (ordered.isPresent()
           && ordered.equals(
-              state.find(RunningStage.class, query).flatMap(SnapshotManager::exposure))) {
+              state
+                  .find(RunningStage.class, query)
+                  .flatMap(SnapshotManager::pendingSnapshotTable))) {
         long waited = workingState.millis() - orderedAtMillis;
         Optional<String> stalled = waited > STALLED_TIMEOUT_MILLIS ? stall.get() : Optional.empty();
         if (stalled.isPresent() || waited > TIMEOUT_MILLIS) {
@@ -103,7 +105,7 @@ final class SnapshotManager {
 
   void taken(
       RunningStage stage, long firstTable, Map<Integer, StageDecisions.WrittenTable> stores) {
-    if (exposure(stage).equals(Optional.of(firstTable))) {
+    if (pendingSnapshotTable(stage).equals(Optional.of(firstTable))) {
       new TreeMap<>(stores)
           .forEach((index, written) -> stages.commit(stage, index, firstTable + index, written));
       workingState.put(stage.withSnapshot(Optional.empty()));
@@ -111,7 +113,7 @@ final class SnapshotManager {
   }
 
   void refused(RunningStage stage, long firstTable, String reason) {
-    if (exposure(stage).equals(Optional.of(firstTable))) {
+    if (pendingSnapshotTable(stage).equals(Optional.of(firstTable))) {
       refusals.put(stage.query(), reason);
       workingState.put(stage.withSnapshot(Optional.empty()));
     }
@@ -151,7 +153,7 @@ final class SnapshotManager {
   /** Returns the name of the snapshot to wait for, if the stage can take one. */
   private Optional<Long> order(RunningStage stage) {
     if (stage.snapshot().isPresent()) {
-      return exposure(stage);
+      return pendingSnapshotTable(stage);
     }
     SnapshotWatermark watermark = state.get(SnapshotWatermark.class, stage.query());
     Map<Integer, Long> previous = new TreeMap<>();
@@ -241,19 +243,19 @@ final class SnapshotManager {
   private LeaderReply answer(
       SubmissionEntry submission, boolean complete, long sequence, Map<String, Long> tables) {
     List<QueryResult.Relation> relations = new ArrayList<>();
-    for (Heading heading : submission.outputs()) {
-      Long table = tables.get(heading.relation());
+    for (RelationSchema schema : submission.outputs()) {
+      Long table = tables.get(schema.relation());
       Statistics statistics = table == null ? Statistics.EMPTY : state.table(table).statistics();
       List<Part> parts = table == null ? List.of() : state.parts(table);
       relations.add(
-          new QueryResult.Relation(heading, statistics.rows(), statistics.digest(), parts));
+          new QueryResult.Relation(schema, statistics.rows(), statistics.digest(), parts));
     }
     String program = submission.request().program();
     return new LeaderReply.Outputs(
         new QueryResult(submission.query(), complete, sequence, program, relations));
   }
 
-  private static Optional<Long> exposure(RunningStage stage) {
+  private static Optional<Long> pendingSnapshotTable(RunningStage stage) {
     return stage.snapshot().map(RunningStage.PendingSnapshot::firstTable);
   }
 }

@@ -80,7 +80,7 @@ final class StageLifecycle {
             .get(SealedWork.class, run.id())
             .without((name, _) -> next.unneededTables().contains(name)));
     StagePlan plan = next.stage();
-    long quotaBytes = Ceilings.quotaBytes(run.submission, plan, state);
+    long quotaBytes = QueryLimitPolicy.quotaBytes(run.submission, plan, state);
 
     workingState.put(
         new RunningStage(

@@ -91,13 +91,13 @@ final class StatusReporter {
       return new Condition(QueryState.QUEUED, run.waitReason);
     }
     return history
-        .openSetback()
+        .openRecovery()
         .map(recovery -> new Condition(QueryState.RECOVERING, recovery.cause()))
         .orElse(new Condition(QueryState.RUNNING, run.waitReason));
   }
 
   private static boolean isOutput(SubmissionEntry submission, String relation) {
-    return submission.outputs().stream().anyMatch(heading -> heading.relation().equals(relation));
+    return submission.outputs().stream().anyMatch(schema -> schema.relation().equals(relation));
   }
 
   private List<QueryReport.Output> outputs(QueryOutcome outcome) {

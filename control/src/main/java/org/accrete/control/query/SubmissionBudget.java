@@ -57,7 +57,7 @@ final class SubmissionBudget {
       charge(
           load.caller().analyst(),
           load.request().relations().stream()
-              .flatMap(heading -> heading.columns().stream())
+              .flatMap(schema -> schema.columns().stream())
               .mapToLong(column -> BYTES_PER_COLUMN + column.length())
               .sum());
     }

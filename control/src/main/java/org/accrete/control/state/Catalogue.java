@@ -17,7 +17,7 @@ public final class Catalogue {
       new EnumMap<>(EntryKind.class);
   private @Nullable ClusterView view;
 
-  public void apply(Edits edits) {
+  public void apply(CatalogueEdits edits) {
     edits.removals().forEach(this::remove);
     edits.puts().forEach(this::put);
   }
@@ -31,9 +31,9 @@ public final class Catalogue {
     changing(key).remove(key);
   }
 
-  public Edits everything() {
-    return new Edits(
-        byKind.values().stream().flatMap(shelf -> shelf.values().stream()).toList(), List.of());
+  public CatalogueEdits everything() {
+    return new CatalogueEdits(
+        byKind.values().stream().flatMap(entries -> entries.values().stream()).toList(), List.of());
   }
 
   public <T extends CatalogueEntry> Optional<T> find(Class<T> type, long number) {

@@ -55,7 +55,7 @@ public record ClusterHistory(@Tag(1) long cluster, @Tag(2) String build, @Tag(3)
   }
 
   /** Why the node, whose folder is at that position, cannot be a member; nothing if it can. */
-  public Optional<String> objection(NodeId node, HistoryPosition position) {
+  public Optional<String> reasonNotToLead(NodeId node, HistoryPosition position) {
     if (includes(position)) {
       return Optional.empty();
     }

@@ -57,10 +57,10 @@ public final class CommittedState implements Consensus.StateMachine {
   }
 
   /** Why a node whose folder is at this position may not lead from this state, if that is so. */
-  public synchronized Optional<String> objection(NodeId node, HistoryPosition position) {
+  public synchronized Optional<String> reasonNotToLead(NodeId node, HistoryPosition position) {
     ClusterHistory history = catalogue.history();
     ClusterHistory.Term next = new ClusterHistory.Term(0, version + 1);
-    return (version == 0 ? history : history.with(next, "")).objection(node, position);
+    return (version == 0 ? history : history.with(next, "")).reasonNotToLead(node, position);
   }
 
   /** Whether this change is the last that took effect. */

@@ -9,4 +9,7 @@ import org.accrete.core.wire.Tag;
  * @param author tells apart leaders, and one leader's terms
  */
 public record LogEntry(
-    @Tag(1) long version, @Tag(2) long author, @Tag(3) ClusterTime time, @Tag(4) Edits edits) {}
+    @Tag(1) long version,
+    @Tag(2) long author,
+    @Tag(3) ClusterTime time,
+    @Tag(4) CatalogueEdits edits) {}

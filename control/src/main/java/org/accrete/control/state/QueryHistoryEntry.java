@@ -74,13 +74,13 @@ public record QueryHistoryEntry(
     return 150 * items;
   }
 
-  public QueryHistoryEntry withSetbacks(List<Recovery> replacement) {
+  public QueryHistoryEntry withRecoveries(List<Recovery> replacement) {
     return new QueryHistoryEntry(
         query, joined, bytesSent, stages, List.copyOf(replacement), profile);
   }
 
   /** The latest fault, unless the query has got over it. */
-  public Optional<Recovery> openSetback() {
+  public Optional<Recovery> openRecovery() {
     return recoveries.isEmpty() || recoveries.getLast().redoneAtMillis.isPresent()
         ? Optional.empty()
         : Optional.of(recoveries.getLast());

@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.Map;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.wire.Tag;
 
 /**
@@ -22,7 +22,7 @@ public record SubmissionEntry(
     @Tag(4) long atMillis,
     @Tag(5) long wallMillis,
     @Tag(6) Map<String, List<Long>> stored,
-    @Tag(7) List<Heading> outputs)
+    @Tag(7) List<RelationSchema> outputs)
     implements CatalogueEntry {
 
   public List<Long> storedTables() {

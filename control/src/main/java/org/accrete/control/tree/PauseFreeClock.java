@@ -1,6 +1,6 @@
 package org.accrete.control.tree;
 
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.Scheduler;
 
 /**
@@ -14,7 +14,7 @@ public final class PauseFreeClock {
   private long awakeNanos;
 
   /** Makes a clock that must be read at least once a heartbeat. */
-  public PauseFreeClock(Scheduler scheduler, Timings timings) {
+  public PauseFreeClock(Scheduler scheduler, HeartbeatSettings timings) {
 
     this.scheduler = scheduler;
     this.longestStepNanos = timings.heartbeatNanos();

@@ -7,7 +7,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Epoch;
@@ -27,7 +27,7 @@ public final class PeerMonitor {
   private static final int MOST_PROBES_UNANSWERED = 16;
 
   private final NodeIdentity self;
-  private final Timings timings;
+  private final HeartbeatSettings timings;
   private final Scheduler scheduler;
   private final ControlSender sender;
   private final PauseFreeClock clock;
@@ -40,7 +40,7 @@ public final class PeerMonitor {
   private long lookAt = Long.MIN_VALUE;
 
   public PeerMonitor(
-      NodeIdentity self, Timings timings, Scheduler scheduler, ControlSender sender) {
+      NodeIdentity self, HeartbeatSettings timings, Scheduler scheduler, ControlSender sender) {
     this.self = self;
     this.timings = timings;
     this.scheduler = scheduler;

@@ -10,8 +10,8 @@ import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
 import org.accrete.control.message.FileReport;
 import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.LastSeen;
-import org.accrete.control.port.Timings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
@@ -36,7 +36,7 @@ public final class TreeNode {
   private final NodeIdentity self;
   private final CoordinatorDirectory coordinators;
   private final FolderIdentity folder;
-  private final Timings timings;
+  private final HeartbeatSettings timings;
   private final Scheduler clock;
   private final ControlSender sender;
   private final PeerMonitor peerMonitor;
@@ -58,7 +58,7 @@ public final class TreeNode {
       NodeIdentity self,
       CoordinatorDirectory coordinators,
       FolderIdentity folder,
-      Timings timings,
+      HeartbeatSettings timings,
       Scheduler clock,
       ControlSender sender,
       PeerMonitor peerMonitor,

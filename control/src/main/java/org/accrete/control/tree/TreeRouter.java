@@ -8,7 +8,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Supplier;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
@@ -29,16 +29,16 @@ public final class TreeRouter implements Network {
    */
   private static final int MOST_CASES = 4;
 
-  private record Accusation(NodeId accuser, NodeId accused) {}
+  private record ForwardedSuspicion(NodeId accuser, NodeId accused) {}
 
   private final NodeId self;
-  private final Timings timings;
+  private final HeartbeatSettings timings;
   private final Scheduler clock;
   private final Network links;
   private final Supplier<List<NodeId>> ancestors;
   private final BiConsumer<NodeId, ControlMessage> receiver;
   private final Map<NodeId, List<NodeId>> replyRoutes = new HashMap<>();
-  private final Map<Accusation, Long> passedAt = new HashMap<>();
+  private final Map<ForwardedSuspicion, Long> passedAt = new HashMap<>();
 
   /**
    * Makes a router for the control agent, whose thread alone may use it.
@@ -48,7 +48,7 @@ public final class TreeRouter implements Network {
    */
   public TreeRouter(
       NodeId self,
-      Timings timings,
+      HeartbeatSettings timings,
       Scheduler clock,
       Network links,
       Supplier<List<NodeId>> wayUp,
@@ -84,7 +84,7 @@ public final class TreeRouter implements Network {
     if (here == route.size() - 1) {
       arrive(route.getFirst(), route.subList(1, here), inner);
     } else if (!(inner instanceof ControlMessage.Suspicion suspicion)
-        || hasRoomFor(new Accusation(route.getFirst(), suspicion.peer()))) {
+        || hasRoomFor(new ForwardedSuspicion(route.getFirst(), suspicion.peer()))) {
       new ControlSender(links).send(route.get(here + 1), message);
     }
   }
@@ -107,7 +107,7 @@ public final class TreeRouter implements Network {
     new ControlSender(links).send(between.getFirst(), new ControlMessage.Forwarded(route, frame));
   }
 
-  private boolean hasRoomFor(Accusation open) {
+  private boolean hasRoomFor(ForwardedSuspicion open) {
     long now = clock.nanos();
     passedAt.values().removeIf(at -> now - at > 3 * timings.heartbeatNanos());
     if (passedAt.size() == MOST_CASES && !passedAt.containsKey(open)) {

@@ -32,8 +32,8 @@ import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.planning.PlanningPool;
 import org.accrete.control.port.Consensus;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
-import org.accrete.control.port.Timings;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
 import org.accrete.control.state.LoadedBlock;
@@ -44,7 +44,7 @@ import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Seal;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.storage.DiskUsage;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.table.Part;
@@ -60,7 +60,7 @@ import org.accrete.runtime.port.StageProgress;
 final class LeaderFixture implements Consensus {
   static final Caller ADA = new Caller("ada", false);
   static final Caller BOB = new Caller("bob", false);
-  static final Heading EDGE = Heading.ofNumbers("edge", "from", "to");
+  static final RelationSchema EDGE = RelationSchema.ofNumbers("edge", "from", "to");
   static final List<NodeIdentity> NODES =
       Members.of(4, 1, 1).stream().map(Member::identity).toList();
 
@@ -109,7 +109,7 @@ final class LeaderFixture implements Consensus {
         NODES.getFirst(),
         build,
         4,
-        Timings.DEFAULT,
+        HeartbeatSettings.DEFAULT,
         PlannerThresholds.DEFAULT,
         clock,
         () -> Instant.ofEpochMilli(clock.millis() + wallErrorMillis),

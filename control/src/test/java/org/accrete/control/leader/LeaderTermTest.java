@@ -10,8 +10,8 @@ import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.message.LeaderRequest;
+import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.ClusterTime;
-import org.accrete.control.state.Edits;
 import org.accrete.control.state.LogEntry;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
@@ -34,7 +34,10 @@ class LeaderTermTest {
 
     LogEntry rival =
         new LogEntry(
-            cluster.committedState.asLogEntry().version() + 1, -1, ClusterTime.ORIGIN, Edits.NONE);
+            cluster.committedState.asLogEntry().version() + 1,
+            -1,
+            ClusterTime.ORIGIN,
+            CatalogueEdits.NONE);
     cluster.committedState.apply(StoredCodec.encode(LogEntry.class, rival));
     assertEquals(Optional.empty(), cluster.send(new LeaderRequest.ListDatasets()).get());
   }

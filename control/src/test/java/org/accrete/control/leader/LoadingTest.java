@@ -24,7 +24,7 @@ import org.accrete.control.state.LoadedBlock;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 import org.junit.jupiter.api.Test;
@@ -168,7 +168,7 @@ class LoadingTest {
     assertTrue(
         cluster.refusal(new LeaderRequest.BeginLoad(ADA, again)).message().contains("--append"));
     LoadRequest narrow =
-        new LoadRequest("narrow", "sky", List.of(Heading.ofNumbers("edge", "x")), true);
+        new LoadRequest("narrow", "sky", List.of(RelationSchema.ofNumbers("edge", "x")), true);
     assertTrue(
         cluster
             .refusal(new LeaderRequest.BeginLoad(ADA, narrow))

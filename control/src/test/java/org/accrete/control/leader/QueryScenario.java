@@ -14,8 +14,8 @@ import org.accrete.control.message.LeaderRequest;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Seal;
-import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 
 /** A leader with one data set, and the means to play its engine's part in a query. */
 abstract class QueryScenario {
@@ -52,7 +52,7 @@ abstract class QueryScenario {
     return ((LeaderReply.Outputs) reply.get().orElseThrow()).result();
   }
 
-  void show(StageProgress.Phase phase, LoadStats loadStats, long effort, List<Hub> hubs) {
+  void show(StageProgress.Phase phase, StageUsage loadStats, long effort, List<Hub> hubs) {
     cluster.progress =
         Optional.of(
             new StageProgress(

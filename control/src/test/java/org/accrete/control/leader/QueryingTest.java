@@ -27,9 +27,9 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.rows.Heading;
-import org.accrete.runtime.port.LoadStats;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -66,7 +66,7 @@ class QueryingTest extends QueryScenario {
             .orElseThrow()
             .find("edge")
             .orElseThrow()
-            .heading()
+            .schema()
             .columns();
     String second = stored.getLast();
     assertTrue(
@@ -193,7 +193,7 @@ class QueryingTest extends QueryScenario {
             .ask(new LeaderRequest.ListDatasets(), LeaderReply.Datasets.class)
             .statuses()
             .getLast();
-    assertEquals(Heading.ofNumbers("reach", "x"), saved.relations().getFirst().heading());
+    assertEquals(RelationSchema.ofNumbers("reach", "x"), saved.relations().getFirst().schema());
     assertEquals(10_000_000, saved.relations().getFirst().rows());
   }
 
@@ -269,7 +269,7 @@ class QueryingTest extends QueryScenario {
     finish(submit(ADA, request(REACH)));
     List<Long> queries = IntStream.range(0, 10).mapToObj(_ -> submit(ADA, request(REACH))).toList();
     assertEquals(10, cluster.state().count(RunningStage.class));
-    show(StageProgress.Phase.RUNNING, new LoadStats(joined, joined / 4, 0), effort, List.of());
+    show(StageProgress.Phase.RUNNING, new StageUsage(joined, joined / 4, 0), effort, List.of());
     assertEquals(8, cluster.state().count(RunningStage.class));
     assertEquals(QueryState.QUEUED, cluster.status(queries.getLast()).state());
     queries.forEach(query -> assertEquals(QueryState.COMPLETE, finish(query).state()));
@@ -304,7 +304,7 @@ class QueryingTest extends QueryScenario {
   private void showHub(long rows, long allWork) {
     show(
         StageProgress.Phase.RUNNING,
-        new LoadStats(allWork, rows, 0),
+        new StageUsage(allWork, rows, 0),
         allWork,
         List.of(new Hub("size", List.of(0), 42, rows, 0)));
   }

@@ -4,8 +4,8 @@ import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
-import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
 
 class RebalancingTest extends QueryScenario {
@@ -14,7 +14,7 @@ class RebalancingTest extends QueryScenario {
   void aHandoverWaitsForALongStageToBeSealed() {
     long query = submit(ADA, request(REACH));
     cluster.pass(20_000);
-    show(StageProgress.Phase.SEALING, LoadStats.NONE, 0, List.of());
+    show(StageProgress.Phase.SEALING, StageUsage.NONE, 0, List.of());
     cluster.kill(3);
     cluster.start(LeaderFixture.NODES.get(3));
     cluster.pass(90_000);

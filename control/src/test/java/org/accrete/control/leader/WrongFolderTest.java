@@ -40,8 +40,8 @@ class WrongFolderTest extends QueryScenario {
   @Test
   void aCoordinatorThatHasSeenMoreThanItsLogHoldsMayNotLead() {
     HistoryPosition later = new HistoryPosition(now.cluster(), now.term(), version + 1);
-    assertTrue(cluster.committedState.objection(Members.id(0), later).isPresent());
-    assertEquals(Optional.empty(), cluster.committedState.objection(Members.id(0), now));
+    assertTrue(cluster.committedState.reasonNotToLead(Members.id(0), later).isPresent());
+    assertEquals(Optional.empty(), cluster.committedState.reasonNotToLead(Members.id(0), now));
   }
 
   @Test

@@ -10,7 +10,7 @@ import java.util.Set;
 import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.message.ControlSender;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Members;
 import org.accrete.core.env.NodeId;
@@ -24,7 +24,10 @@ class FailureDetectorTest {
   private final List<NodeId> probed = new ArrayList<>();
   private final FailureDetector detector =
       new FailureDetector(
-          () -> view, Timings.DEFAULT, clock, new ControlSender((to, _, _) -> probed.add(to)));
+          () -> view,
+          HeartbeatSettings.DEFAULT,
+          clock,
+          new ControlSender((to, _, _) -> probed.add(to)));
 
   @Test
   void aRefusedConnectionNeedsNoWaitOnceTheRestOfTheHostHasAnswered() {

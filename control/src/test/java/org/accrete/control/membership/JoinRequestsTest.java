@@ -5,7 +5,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.ArrayList;
 import java.util.List;
 import org.accrete.control.message.ControlSender;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.Members;
 import org.accrete.control.state.NodeIdentity;
 import org.junit.jupiter.api.Test;
@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class JoinRequestsTest {
   private final NodeIdentity node = Members.of(1, 1, 1).getFirst().identity();
   private final JoinRequests joinRequests =
-      new JoinRequests(new ControlSender((_, _, _) -> {}), Timings.DEFAULT);
+      new JoinRequests(new ControlSender((_, _, _) -> {}), HeartbeatSettings.DEFAULT);
 
   @Test
   void aNodeThatCanSendButNotReceiveStaysOut() {

@@ -4,7 +4,7 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.Map;
 import java.util.Optional;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Members;
 import org.accrete.core.env.NodeId;
@@ -12,7 +12,7 @@ import org.junit.jupiter.api.Test;
 
 /** Node 25 accuses node 50, of another host, while others of its own host are late. */
 class PartialNetworkPartitionsTest {
-  private static final Timings TIMINGS = Timings.DEFAULT;
+  private static final HeartbeatSettings TIMINGS = HeartbeatSettings.DEFAULT;
 
   @Test
   void aSlowHostsDisputeIsBorneLongerAndThenLostByItsOwnNode() {
@@ -28,7 +28,7 @@ class PartialNetworkPartitionsTest {
   private static Optional<NodeId> loser(int nodesPerHost, int silences) {
     ClusterView view = Members.view(Members.of(75, nodesPerHost, 1));
     long end = silences * TIMINGS.silenceNanos();
-    SlowHosts hosts = new SlowHosts(() -> view, TIMINGS, Map.of(Members.id(26), end));
+    SlowHostDetector hosts = new SlowHostDetector(() -> view, TIMINGS, Map.of(Members.id(26), end));
     hosts.late(Members.id(27), Members.id(0), end);
     PartialNetworkPartitions networkPartitions = new PartialNetworkPartitions(TIMINGS, hosts);
     networkPartitions.note(Members.id(25), Members.id(50), 0, 0);

@@ -6,8 +6,8 @@ import java.util.ArrayList;
 import java.util.List;
 import org.accrete.control.api.Timeline;
 import org.accrete.core.env.NodeId;
-import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 import org.junit.jupiter.api.Test;
 
 class TimelineSamplerTest {
@@ -67,7 +67,7 @@ class TimelineSamplerTest {
         List.of(),
         List.of(facts),
         List.of(new StageProgress.NodeLoad(NODE, 0, 0, busyNanos, 0)),
-        LoadStats.NONE,
+        StageUsage.NONE,
         List.of());
   }
 }

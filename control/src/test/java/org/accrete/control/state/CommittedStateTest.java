@@ -34,14 +34,15 @@ class CommittedStateTest {
     committedState.apply(change(1, 7, 10));
     committedState.apply(change(2, 7, 20));
     CommittedState other = new CommittedState(new ManualClock());
-    Edits stray = new Edits(List.of(new RequestReceipt("stray", 1, 1)), List.of());
+    CatalogueEdits stray =
+        new CatalogueEdits(List.of(new RequestReceipt("stray", 1, 1)), List.of());
     other.apply(StoredCodec.encode(LogEntry.class, new LogEntry(1, 8, ClusterTime.ORIGIN, stray)));
     other.restore(committedState.snapshot());
     assertEquals(committedState.asLogEntry(), other.asLogEntry());
   }
 
   private static byte[] change(long version, long author, long nextTable) {
-    Edits edits = new Edits(List.of(new IdCounters(nextTable, 1)), List.of());
+    CatalogueEdits edits = new CatalogueEdits(List.of(new IdCounters(nextTable, 1)), List.of());
     return StoredCodec.encode(
         LogEntry.class, new LogEntry(version, author, ClusterTime.ORIGIN, edits));
   }

@@ -62,7 +62,7 @@ class LogSchemaTest {
     assertEquals(3, state.view().coordinators().size());
     DatasetEntry.StoredRelation edge =
         state.find(DatasetEntry.class, "roads").orElseThrow().find("edge").orElseThrow();
-    assertEquals(3, edge.heading().arity());
+    assertEquals(3, edge.schema().arity());
     assertEquals(2, state.parts(edge.tables().getFirst()).getFirst().rows());
     QueryOutcome outcome = state.get(QueryOutcome.class, 1);
     assertEquals(QueryState.COMPLETE, outcome.state());

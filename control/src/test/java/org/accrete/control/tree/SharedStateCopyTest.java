@@ -5,8 +5,8 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import java.util.List;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.HistoryPosition;
+import org.accrete.control.state.CatalogueEdits;
 import org.accrete.control.state.ClusterHistory;
-import org.accrete.control.state.Edits;
 import org.accrete.control.state.IdCounters;
 import org.junit.jupiter.api.Test;
 
@@ -68,6 +68,6 @@ class SharedStateCopyTest {
         history.at(to).term(),
         from,
         to,
-        new Edits(List.of(new IdCounters(to, 1), history), List.of()));
+        new CatalogueEdits(List.of(new IdCounters(to, 1), history), List.of()));
   }
 }

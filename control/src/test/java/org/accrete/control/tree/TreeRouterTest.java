@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.control.leadership.ManualClock;
 import org.accrete.control.message.ControlMessage;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 import org.junit.jupiter.api.Test;
@@ -21,7 +21,7 @@ class TreeRouterTest {
   private final TreeRouter relay =
       new TreeRouter(
           RELAY,
-          Timings.DEFAULT,
+          HeartbeatSettings.DEFAULT,
           clock,
           (_, _, frame) ->
               passed.add(

@@ -20,22 +20,22 @@ import org.accrete.core.env.NodeId;
  * whole cluster would dial new links in the middle of a recovery.
  */
 final class RelayGrid {
-  private final List<NodeId> roster;
+  private final List<NodeId> members;
   private final Set<NodeId> up;
   private final Map<NodeId, Integer> cells = new HashMap<>();
   private final int width;
 
-  RelayGrid(List<NodeId> roster, Collection<NodeId> up, int nodesPerHost) {
-    this.roster = List.copyOf(roster);
+  RelayGrid(List<NodeId> members, Collection<NodeId> up, int nodesPerHost) {
+    this.members = List.copyOf(members);
     this.up = new HashSet<>(up);
-    int side = (int) Math.ceil(Math.sqrt(roster.size()));
+    int side = (int) Math.ceil(Math.sqrt(members.size()));
     int hostsPerRow = Math.round((float) side / nodesPerHost);
     this.width = hostsPerRow == 0 ? side : hostsPerRow * nodesPerHost;
-    roster.forEach(node -> cells.put(node, cells.size()));
+    members.forEach(node -> cells.put(node, cells.size()));
   }
 
   int size() {
-    return roster.size();
+    return members.size();
   }
 
   /** About how many nodes share a row or a column with any one. */
@@ -58,8 +58,8 @@ final class RelayGrid {
 
   private Optional<NodeId> corner(int inRow, int inColumn) {
     int cell = inRow - (inRow % width) + (inColumn % width);
-    return cell < roster.size()
-        ? Optional.of(roster.get(cell)).filter(up::contains)
+    return cell < members.size()
+        ? Optional.of(members.get(cell)).filter(up::contains)
         : Optional.empty();
   }
 }

@@ -44,10 +44,10 @@ public final class Router implements Network, Network.Receiver {
   /**
    * Nodes that disagree about this for a while only use more links.
    *
-   * @param roster every node, up or down, in the same order everywhere and host by host
+   * @param members every node, up or down, in the same order everywhere and host by host
    */
-  public void update(List<NodeId> roster, Collection<NodeId> up, int hosts) {
-    grid = new RelayGrid(roster, up, Math.max(1, Math.round((float) roster.size() / hosts)));
+  public void update(List<NodeId> members, Collection<NodeId> up, int hosts) {
+    grid = new RelayGrid(members, up, Math.max(1, Math.round((float) members.size() / hosts)));
   }
 
   @Override

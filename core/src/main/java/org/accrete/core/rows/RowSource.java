@@ -9,7 +9,7 @@ import org.accrete.core.columns.RowBlock;
  * lost. Rows may repeat.
  */
 public interface RowSource {
-  Heading heading();
+  RelationSchema schema();
 
   int splits();
 

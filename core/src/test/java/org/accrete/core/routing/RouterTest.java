@@ -26,7 +26,7 @@ class RouterTest {
 
   private final Map<NodeId, Router> routers = new LinkedHashMap<>();
   private final Map<NodeId, Set<NodeId>> links = new HashMap<>();
-  private final List<NodeId> roster = new ArrayList<>();
+  private final List<NodeId> members = new ArrayList<>();
   private final List<NodeId> up = new ArrayList<>();
   private int delivered;
 
@@ -41,7 +41,7 @@ class RouterTest {
   void routesAvoidNodesThatAreDownWithoutNewLinks() {
     form(100);
     up.subList(20, 25).clear();
-    routers.values().forEach(router -> router.update(roster, up, roster.size()));
+    routers.values().forEach(router -> router.update(members, up, members.size()));
     assertEquals(18, mostLinksAfterExchange(Traffic.FACTS, 100));
   }
 
@@ -55,9 +55,9 @@ class RouterTest {
   @Test
   void theFirstHopStaysOnTheSendersHost() {
     form(1000);
-    Router router = requireNonNull(routers.get(roster.get(30)));
-    router.update(roster, up, 40);
-    assertEquals(roster.get(49), router.nextHop(roster.getLast()));
+    Router router = requireNonNull(routers.get(members.get(30)));
+    router.update(members, up, 40);
+    assertEquals(members.get(49), router.nextHop(members.getLast()));
   }
 
   @Test
@@ -67,9 +67,9 @@ class RouterTest {
   }
 
   private void form(int nodes) {
-    IntStream.range(0, nodes).forEach(index -> roster.add(new NodeId("node" + index)));
-    up.addAll(roster);
-    for (NodeId self : roster) {
+    IntStream.range(0, nodes).forEach(index -> members.add(new NodeId("node" + index)));
+    up.addAll(members);
+    for (NodeId self : members) {
       Network wire =
           (to, traffic, frame) -> {
             links.computeIfAbsent(self, _ -> new HashSet<>()).add(to);
@@ -81,7 +81,7 @@ class RouterTest {
             delivered++;
           };
       Router router = new Router(self, ROUTING, wire, receiver);
-      router.update(roster, up, roster.size());
+      router.update(members, up, members.size());
       routers.put(self, router);
     }
   }

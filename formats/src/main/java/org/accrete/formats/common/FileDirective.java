@@ -4,11 +4,11 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 
 /** An {@code .input} or {@code .output}: the relation, and the options given in brackets. */
-public record FileDirective(Heading heading, Map<String, String> options) {
+public record FileDirective(RelationSchema schema, Map<String, String> options) {
   public Optional<String> option(String name) {
     return Optional.ofNullable(options.get(name));
   }
@@ -26,11 +26,11 @@ public record FileDirective(Heading heading, Map<String, String> options) {
     List<String> wanted =
         option("columns")
             .map(list -> Arrays.stream(list.split("[:,]", -1)).map(String::strip).toList())
-            .orElse(heading.columns());
-    if (wanted.size() != heading.arity()) {
+            .orElse(schema.columns());
+    if (wanted.size() != schema.arity()) {
       throw error(
-          "columns lists " + wanted.size() + " but the relation has " + heading.arity(),
-          "List one for each of " + heading.columns() + ", separated by colons.");
+          "columns lists " + wanted.size() + " but the relation has " + schema.arity(),
+          "List one for each of " + schema.columns() + ", separated by colons.");
     }
     return wanted;
   }
@@ -41,10 +41,10 @@ public record FileDirective(Heading heading, Map<String, String> options) {
       throw error("unsigned cannot be " + options.get("unsigned"), "Write wrap, or leave it out.");
     }
     return new DeclaredColumn(
-        heading.types().get(column), options.containsKey("nan"), options.containsKey("unsigned"));
+        schema.types().get(column), options.containsKey("nan"), options.containsKey("unsigned"));
   }
 
   public InputError error(String problem, String remedy) {
-    return new InputError(heading.relation(), problem, remedy);
+    return new InputError(schema.relation(), problem, remedy);
   }
 }

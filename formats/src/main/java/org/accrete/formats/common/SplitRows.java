@@ -3,11 +3,11 @@ package org.accrete.formats.common;
 import java.util.List;
 import java.util.function.Consumer;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** A relation whose rows are those of some pieces of files. */
-public record SplitRows(Heading heading, List<FileSplit> pieces) implements RowSource {
+public record SplitRows(RelationSchema schema, List<FileSplit> pieces) implements RowSource {
   @Override
   public int splits() {
     return pieces.size();

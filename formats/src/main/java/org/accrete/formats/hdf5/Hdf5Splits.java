@@ -32,7 +32,7 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
   }
 
   public List<FileSplit> splits() {
-    int blockRows = RowSource.blockRows(directive.heading().arity());
+    int blockRows = RowSource.blockRows(directive.schema().arity());
     long rows = using(paths -> countRows(paths.columns(), blockRows));
     long splitRows = RowSource.splitSize(rows, FEWEST_ROWS, blockRows);
     List<FileSplit> splits = new ArrayList<>();
@@ -73,7 +73,7 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
   private void read(long from, long to, Consumer<RowBlock> blocks) {
     try (Hdf5File file = Hdf5File.open(path)) {
       List<Hdf5Column> columns = new Hdf5Paths(file.root(), directive, preset).columns();
-      BlockBuilder rows = new BlockBuilder(directive.heading().types(), blocks);
+      BlockBuilder rows = new BlockBuilder(directive.schema().types(), blocks);
       for (long row = from; row < to; row++) {
         for (int column = 0; column < columns.size(); column++) {
           columns.get(column).copy(row, rows, column);

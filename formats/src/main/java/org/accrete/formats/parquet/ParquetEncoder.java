@@ -10,7 +10,7 @@ import java.util.List;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.FileDirective;
 import org.accrete.formats.common.RowEncoder;
 import org.apache.parquet.format.ColumnChunk;
@@ -40,15 +40,15 @@ public final class ParquetEncoder implements RowEncoder {
   public ParquetEncoder(OutputStream out, FileDirective directive) throws IOException {
     requireColumns(directive);
     this.out = out;
-    Heading heading = directive.heading();
-    for (int column = 0; column < heading.arity(); column++) {
-      columns.add(element(heading.columns().get(column), heading.types().get(column)));
+    RelationSchema schema = directive.schema();
+    for (int column = 0; column < schema.arity(); column++) {
+      columns.add(element(schema.columns().get(column), schema.types().get(column)));
     }
     out.write(MAGIC);
   }
 
   static void requireColumns(FileDirective directive) {
-    if (directive.heading().arity() == 0) {
+    if (directive.schema().arity() == 0) {
       throw directive.error("a relation with no columns has no Parquet form", "Use text for it.");
     }
   }
@@ -66,11 +66,11 @@ public final class ParquetEncoder implements RowEncoder {
 
   @Override
   public synchronized void finish() throws IOException {
-    List<SchemaElement> schema = new ArrayList<>(columns);
-    schema.addFirst(new SchemaElement("schema").setNum_children(columns.size()));
+    List<SchemaElement> elements = new ArrayList<>(columns);
+    elements.addFirst(new SchemaElement("schema").setNum_children(columns.size()));
     ByteArrayOutputStream footer = new ByteArrayOutputStream();
     Util.writeFileMetaData(
-        new FileMetaData(1, schema, rows, groups).setCreated_by("accrete"), footer);
+        new FileMetaData(1, elements, rows, groups).setCreated_by("accrete"), footer);
     footer.writeTo(out);
     out.write(new ByteSink().putInt(footer.size()).put(MAGIC).take());
   }

@@ -119,7 +119,7 @@ public final class ParquetSplits {
       List<ParquetColumn> columns,
       RowGroupRange range,
       Consumer<RowBlock> blocks) {
-    BlockBuilder rows = new BlockBuilder(directive.heading().types(), blocks);
+    BlockBuilder rows = new BlockBuilder(directive.schema().types(), blocks);
     long copied = 0;
     long sinceFlush = 0;
     while (batch.nextBatch()) {

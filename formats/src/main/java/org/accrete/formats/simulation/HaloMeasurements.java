@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.IntStream;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.SplitRows;
 
@@ -16,11 +16,11 @@ import org.accrete.formats.common.SplitRows;
 record HaloMeasurements(
     int snapshot, JoinedTable haloes, Function<OpenColumns, LongUnaryOperator> numbering) {
   /** A halo has no row if the dataset is absent or a value is NaN. */
-  SplitRows source(Heading heading, String dataset, int... components) {
+  SplitRows source(RelationSchema schema, String dataset, int... components) {
     return new SplitRows(
-        heading,
+        schema,
         haloes.splits(
-            heading,
+            schema,
             0,
             (from, to, columns, rows) -> {
               if (haloes.has(dataset)) {

@@ -2,7 +2,7 @@ package org.accrete.formats.simulation;
 
 import java.util.List;
 import java.util.stream.LongStream;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileSplit;
@@ -28,15 +28,15 @@ record JoinedTable(ChunkSet chunks, String group, ChunkHeader.Count count, int i
   }
 
   /** Cuts the table into ranges. They have at least {@code fewestRows}, but for the last. */
-  List<FileSplit> splits(Heading heading, long fewestRows, RangeReader reader) {
+  List<FileSplit> splits(RelationSchema schema, long fewestRows, RangeReader reader) {
     long usual =
-        RowSource.splitSize(rows(), FEWEST_SPLIT_ROWS, RowSource.blockRows(heading.arity()));
+        RowSource.splitSize(rows(), FEWEST_SPLIT_ROWS, RowSource.blockRows(schema.arity()));
     long splitRows = Math.max(Math.max(usual, fewestRows), Math.ceilDiv(rows(), MOST_SPLITS));
     return LongStream.range(0, Math.ceilDiv(rows(), splitRows))
         .<FileSplit>mapToObj(split ->
             blocks -> {
               try (OpenColumns columns = new OpenColumns()) {
-                BlockBuilder rows = new BlockBuilder(heading.types(), blocks);
+                BlockBuilder rows = new BlockBuilder(schema.types(), blocks);
                 reader.read(
                     split * splitRows, Math.min(rows(), (split + 1) * splitRows), columns, rows);
                 rows.flush();

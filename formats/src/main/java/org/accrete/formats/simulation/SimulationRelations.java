@@ -4,26 +4,28 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import org.accrete.core.columns.Type;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 
 /**
  * The relations that a simulation is loaded as, with the columns that the rule library declares.
  */
 final class SimulationRelations {
-  static final Heading MEMBER = Heading.ofNumbers("member", "particle", "snapshot", "halo");
-  static final Heading RANKED = Heading.ofNumbers("ranked", "particle", "snapshot", "halo", "rank");
-  static final Heading CATALOGUE =
-      new Heading(
+  static final RelationSchema MEMBER =
+      RelationSchema.ofNumbers("member", "particle", "snapshot", "halo");
+  static final RelationSchema RANKED =
+      RelationSchema.ofNumbers("ranked", "particle", "snapshot", "halo", "rank");
+  static final RelationSchema CATALOGUE =
+      new RelationSchema(
           "catalogue",
           List.of("halo", "snapshot", "particles", "mass", "host"),
           List.of(Type.NUMBER, Type.NUMBER, Type.NUMBER, Type.FLOAT, Type.NUMBER));
-  static final Heading POSITION = measured("position", "halo", "x", "y", "z");
-  static final Heading VELOCITY = measured("velocity", "halo", "vmax");
-  static final Heading STELLAR = measured("stellar", "halo", "mass");
-  static final Heading SCALE = measured("scale", "snapshot", "factor");
-  static final Heading STAR =
-      new Heading(
+  static final RelationSchema POSITION = measured("position", "halo", "x", "y", "z");
+  static final RelationSchema VELOCITY = measured("velocity", "halo", "vmax");
+  static final RelationSchema STELLAR = measured("stellar", "halo", "mass");
+  static final RelationSchema SCALE = measured("scale", "snapshot", "factor");
+  static final RelationSchema STAR =
+      new RelationSchema(
           "star",
           List.of("particle", "snapshot", "mass"),
           List.of(Type.NUMBER, Type.NUMBER, Type.FLOAT));
@@ -44,9 +46,9 @@ final class SimulationRelations {
   }
 
   /** A key, and then floats. */
-  private static Heading measured(String relation, String... columns) {
+  private static RelationSchema measured(String relation, String... columns) {
     List<Type> types = new ArrayList<>(Collections.nCopies(columns.length, Type.FLOAT));
     types.set(0, Type.NUMBER);
-    return new Heading(relation, List.of(columns), List.copyOf(types));
+    return new RelationSchema(relation, List.of(columns), List.copyOf(types));
   }
 }

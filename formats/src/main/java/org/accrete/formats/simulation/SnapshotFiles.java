@@ -10,8 +10,8 @@ import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileSplit;
@@ -27,12 +27,10 @@ public record SnapshotFiles(
     int number, ChunkedFile particles, Optional<ChunkedFile> catalogue, List<Integer> types) {
   /** Joins the snapshots' relations of each name. Only one header of each file is read now. */
   public static List<RowSource> open(List<SnapshotFiles> snapshots) {
-    Map<Heading, List<FileSplit>> splits = new LinkedHashMap<>();
+    Map<RelationSchema, List<FileSplit>> splits = new LinkedHashMap<>();
     for (SnapshotFiles snapshot : snapshots) {
       for (SplitRows relation : snapshot.relations()) {
-        splits
-            .computeIfAbsent(relation.heading(), _ -> new ArrayList<>())
-            .addAll(relation.pieces());
+        splits.computeIfAbsent(relation.schema(), _ -> new ArrayList<>()).addAll(relation.pieces());
       }
     }
     return splits.entrySet().stream()

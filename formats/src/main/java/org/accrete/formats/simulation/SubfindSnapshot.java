@@ -2,7 +2,7 @@ package org.accrete.formats.simulation;
 
 import java.util.ArrayList;
 import java.util.List;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.common.FileSplit;
 import org.accrete.formats.common.SplitRows;
@@ -61,17 +61,17 @@ final class SubfindSnapshot {
     return sources;
   }
 
-  private SplitRows members(Heading heading) {
-    boolean ranked = heading.equals(SimulationRelations.RANKED);
+  private SplitRows members(RelationSchema schema) {
+    boolean ranked = schema.equals(SimulationRelations.RANKED);
     List<FileSplit> splits = new ArrayList<>();
     for (JoinedTable type : haloes.rows() == 0 ? List.<JoinedTable>of() : particles) {
       splits.addAll(
           type.splits(
-              heading,
+              schema,
               PARTICLES_PER_HALO_WALKED * haloes.rows(),
               (from, to, columns, rows) -> readMembers(type, ranked, from, to, columns, rows)));
     }
-    return new SplitRows(heading, splits);
+    return new SplitRows(schema, splits);
   }
 
   private void readMembers(

@@ -3,7 +3,7 @@ package org.accrete.formats.text;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.IntStream;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.formats.common.ColumnNames;
 import org.accrete.formats.common.FileDirective;
 
@@ -24,13 +24,13 @@ record FieldMapping(FileDirective directive, List<Integer> fieldOf, int width, b
 
   static FieldMapping of(
       Path file, FileDirective directive, TextDialect dialect, List<String> names) {
-    Heading heading = directive.heading();
+    RelationSchema schema = directive.schema();
     boolean byName =
         dialect.header() == TextDialect.Header.NAMES
             || dialect.header() == TextDialect.Header.CONSISTENT_TREES;
     if (!byName && directive.option("columns").isEmpty()) {
-      List<Integer> inOrder = IntStream.range(0, heading.arity()).boxed().toList();
-      return new FieldMapping(directive, inOrder, heading.arity(), true);
+      List<Integer> inOrder = IntStream.range(0, schema.arity()).boxed().toList();
+      return new FieldMapping(directive, inOrder, schema.arity(), true);
     }
     List<List<String>> synonyms =
         dialect.header() == TextDialect.Header.CONSISTENT_TREES
@@ -51,8 +51,8 @@ record FieldMapping(FileDirective directive, List<Integer> fieldOf, int width, b
         directive, fieldOf, byName ? Math.max(width, names.size()) : width, byName);
   }
 
-  Heading heading() {
-    return directive.heading();
+  RelationSchema schema() {
+    return directive.schema();
   }
 
   /** Whether a row is just the relation's columns, in order. */

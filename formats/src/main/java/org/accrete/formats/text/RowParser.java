@@ -27,7 +27,7 @@ final class RowParser {
   RowParser(TextDialect dialect, FieldMapping mapping, BlockBuilder rows) {
     this.mapping = mapping;
     this.rows = rows;
-    List<Type> columnTypes = mapping.heading().types();
+    List<Type> columnTypes = mapping.schema().types();
     types = columnTypes.toArray(Type[]::new);
     fieldOf = mapping.fieldOf().stream().mapToInt(Integer::intValue).toArray();
     fields = new FieldTokenizer(dialect);
@@ -120,7 +120,7 @@ final class RowParser {
         .formatted(
             mapping.width(),
             mapping.width() == 1 ? "" : "s",
-            mapping.heading().relation(),
+            mapping.schema().relation(),
             fields.count());
   }
 
@@ -146,7 +146,7 @@ final class RowParser {
             field,
             "'" + text + "' is not a float",
             "Column "
-                + mapping.heading().columns().get(column)
+                + mapping.schema().columns().get(column)
                 + " cannot hold NaN. "
                 + FileErrors.NAN_REMEDY);
       }
@@ -162,8 +162,8 @@ final class RowParser {
           String.valueOf(e.getMessage()).replace(text, FileErrors.excerpt(text)),
           "Column %s of %s is declared %s. Correct the value or the type; if this is a header, say headers=true."
               .formatted(
-                  mapping.heading().columns().get(column),
-                  mapping.heading().relation(),
+                  mapping.schema().columns().get(column),
+                  mapping.schema().relation(),
                   types[column].name().toLowerCase(Locale.ROOT)));
     }
   }

@@ -45,7 +45,7 @@ public final class TextSplits {
   private List<FileSplit> splits() {
     boolean recordsMaySpanLines =
         dialect.quoted()
-            && (mapping.heading().types().contains(Type.SYMBOL) || file.size() < SMALL_FILE_BYTES);
+            && (mapping.schema().types().contains(Type.SYMBOL) || file.size() < SMALL_FILE_BYTES);
     if (file.gzipped() || recordsMaySpanLines) {
       return List.of(blocks -> read(firstRow, Long.MAX_VALUE, blocks));
     }
@@ -58,7 +58,7 @@ public final class TextSplits {
   }
 
   private void read(long start, long end, Consumer<RowBlock> blocks) {
-    BlockBuilder rows = new BlockBuilder(mapping.heading().types(), blocks);
+    BlockBuilder rows = new BlockBuilder(mapping.schema().types(), blocks);
     RowParser parser = new RowParser(dialect, mapping, rows);
     // The byte before the range tells whether a line begins exactly at its start.
     file.read(

@@ -150,7 +150,7 @@ class SimulationTest {
     for (RowSource source : SnapshotFiles.open(SimulationFolder.find(run, selection, _ -> {}))) {
       source.readAll(block -> {
         Set<String> rows =
-            relations.computeIfAbsent(source.heading().relation(), _ -> new HashSet<>());
+            relations.computeIfAbsent(source.schema().relation(), _ -> new HashSet<>());
         TestInputs.print(block).forEach(row -> assertTrue(rows.add(row), row));
       });
     }

@@ -2,7 +2,7 @@ package org.accrete.runtime.exchange;
 
 import java.util.Arrays;
 import org.accrete.core.columns.SelectionVectors;
-import org.accrete.runtime.state.Ranking;
+import org.accrete.runtime.state.ValueRanking;
 
 /**
  * Keeps only the best of neighbouring rows that have the same key, as a join gives them when it
@@ -11,13 +11,13 @@ import org.accrete.runtime.state.Ranking;
 final class AdjacentRowCombiner {
   private static final int FEWEST_ROWS = 64;
 
-  private final Ranking ranking;
+  private final ValueRanking ranking;
   private final int keyWidth;
   private final long[] differences;
   private final int[] leaders;
   private final long[][] merged;
 
-  AdjacentRowCombiner(Ranking ranking, int width, int vectorRows) {
+  AdjacentRowCombiner(ValueRanking ranking, int width, int vectorRows) {
     this.ranking = ranking;
     keyWidth = width - 1;
     differences = new long[vectorRows];

@@ -5,7 +5,7 @@ import java.util.Optional;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Store;
-import org.accrete.runtime.state.Ranking;
+import org.accrete.runtime.state.ValueRanking;
 
 /**
  * A kind of row that moves between partitions: to a store, or on through a pipeline.
@@ -21,9 +21,9 @@ public record Channel(
   }
 
   /** Tells the better of two rows with the same key, unless their values are symbols. */
-  Optional<Ranking> ranking() {
+  Optional<ValueRanking> ranking() {
     return improves() && types.getLast() != Type.SYMBOL
-        ? Optional.of(Ranking.of(types.getLast(), merge))
+        ? Optional.of(ValueRanking.of(types.getLast(), merge))
         : Optional.empty();
   }
 

@@ -9,7 +9,7 @@ import org.accrete.core.memory.NativeArray;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.KeyColumns;
 import org.accrete.runtime.port.RuntimeLimits;
-import org.accrete.runtime.state.Ranking;
+import org.accrete.runtime.state.ValueRanking;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,7 +33,7 @@ final class SenderCombiner implements AutoCloseable {
   private final KeyColumns key;
   private final int keyWidth;
   private final int width;
-  private final @Nullable Ranking ranking;
+  private final @Nullable ValueRanking ranking;
   private final NativeArray slots;
   private final int mostSlotBits;
   private final long[] hashes;
@@ -132,7 +132,7 @@ final class SenderCombiner implements AutoCloseable {
     for (int column = 0; column < keyWidth; column++) {
       SelectionVectors.addDifferences(recall(column, count), columns[column], count, differences);
     }
-    Ranking order = ranking;
+    ValueRanking order = ranking;
     if (order != null) {
       long[] values = columns[keyWidth];
       long[] sent = recall(keyWidth, count);

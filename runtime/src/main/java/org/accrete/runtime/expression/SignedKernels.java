@@ -89,7 +89,7 @@ final class SignedKernels {
 
   private static long power(long base, long exponent, int row, RowErrors errors) {
     if (exponent >= 0) {
-      return Powers.bySquaring(base, exponent, SignedKernels::product, row, errors);
+      return IntegerPowers.bySquaring(base, exponent, SignedKernels::product, row, errors);
     }
     long reciprocal = quotient(1, base, row, errors);
     return exponent % 2 == 0 ? Math.abs(reciprocal) : reciprocal;

@@ -20,7 +20,7 @@ final class UnsignedKernels {
       case ABS -> ExpressionKernel.total((value, _) -> value);
       case POWER ->
           ExpressionKernel.checked((base, exponent, row, errors) ->
-              Powers.bySquaring(base, exponent, UnsignedKernels::product, row, errors));
+              IntegerPowers.bySquaring(base, exponent, UnsignedKernels::product, row, errors));
       default -> throw ExpressionKernel.undefined(operator);
     };
   }

@@ -191,7 +191,7 @@ public final class OperatorChain {
     return switch (step) {
       case Step.Probe probe -> {
         List<Binding> needed = live(probe.bindings(), liveAfter);
-        yield Concatenation.of(
+        yield UnionAllOperator.of(
             lookups(probe.table(), probe.key(), input)
                 .<VectorOperator>map(
                     search -> new IndexJoin(input, output, carried, search, needed))
@@ -199,7 +199,7 @@ public final class OperatorChain {
       }
       case Step.Seek(long table, var key, Binding equal, var bindings) -> {
         List<Binding> needed = live(bindings, liveAfter);
-        yield Concatenation.of(
+        yield UnionAllOperator.of(
             lookups(table, key, input)
                 .<VectorOperator>map(search ->
                     new GroupHashJoin(input, output, carried, search, equal, needed, true))

@@ -29,7 +29,7 @@ public record StageFailure(Kind kind, NodeId node, String reason) {
   }
 
   /** The one to act on, if two workers fail. */
-  public static Optional<StageFailure> graver(
+  public static Optional<StageFailure> moreSevere(
       Optional<StageFailure> one, Optional<StageFailure> other) {
     return other.isEmpty() || (one.isPresent() && one.get().kind.compareTo(other.get().kind) <= 0)
         ? one

@@ -25,7 +25,7 @@ public record StageProgress(
     List<PipelineStats> pipelines,
     List<Long> rowsByStore,
     List<NodeLoad> nodes,
-    LoadStats loadStats,
+    StageUsage loadStats,
     List<Hub> hubs) {
 
   /** Where the stage is in this epoch. */

@@ -62,7 +62,7 @@ final class CheckpointPolicy {
   }
 
   private boolean isWorthSaving(WaveReport.Workload workload, double age) {
-    PassProgress pass = workload.pass();
+    ScanProgress pass = workload.pass();
     double firingAgain = (double) pass.firingNanos() / limits.generationNanos();
     double receivingAgain = age / pass.fractionDone() / successors;
     double chunksPerNode = (double) workload.memoryBytes() / nodes / limits.checkpointChunkBytes();

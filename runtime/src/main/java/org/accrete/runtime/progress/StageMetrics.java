@@ -5,8 +5,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.port.ClusterOrders;
-import org.accrete.runtime.port.LoadStats;
 import org.accrete.runtime.port.StageProgress;
+import org.accrete.runtime.port.StageUsage;
 import org.accrete.runtime.progress.WaveReport.NodeUsage;
 
 /** What the leader has heard of one stage over all its epochs, kept for those who watch it. */
@@ -60,7 +60,7 @@ final class StageMetrics {
         total.pipelines(),
         workload.rowsByStore(),
         nodes,
-        new LoadStats(total.joined() + total.merged(), total.busiestWork(), peakBytes),
+        new StageUsage(total.joined() + total.merged(), total.busiestWork(), peakBytes),
         total.hubs());
   }
 

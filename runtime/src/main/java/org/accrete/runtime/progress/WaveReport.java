@@ -103,7 +103,7 @@ public record WaveReport(
       long memoryBytes,
       List<Long> rowsByStore,
       FrontierStats frontier,
-      PassProgress pass) {
+      ScanProgress pass) {
     Workload plus(Workload other) {
       return new Workload(
           effort + other.effort,
@@ -181,7 +181,7 @@ public record WaveReport(
             0,
             List.of(),
             FrontierStats.NONE,
-            PassProgress.NONE);
+            ScanProgress.NONE);
     return new WaveReport(counts, WorkerActivity.NONE, nothing, Map.of(), output, failure, refusal);
   }
 
@@ -194,7 +194,7 @@ public record WaveReport(
         workload.plus(other.workload),
         bothUsages,
         output.plus(other.output),
-        StageFailure.graver(failure, other.failure),
+        StageFailure.moreSevere(failure, other.failure),
         refusal.or(other::refusal));
   }
 

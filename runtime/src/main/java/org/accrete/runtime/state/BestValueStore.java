@@ -23,7 +23,7 @@ final class BestValueStore implements StoreState {
   private final List<Type> savedTypes;
   private final int valueColumn;
   private final Store.Merge merge;
-  private final Ranking ranking;
+  private final ValueRanking ranking;
   private final boolean symbolic;
   private final boolean fires;
   private final ScratchBuffers scratch;
@@ -49,7 +49,7 @@ final class BestValueStore implements StoreState {
     savedTypes.add(Type.NUMBER);
     valueColumn = types.size() - 1;
     symbolic = types.getLast() == Type.SYMBOL;
-    ranking = Ranking.of(symbolic ? Type.UNSIGNED : types.getLast(), merge);
+    ranking = ValueRanking.of(symbolic ? Type.UNSIGNED : types.getLast(), merge);
     facts = new KeyedFacts(types, dense, scratch);
     dirty = new DirtyBitmap(scratch.memory);
     LongUnaryOperator ranks =

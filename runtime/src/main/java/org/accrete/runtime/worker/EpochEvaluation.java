@@ -27,7 +27,7 @@ import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.port.ClusterOrders;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.RuntimeLimits;
-import org.accrete.runtime.progress.PassProgress;
+import org.accrete.runtime.progress.ScanProgress;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.termination.BatchCounter;
 import org.accrete.runtime.progress.termination.WorkerActivity;
@@ -342,8 +342,8 @@ final class EpochEvaluation implements AutoCloseable {
   }
 
   EvaluationStatus status() {
-    PassProgress pass =
-        PassProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingTimer.nanos());
+    ScanProgress pass =
+        ScanProgress.of(deltaScheduler.fired(), deltaScheduler.pending(), firingTimer.nanos());
     return new EvaluationStatus(pending(), replay.redoneEpoch(), frontier, pass);
   }
 

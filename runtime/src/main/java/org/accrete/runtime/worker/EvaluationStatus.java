@@ -1,6 +1,6 @@
 package org.accrete.runtime.worker;
 
-import org.accrete.runtime.progress.PassProgress;
+import org.accrete.runtime.progress.ScanProgress;
 import org.accrete.runtime.state.FrontierStats;
 
 /**
@@ -9,7 +9,7 @@ import org.accrete.runtime.state.FrontierStats;
  * @param pending the facts that wait to be fired, and the rows that wait to be merged
  * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
  */
-record EvaluationStatus(long pending, long redoneEpoch, FrontierStats frontier, PassProgress pass) {
+record EvaluationStatus(long pending, long redoneEpoch, FrontierStats frontier, ScanProgress pass) {
   static final EvaluationStatus NOT_BEGUN =
-      new EvaluationStatus(0, Long.MAX_VALUE, FrontierStats.NONE, PassProgress.NONE);
+      new EvaluationStatus(0, Long.MAX_VALUE, FrontierStats.NONE, ScanProgress.NONE);
 }

@@ -31,8 +31,8 @@ class CheckpointPolicyTest {
         new ClusterOrders(1, nodes.getFirst(), nodes, Collections.nCopies(48, anywhere), List.of());
     StagePlan plan = new StagePlan("index", List.of(), List.of(), List.of());
     List<Rewind> rewinds = Collections.nCopies(1 + recoveries, Rewind.start(1));
-    PassProgress pass =
-        PassProgress.of(percentDone * 1000L, (100 - percentDone) * 1000L, firingSeconds * SECOND);
+    ScanProgress pass =
+        ScanProgress.of(percentDone * 1000L, (100 - percentDone) * 1000L, firingSeconds * SECOND);
     CheckpointPolicy policy = new CheckpointPolicy(orders, plan, RuntimeLimits.standard(), 0);
     policy.observe(
         new StageOrder(1, "", plan, Map.of(), 1, rewinds, 0, Optional.empty()),

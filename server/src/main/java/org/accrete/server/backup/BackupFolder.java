@@ -19,9 +19,9 @@ import org.accrete.client.api.Json;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
-import org.accrete.formats.Outputs;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.formats.OutputFiles;
 import org.accrete.formats.RowWriter;
 
 /**
@@ -58,13 +58,13 @@ public final class BackupFolder {
   }
 
   /** Writes a relation's file of that number, in place of any that an earlier try left. */
-  public BackupApi.DataFile write(Heading heading, int number, Iterator<RowBlock> blocks)
+  public BackupApi.DataFile write(RelationSchema schema, int number, Iterator<RowBlock> blocks)
       throws IOException {
     requireMarker();
-    String name = fileName(heading, number);
+    String name = fileName(schema, number);
     long rows = 0;
     long digest = 0;
-    try (RowWriter writer = Outputs.create(folder.resolve(name), heading, Map.of())) {
+    try (RowWriter writer = OutputFiles.create(folder.resolve(name), schema, Map.of())) {
       while (blocks.hasNext()) {
         RowBlock block = blocks.next();
         writer.write(block);
@@ -74,7 +74,7 @@ public final class BackupFolder {
       writer.commitDurably();
     }
     return new BackupApi.DataFile(
-        heading.relation(), name, rows, Files.size(folder.resolve(name)), Digest.format(digest));
+        schema.relation(), name, rows, Files.size(folder.resolve(name)), Digest.format(digest));
   }
 
   /** Checks that every row is in a file, and then writes the manifest. */
@@ -105,13 +105,13 @@ public final class BackupFolder {
   }
 
   /** Parquet cannot hold a relation without columns, so that one is written as text. */
-  private static String fileName(Heading heading, int number) {
+  private static String fileName(RelationSchema schema, int number) {
     return String.format(
         Locale.ROOT,
         "%s-%06d.%s",
-        URLEncoder.encode(heading.relation(), UTF_8),
+        URLEncoder.encode(schema.relation(), UTF_8),
         number,
-        heading.arity() == 0 ? "facts" : "parquet");
+        schema.arity() == 0 ? "facts" : "parquet");
   }
 
   private void requireNoOtherFiles() throws IOException {

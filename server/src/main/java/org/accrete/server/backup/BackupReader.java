@@ -11,24 +11,27 @@ import org.accrete.client.api.BackupApi;
 import org.accrete.client.api.Json;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
-import org.accrete.formats.Inputs;
+import org.accrete.formats.InputFiles;
 
 /** One relation of a backup. Each file is a split, whose rows are checked against its digest. */
 public final class BackupReader implements RowSource {
   private static final String REMEDY = "Copy the backup again, or restore another.";
 
   private final Path folder;
-  private final Heading heading;
+  private final RelationSchema schema;
   private final List<BackupApi.DataFile> files;
   private final Consumer<Path> requireAllowed;
 
   private BackupReader(
-      Path folder, Heading heading, List<BackupApi.DataFile> files, Consumer<Path> requireAllowed) {
+      Path folder,
+      RelationSchema schema,
+      List<BackupApi.DataFile> files,
+      Consumer<Path> requireAllowed) {
     this.folder = folder;
-    this.heading = heading;
+    this.schema = schema;
     this.files = files;
     this.requireAllowed = requireAllowed;
   }
@@ -41,7 +44,10 @@ public final class BackupReader implements RowSource {
     return manifest.relations().stream()
         .<RowSource>map(relation ->
             new BackupReader(
-                folder, relation.schema().heading(), filesOf(relation, manifest), requireAllowed))
+                folder,
+                relation.schema().toRelationSchema(),
+                filesOf(relation, manifest),
+                requireAllowed))
         .toList();
   }
 
@@ -57,8 +63,8 @@ public final class BackupReader implements RowSource {
   }
 
   @Override
-  public Heading heading() {
-    return heading;
+  public RelationSchema schema() {
+    return schema;
   }
 
   @Override
@@ -74,7 +80,7 @@ public final class BackupReader implements RowSource {
     long relationBytes = files.stream().mapToLong(BackupApi.DataFile::bytes).sum();
     AtomicLong rows = new AtomicLong();
     AtomicLong digest = new AtomicLong();
-    Inputs.open(List.of(file), heading, Map.of(), relationBytes)
+    InputFiles.open(List.of(file), schema, Map.of(), relationBytes)
         .readAll(block -> {
           rows.addAndGet(block.rows());
           digest.addAndGet(Digest.of(block));
@@ -132,7 +138,7 @@ public final class BackupReader implements RowSource {
     Path file = folder.resolve(expected.name());
     if (!folder.equals(file.getParent())
         || !Files.isRegularFile(file)
-        || Inputs.size(file) != expected.bytes()) {
+        || InputFiles.size(file) != expected.bytes()) {
       throw new InputError(file.toString(), "this file is missing, or has changed size", REMEDY);
     }
     return file;

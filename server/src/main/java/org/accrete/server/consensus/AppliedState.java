@@ -3,7 +3,7 @@ package org.accrete.server.consensus;
 import java.util.Optional;
 import org.accrete.control.port.Consensus;
 import org.accrete.core.wire.MalformedMessage;
-import org.accrete.server.process.Halt;
+import org.accrete.server.process.FatalExit;
 
 /**
  * The node's state machine, and how far it has got. It outlives a {@link RatisServer}, which
@@ -45,9 +45,9 @@ final class AppliedState {
     try {
       change.run();
     } catch (MalformedMessage e) {
-      Halt.withUnreadableLog(e);
+      FatalExit.withUnreadableLog(e);
     } catch (RuntimeException e) {
-      Halt.because("the coordinators' state machine", e);
+      FatalExit.because("the coordinators' state machine", e);
     }
   }
 }

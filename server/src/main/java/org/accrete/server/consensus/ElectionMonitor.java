@@ -18,7 +18,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.accrete.control.membership.AdaptiveTimeout;
 import org.accrete.control.port.Consensus;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
 
@@ -42,11 +42,11 @@ final class ElectionMonitor {
 
   static final String SEE = "; see 'A coordinator that is gone' in docs/operations.md";
 
-  private record Heard(CoordinatorStatus status, long atNanos) {}
+  private record PeerStatus(CoordinatorStatus status, long atNanos) {}
 
   private final CoordinatorPeers peers;
   private final RatisServer server;
-  private final Map<NodeId, Heard> heard = new ConcurrentHashMap<>();
+  private final Map<NodeId, PeerStatus> heard = new ConcurrentHashMap<>();
   private final Map<NodeId, AdaptiveTimeout> timeouts = new ConcurrentHashMap<>();
   private final Set<NodeId> broken = ConcurrentHashMap.newKeySet();
   private final Map<NodeId, CompletableFuture<?>> asking = new HashMap<>();
@@ -147,7 +147,7 @@ final class ElectionMonitor {
   private boolean lags(CoordinatorStatus leader, long now) {
     return diskLag.observe(leader, status(), now)
         > TIMEOUTS_OF_DISK_LAG
-            * Math.max(peers.timings().silenceNanos(), Timings.DEFAULT.silenceNanos());
+            * Math.max(peers.timings().silenceNanos(), HeartbeatSettings.DEFAULT.silenceNanos());
   }
 
   /** Ends when it is time to ask again. An answer that comes later still counts. */
@@ -163,7 +163,7 @@ final class ElectionMonitor {
           CoordinatorStatus status = Codec.decode(CoordinatorStatus.class, answer);
           long now = System.nanoTime();
           timeout(other).observe(now - askedAt, now);
-          heard.put(other, new Heard(status, now));
+          heard.put(other, new PeerStatus(status, now));
           broken.remove(other);
           server.restartGuard().witness(other, status.term());
         })
@@ -220,14 +220,14 @@ final class ElectionMonitor {
   }
 
   private boolean isLost(NodeId node) {
-    Heard last = heard.get(node);
+    PeerStatus last = heard.get(node);
     long since = last == null ? awakeSinceNanos : Math.max(awakeSinceNanos, last.atNanos());
     return !node.equals(peers.self())
         && (broken.contains(node) || lastRoundNanos - since > timeout(node).nanos(lastRoundNanos));
   }
 
   private boolean isVoting(NodeId node) {
-    Heard last = heard.get(node);
+    PeerStatus last = heard.get(node);
     return node.equals(peers.self()) || (last != null && last.status().proven() && !isLost(node));
   }
 

@@ -54,7 +54,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   public AppendEntriesReplyProto appendEntries(AppendEntriesRequestProto request)
       throws IOException {
     NodeId to = addressee(request.getServerRequest());
-    Duration patience = request.getEntriesCount() == 0 ? peers.timeout() : writePatience();
+    Duration timeout = request.getEntriesCount() == 0 ? peers.timeout() : writeTimeout();
     AppendEntriesReplyProto reply =
         AppendEntriesReplyProto.parseFrom(
             RpcChannel.await(
@@ -62,7 +62,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
                     to,
                     configuration.get(),
                     new ConsensusRequest.Append(request.toByteArray()),
-                    patience)));
+                    timeout)));
     withholdIf(reply.getResult() == AppendEntriesReplyProto.AppendResult.NOT_LEADER);
     return reply;
   }
@@ -78,7 +78,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
                     to,
                     configuration.get(),
                     new ConsensusRequest.Install(request.toByteArray()),
-                    writePatience())));
+                    writeTimeout())));
     withholdIf(reply.getResult() == InstallSnapshotResult.NOT_LEADER);
     return reply;
   }
@@ -91,7 +91,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
             to,
             configuration.get(),
             new ConsensusRequest.ReadIndex(request.toByteArray()),
-            writePatience())
+            writeTimeout())
         .thenApply(answer -> {
           try {
             return ReadIndexReplyProto.parseFrom(answer);
@@ -154,7 +154,7 @@ final class LinkRpc implements RaftServerRpc, RaftServerAsynchronousProtocol {
   }
 
   /** A follower's fsync may queue behind a load's, and a resend would only queue behind both. */
-  private Duration writePatience() {
+  private Duration writeTimeout() {
     return peers.timeout().multipliedBy(3);
   }
 

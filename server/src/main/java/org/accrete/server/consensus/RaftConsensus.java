@@ -18,13 +18,13 @@ import java.util.logging.Logger;
 import java.util.stream.Stream;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.control.port.HistoryPosition;
-import org.accrete.control.port.Timings;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.wire.Codec;
-import org.accrete.server.process.Halt;
+import org.accrete.server.process.FatalExit;
 import org.accrete.server.rpc.RpcChannel;
 import org.apache.ratis.util.ExitUtils;
 import org.jspecify.annotations.Nullable;
@@ -53,7 +53,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private final LogFolder folder;
   private final CoordinatorPeers peers;
   private final List<NodeId> seeds;
-  private final Map<NodeId, Long> foreigners = new ConcurrentHashMap<>();
+  private final Map<NodeId, Long> peersOfOtherClusters = new ConcurrentHashMap<>();
 
   private volatile CompletableFuture<?> replacement = CompletableFuture.completedFuture(null);
   private volatile @Nullable ElectionMonitor monitor;
@@ -67,7 +67,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   private volatile long calledAtNanos = System.nanoTime();
   private volatile long standByAtNanos = System.nanoTime() - IDLE_NANOS;
   private volatile boolean closed;
-  private volatile String complaint = "";
+  private volatile String lastWarning = "";
 
   /**
    * Opens nothing until {@link #start}.
@@ -81,7 +81,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       List<NodeId> seeds,
       FolderIdentity identity,
       Network network,
-      Timings timings) {
+      HeartbeatSettings timings) {
     this.folder = new LogFolder(folder);
     this.seeds = seeds;
     RpcChannel rpc = new RpcChannel(network, Traffic.CONSENSUS, serving, this::serve);
@@ -94,7 +94,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   public void start(StateMachine machine) {
     ExitUtils.disableSystemExit();
     applied.complete(new AppliedState(machine));
-    watcher.setUncaughtExceptionHandler((_, failure) -> Halt.because("a coordinator", failure));
+    watcher.setUncaughtExceptionHandler(
+        (_, failure) -> FatalExit.because("a coordinator", failure));
     watcher.start();
   }
 
@@ -115,7 +116,8 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
   /** What this node can see that may keep the coordinators from having a leader. */
   public Optional<String> obstacle() {
     ElectionMonitor current = monitor;
-    Optional<String> foreigner = foreigners.keySet().stream().findAny().map(this::foreign);
+    Optional<String> foreigner =
+        peersOfOtherClusters.keySet().stream().findAny().map(this::foreign);
     if (foreigner.isPresent() || current != null) {
       return foreigner.or(() -> Objects.requireNonNull(current).obstacle());
     }
@@ -123,7 +125,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
       return Optional.of(
           "the coordinator " + peers.self() + " has lost its log" + ElectionMonitor.SEE);
     }
-    return Optional.of(complaint).filter(text -> !resting && !text.isEmpty());
+    return Optional.of(lastWarning).filter(text -> !resting && !text.isEmpty());
   }
 
   @Override
@@ -244,10 +246,10 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
 
   private void requireSameCluster(NodeId from, long cluster) throws IOException {
     if (cluster == 0 || peers.cluster() == 0 || cluster == peers.cluster()) {
-      foreigners.remove(from);
+      peersOfOtherClusters.remove(from);
       return;
     }
-    if (foreigners.put(from, cluster) == null) {
+    if (peersOfOtherClusters.put(from, cluster) == null) {
       LOG.warning(foreign(from));
     }
     throw new IOException(foreign(from));
@@ -257,7 +259,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return "the folder of %s belongs to cluster %s, and that of %s to cluster %s, so they refuse each other; see 'A wrong folder' in docs/operations.md"
         .formatted(
             node,
-            HistoryPosition.format(foreigners.getOrDefault(node, 0L)),
+            HistoryPosition.format(peersOfOtherClusters.getOrDefault(node, 0L)),
             peers.self(),
             HistoryPosition.format(peers.cluster()));
   }
@@ -292,7 +294,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         }
       } catch (IOException e) {
         String cause = folder.isFull() ? "the disk is full; free some space" : cause(e);
-        complain("the coordinators' log in " + folder.root() + " is out of use: " + cause);
+        warnOnce("the coordinators' log in " + folder.root() + " is out of use: " + cause);
         LockSupport.parkNanos(REOPEN_NANOS);
         resting = isUnneeded();
       }
@@ -311,7 +313,7 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
         throw e;
       }
       folder.setLogAside();
-      complain(
+      warnOnce(
           "the coordinators' log is damaged (%s); moved it to %s, and fetching it from the others"
               .formatted(cause(e), folder.damaged()));
       folder.prepare();
@@ -355,11 +357,11 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     return peers.identity().lastSeen().coordinators();
   }
 
-  private void complain(String message) {
-    if (!message.equals(complaint)) {
+  private void warnOnce(String message) {
+    if (!message.equals(lastWarning)) {
       LOG.warning(message);
     }
-    complaint = message;
+    lastWarning = message;
   }
 
   /** Whether the system, and not the log's contents, is at fault. */

@@ -24,7 +24,7 @@ import org.apache.ratis.thirdparty.com.google.protobuf.InvalidProtocolBufferExce
  * or the larger quorum has voted the same way, so any majority that Ratis sees is a safe one.
  */
 final class VoteCollector {
-  private static final Duration PATIENCE = Duration.ofSeconds(1);
+  private static final Duration TIMEOUT = Duration.ofSeconds(1);
 
   /** An endorsement has no reply, and counts only towards the larger quorum. */
   private record Vote(Optional<RequestVoteReplyProto> reply, boolean proven) {
@@ -80,7 +80,7 @@ final class VoteCollector {
     RequestVoteRequestProto.Builder addressed = request.toBuilder();
     addressed.getServerRequestBuilder().setReplyId(RatisIds.id(voter).toByteString());
     return peers
-        .ask(voter, voters, new ConsensusRequest.Vote(addressed.build().toByteArray()), PATIENCE)
+        .ask(voter, voters, new ConsensusRequest.Vote(addressed.build().toByteArray()), TIMEOUT)
         .thenApply(VoteCollector::read);
   }
 

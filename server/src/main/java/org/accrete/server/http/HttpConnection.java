@@ -17,8 +17,8 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.Problem;
 import org.accrete.control.api.Caller;
 import org.jspecify.annotations.Nullable;
 
@@ -83,7 +83,7 @@ final class HttpConnection {
     long length = HttpUtil.getContentLength(request, 0L);
     if (length > MAX_BODY_BYTES || HttpUtil.isTransferEncodingChunked(request)) {
       String limit = "a request needs a Content-Length of at most 64 MiB; send smaller blocks";
-      write(HttpReply.of(Problem.Kind.INVALID, limit));
+      write(HttpReply.of(ErrorResponse.Kind.INVALID, limit));
       return false;
     }
     if (HttpUtil.is100ContinueExpected(request)) {
@@ -105,7 +105,7 @@ final class HttpConnection {
         } else if (length > maxBodyBytes) {
           skipBodyAndWrite(
               HttpReply.of(
-                  Problem.Kind.INVALID,
+                  ErrorResponse.Kind.INVALID,
                   "this request may take %d MiB; load large relations into a data set"
                       .formatted(maxBodyBytes >> 20)));
         } else {
@@ -153,7 +153,7 @@ final class HttpConnection {
   }
 
   private static HttpReply busy(String why) {
-    return HttpReply.of(Problem.Kind.UNAVAILABLE, why);
+    return HttpReply.of(ErrorResponse.Kind.UNAVAILABLE, why);
   }
 
   private void skipBodyAndWrite(HttpReply reply) throws IOException, InterruptedException {

@@ -103,7 +103,7 @@ final class IdentityFiles implements FolderIdentity, AutoCloseable {
       try {
         mark(seen.position().cluster());
       } catch (IOException e) {
-        Halt.withoutDisk(e);
+        FatalExit.withoutDisk(e);
       }
     }
     latest = seen;

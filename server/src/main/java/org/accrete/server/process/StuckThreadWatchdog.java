@@ -41,9 +41,9 @@ final class StuckThreadWatchdog {
     long step();
   }
 
-  private record Sighting(long step, long cpuNanos, int looks) {}
+  private record ProgressSample(long step, long cpuNanos, int looks) {}
 
-  private final Map<Watched, Sighting> sightings = new HashMap<>();
+  private final Map<Watched, ProgressSample> sightings = new HashMap<>();
   private final ToLongFunction<Thread> cpuNanos;
   private final BiConsumer<String, Throwable> onDefect;
   private volatile int longestStepLooks;
@@ -64,14 +64,15 @@ final class StuckThreadWatchdog {
 
   private int lookAt(Watched watched) {
     long step = watched.step();
-    Sighting first = sightings.get(watched);
+    ProgressSample first = sightings.get(watched);
     if (step == 0 || first == null || first.step != step) {
       sightings.put(
-          watched, new Sighting(step, step == 0 ? 0 : cpuNanos.applyAsLong(watched.thread()), 0));
+          watched,
+          new ProgressSample(step, step == 0 ? 0 : cpuNanos.applyAsLong(watched.thread()), 0));
       return 0;
     }
     int looks = first.looks + 1;
-    sightings.put(watched, new Sighting(step, first.cpuNanos, looks));
+    sightings.put(watched, new ProgressSample(step, first.cpuNanos, looks));
     Duration computing = Duration.ofNanos(cpuNanos.applyAsLong(watched.thread()) - first.cpuNanos);
     if (computing.compareTo(END_AFTER_COMPUTING) >= 0 || looks >= END_AFTER_LOOKS) {
       onDefect.accept(watched.thread().getName(), stackOf(watched, looks));

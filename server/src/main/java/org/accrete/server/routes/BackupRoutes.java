@@ -16,7 +16,7 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.table.Part;
 import org.accrete.core.wire.Codec;
@@ -41,7 +41,7 @@ final class BackupRoutes {
   record PartSlice(Part part, int from, int rows) {}
 
   /** What a task says: which rows go into which file. */
-  record FileTask(Heading heading, int number, List<PartSlice> slices) {}
+  record FileTask(RelationSchema schema, int number, List<PartSlice> slices) {}
 
   private interface FolderAction<T> {
     T apply(BackupFolder folder) throws IOException;
@@ -74,7 +74,7 @@ final class BackupRoutes {
     List<String> tasks = new ArrayList<>();
     for (QueryResult.Relation stored : atOneMoment(begin.dataset())) {
       long rows = stored.parts().stream().mapToLong(Part::rows).sum();
-      relations.add(new BackupApi.Relation(Schema.of(stored.heading()), rows));
+      relations.add(new BackupApi.Relation(Schema.of(stored.schema()), rows));
       for (FileTask task : cutIntoFiles(stored, rows)) {
         tasks.add(Base64.getEncoder().encodeToString(Codec.encode(FileTask.class, task)));
       }
@@ -97,10 +97,10 @@ final class BackupRoutes {
     }
     try {
       return inFolder(
-          given.target(), folder -> folder.write(task.heading(), task.number(), rowGroups(task)));
+          given.target(), folder -> folder.write(task.schema(), task.number(), rowGroups(task)));
     } catch (Refusal refusal) {
       throw refusal.kind() == Refusal.Kind.NOT_FOUND
-          ? Refusal.failed(task.heading().relation() + " was dropped or replaced during the backup")
+          ? Refusal.failed(task.schema().relation() + " was dropped or replaced during the backup")
           : refusal;
     }
   }
@@ -121,7 +121,7 @@ final class BackupRoutes {
 
   private List<QueryResult.Relation> relationsOf(String dataset) {
     return await(service.datasets()).stream()
-        .map(ClusterViews::dataset)
+        .map(ClusterResponses::dataset)
         .filter(each -> each.name().equals(dataset))
         .findAny()
         .orElseThrow(() -> Refusal.notFound("there is no data set " + dataset))
@@ -138,7 +138,7 @@ final class BackupRoutes {
     for (Part part : relation.parts()) {
       for (int from = 0; from < part.rows(); ) {
         if (room == 0) {
-          files.add(new FileTask(relation.heading(), files.size(), new ArrayList<>()));
+          files.add(new FileTask(relation.schema(), files.size(), new ArrayList<>()));
           room = rowsPerFile;
         }
         int taken = (int) Math.min(room, part.rows() - from);
@@ -151,7 +151,7 @@ final class BackupRoutes {
   }
 
   private Iterator<RowBlock> rowGroups(FileTask task) {
-    int groupRows = Math.max(1, VALUES_PER_GROUP / Math.max(1, task.heading().arity()));
+    int groupRows = Math.max(1, VALUES_PER_GROUP / Math.max(1, task.schema().arity()));
     Deque<PartSlice> unread = new ArrayDeque<>(task.slices());
     return new Iterator<>() {
       @Override

@@ -50,7 +50,7 @@ final class ClusterRoutes {
   }
 
   private ClusterStatus status() {
-    return ClusterViews.cluster(await(service.cluster()), localNode);
+    return ClusterResponses.cluster(await(service.cluster()), localNode);
   }
 
   private ClusterStatus drain(RouteRequest request, boolean draining) {
@@ -60,11 +60,11 @@ final class ClusterRoutes {
   }
 
   private List<DatasetInfo> datasets() {
-    return await(service.datasets()).stream().map(ClusterViews::dataset).toList();
+    return await(service.datasets()).stream().map(ClusterResponses::dataset).toList();
   }
 
   private DatasetInfo dataset(RouteRequest request) {
-    return ClusterViews.dataset(named(request));
+    return ClusterResponses.dataset(named(request));
   }
 
   private DatasetStatus named(RouteRequest request) {

@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.zip.CRC32C;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.Hashing;
-import org.accrete.formats.Inputs;
+import org.accrete.formats.InputFiles;
 import org.accrete.formats.common.FileErrors;
 
 /**
@@ -33,7 +33,7 @@ record FileFingerprint(long sizes, long samples, long times) {
   private static final int SAMPLE_BYTES = 256 << 10;
 
   static FileFingerprint of(List<Path> files, int sampleCount, boolean everyByte) {
-    long bytes = files.stream().mapToLong(Inputs::size).sum();
+    long bytes = files.stream().mapToLong(InputFiles::size).sum();
     long stride =
         everyByte ? SAMPLE_BYTES : Math.max(SAMPLE_BYTES, Math.ceilDiv(bytes, sampleCount));
     long sizes = Hashing.SEED;

@@ -3,9 +3,9 @@ package org.accrete.server.routes;
 import java.util.logging.Level;
 import java.util.logging.Logger;
 import org.accrete.client.BoundToken;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.Invitation;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.SignInLink;
 import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
@@ -64,7 +64,7 @@ public final class HttpApi implements RequestHandler {
       if (isPost(head, "/api/v1/invitations")) {
         return new Answered(
             HttpReply.json(
-                new Invitation(localNode.url() + "#invitation=" + authenticator.invite(head))));
+                new SignInLink(localNode.url() + "#invitation=" + authenticator.invite(head))));
       }
       return new Authenticated(caller, mostBodyBytes(head.target()));
     } catch (Refusal refusal) {
@@ -84,14 +84,15 @@ public final class HttpApi implements RequestHandler {
     } catch (Refusal refusal) {
       return refused(refusal);
     } catch (ProgramError error) {
-      return HttpReply.of(ClusterViews.problem(error));
+      return HttpReply.of(ClusterResponses.problem(error));
     } catch (InputError | IllegalArgumentException error) {
-      return HttpReply.of(Problem.Kind.INVALID, String.valueOf(error.getMessage()));
+      return HttpReply.of(ErrorResponse.Kind.INVALID, String.valueOf(error.getMessage()));
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
       // One request must not take the node down, and then each node at which it is repeated.
       LOG.log(Level.WARNING, "failed to answer " + method + " " + target, e);
       return HttpReply.of(
-          Problem.Kind.FAILED, "node " + localNode.self() + " failed to answer; its log says why");
+          ErrorResponse.Kind.FAILED,
+          "node " + localNode.self() + " failed to answer; its log says why");
     }
   }
 
@@ -112,14 +113,14 @@ public final class HttpApi implements RequestHandler {
   private HttpReply refused(Refusal refusal) {
     String message = refusal.getMessage();
     return switch (refusal.kind()) {
-      case BAD_REQUEST -> HttpReply.of(Problem.Kind.INVALID, message);
-      case NOT_FOUND -> HttpReply.of(Problem.Kind.NOT_FOUND, message);
-      case UNAUTHENTICATED -> HttpReply.of(Problem.Kind.UNAUTHENTICATED, message);
-      case FORBIDDEN -> HttpReply.of(Problem.Kind.FORBIDDEN, message);
-      case FAILED -> HttpReply.of(Problem.Kind.FAILED, message);
-      case UNAVAILABLE -> HttpReply.of(Problem.Kind.UNAVAILABLE, withObstacle(message));
-      case CONFLICT -> HttpReply.of(Problem.Kind.CONFLICT, message);
-      case STALLED -> HttpReply.of(Problem.Kind.STALLED, withObstacle(message));
+      case BAD_REQUEST -> HttpReply.of(ErrorResponse.Kind.INVALID, message);
+      case NOT_FOUND -> HttpReply.of(ErrorResponse.Kind.NOT_FOUND, message);
+      case UNAUTHENTICATED -> HttpReply.of(ErrorResponse.Kind.UNAUTHENTICATED, message);
+      case FORBIDDEN -> HttpReply.of(ErrorResponse.Kind.FORBIDDEN, message);
+      case FAILED -> HttpReply.of(ErrorResponse.Kind.FAILED, message);
+      case UNAVAILABLE -> HttpReply.of(ErrorResponse.Kind.UNAVAILABLE, withObstacle(message));
+      case CONFLICT -> HttpReply.of(ErrorResponse.Kind.CONFLICT, message);
+      case STALLED -> HttpReply.of(ErrorResponse.Kind.STALLED, withObstacle(message));
     };
   }
 

@@ -15,7 +15,7 @@ import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.workloads.GeneratorSpec;
 
 /** Loads: rows that clients send, and rows that this node reads or generates itself. */
@@ -68,9 +68,9 @@ final class LoadRoutes {
   private LoadApi begin(RouteRequest request) {
     LoadApi.Begin begin = request.json(LoadApi.Begin.class);
     cluster.mustHaveFormed();
-    List<Heading> headings = begin.relations().stream().map(Schema::heading).toList();
-    LoadRequest load =
-        new LoadRequest(begin.requestId(), begin.dataset(), headings, begin.append());
+    List<RelationSchema> schemas =
+        begin.relations().stream().map(Schema::toRelationSchema).toList();
+    LoadRequest load = new LoadRequest(begin.requestId(), begin.dataset(), schemas, begin.append());
     return new LoadApi(Long.toString(await(service.beginLoad(request.caller(), load))));
   }
 
@@ -106,7 +106,7 @@ final class LoadRoutes {
 
   private DatasetInfo commit(RouteRequest request) {
     long blocks = request.json(LoadApi.Commit.class).blocks();
-    return ClusterViews.dataset(
+    return ClusterResponses.dataset(
         await(service.commitLoad(request.caller(), request.id("load"), blocks)));
   }
 

@@ -19,12 +19,12 @@ import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.rows.Heading;
 import org.accrete.core.rows.IoDirective;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
-import org.accrete.formats.Inputs;
+import org.accrete.formats.InputFiles;
 import org.accrete.formats.simulation.SimulationFolder;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
@@ -55,7 +55,7 @@ final class LoadTaskPlanner {
   /** One {@code .input} directive. {@code opening} keeps two loads from sharing a file listing. */
   record Input(
       String folder,
-      Heading heading,
+      RelationSchema schema,
       Map<String, String> options,
       boolean compareEveryByte,
       String opening)
@@ -85,7 +85,7 @@ final class LoadTaskPlanner {
   /** A task that is ready to be read. */
   record Split(RowSource source, int index, BlockOrigin place) {
     String relation() {
-      return source.heading().relation();
+      return source.schema().relation();
     }
 
     void read(Consumer<RowBlock> blocks) {
@@ -152,12 +152,12 @@ final class LoadTaskPlanner {
     List<Origin> origins = new ArrayList<>();
     for (Relation input : ProgramLinker.compile(files.schema()).inputs()) {
       List<String> columns = input.columns().stream().map(Relation.Column::name).toList();
-      Heading heading = new Heading(input.name(), columns, input.types());
+      RelationSchema schema = new RelationSchema(input.name(), columns, input.types());
       for (IoDirective directive : input.inputs()) {
         origins.add(
             new Input(
                 files.folder(),
-                heading,
+                schema,
                 directive.parameters(),
                 Boolean.TRUE.equals(files.compareEveryByte()),
                 opening));
@@ -176,23 +176,23 @@ final class LoadTaskPlanner {
 
   private LoadApi.Source plan(List<Origin> origins) {
     List<Opened> opened = origins.parallelStream().map(this::open).toList();
-    Map<Heading, Long> totals = new LinkedHashMap<>();
+    Map<RelationSchema, Long> totals = new LinkedHashMap<>();
     opened.stream()
         .flatMap(each -> each.sources().stream())
-        .forEach(source -> totals.merge(source.heading(), (long) source.splits(), Long::sum));
+        .forEach(source -> totals.merge(source.schema(), (long) source.splits(), Long::sum));
     if (totals.values().stream().anyMatch(total -> total > MAX_SPLITS)) {
       throw Refusal.badRequest("that is too much for one load; append it in pieces");
     }
-    Map<Heading, Integer> numbered = new HashMap<>();
+    Map<RelationSchema, Integer> numbered = new HashMap<>();
     List<LoadApi.Task> tasks = new ArrayList<>();
     for (int origin = 0; origin < origins.size(); origin++) {
       Opened found = opened.get(origin);
       for (int relation = 0; relation < found.sources().size(); relation++) {
         RowSource source = found.sources().get(relation);
-        int total = totals.getOrDefault(source.heading(), 0L).intValue();
+        int total = totals.getOrDefault(source.schema(), 0L).intValue();
         for (int index = 0; index < source.splits(); index++) {
           BlockOrigin place =
-              new BlockOrigin(numbered.merge(source.heading(), 1, Integer::sum) - 1, total);
+              new BlockOrigin(numbered.merge(source.schema(), 1, Integer::sum) - 1, total);
           tasks.add(
               task(
                   new TaskDescriptor(
@@ -233,12 +233,14 @@ final class LoadTaskPlanner {
     Path folder = allowed.check(Path.of(input.folder()));
     allowed.checkPattern(folder.resolve(input.options().getOrDefault("filename", "")));
     List<Path> files =
-        Inputs.files(folder, input.heading(), input.options()).stream()
+        InputFiles.files(folder, input.schema(), input.options()).stream()
             .map(allowed::check)
             .toList();
     return new Opened(
-        files.isEmpty() ? List.of() : List.of(Inputs.open(files, input.heading(), input.options())),
-        input.heading().relation() + " in " + input.folder(),
+        files.isEmpty()
+            ? List.of()
+            : List.of(InputFiles.open(files, input.schema(), input.options())),
+        input.schema().relation() + " in " + input.folder(),
         files,
         FileFingerprint.of(files, SAMPLES_PER_INPUT, input.compareEveryByte()));
   }

@@ -11,7 +11,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.stream.Stream;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.ProgramSignature;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QuerySubmission;
@@ -24,14 +24,14 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 
 /** Links the programs that requests bring, against the data sets as they are now. */
 final class ProgramLinker {
   /** A program's linked text, and what it compiles to. */
   record Linked(String text, Program program) {
-    List<Problem.Diagnostic> warnings() {
-      return ClusterViews.diagnostics(program.warnings());
+    List<ErrorResponse.Diagnostic> warnings() {
+      return ClusterResponses.diagnostics(program.warnings());
     }
   }
 
@@ -97,12 +97,12 @@ final class ProgramLinker {
           if (found == null) {
             throw Refusal.notFound("unknown data set '" + name + "'; see datasets");
           }
-          return found.relations().stream().map(DatasetStatus.Relation::heading).toList();
+          return found.relations().stream().map(DatasetStatus.Relation::schema).toList();
         });
   }
 
   private static Linked link(
-      ProgramText source, LinkOptions options, Function<String, List<Heading>> catalogue) {
+      ProgramText source, LinkOptions options, Function<String, List<RelationSchema>> catalogue) {
     Map<String, String> includes = requireNonNullElse(source.includes(), Map.of());
     QueryRequest.checkProgram(source.name(), source.text());
     includes.forEach(QueryRequest::checkProgram);

@@ -8,8 +8,8 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.client.BoundToken;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
-import org.accrete.client.api.Problem;
 import org.accrete.server.http.RequestHandler;
 
 /** What needs no token: the health check, the API's description and the console's own files. */
@@ -34,7 +34,7 @@ final class PublicPages {
     }
     return ConsoleLibraries.find(path)
         .or(() -> file(path.equals("/") ? "/index.html" : path))
-        .orElseGet(() -> HttpReply.of(Problem.Kind.NOT_FOUND, "there is no such page"));
+        .orElseGet(() -> HttpReply.of(ErrorResponse.Kind.NOT_FOUND, "there is no such page"));
   }
 
   private static Optional<HttpReply> file(String path) {

@@ -13,7 +13,7 @@ import java.util.UUID;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.ProgramText;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
@@ -34,7 +34,7 @@ final class QueryRoutes {
 
   private static final int MOST_FACTS = 100_000;
 
-  private record Compiled(QueryRequest query, List<Problem.Diagnostic> warnings) {}
+  private record Compiled(QueryRequest query, List<ErrorResponse.Diagnostic> warnings) {}
 
   private final ClusterService service;
   private final ClusterRoutes cluster;
@@ -79,7 +79,7 @@ final class QueryRoutes {
   private QueryStatus.Listing list() {
     return new QueryStatus.Listing(
         await(service.queries()).reversed().stream()
-            .map(status -> QueryViews.status(status, Optional.empty(), List.of()))
+            .map(status -> QueryResponses.status(status, Optional.empty(), List.of()))
             .toList());
   }
 
@@ -115,9 +115,9 @@ final class QueryRoutes {
     return view(status, List.of());
   }
 
-  private QueryStatus view(QueryReport status, List<Problem.Diagnostic> warnings) {
+  private QueryStatus view(QueryReport status, List<ErrorResponse.Diagnostic> warnings) {
     boolean complete = status.state() == QueryState.COMPLETE;
-    return QueryViews.status(
+    return QueryResponses.status(
         status, complete ? Optional.of(results.result(status.id())) : Optional.empty(), warnings);
   }
 

@@ -40,7 +40,7 @@ final class ResultCache {
         outputs.put(
             declared.name(),
             new OutputInfo(
-                found.rows(), digest, Schema.of(found.heading()).columns(), declared.outputs()));
+                found.rows(), digest, Schema.of(found.schema()).columns(), declared.outputs()));
       }
       return outputs;
     }
@@ -57,7 +57,7 @@ final class ResultCache {
 
     QueryResult.Relation relation(String name) {
       return answer.relations().stream()
-          .filter(relation -> relation.heading().relation().equals(name))
+          .filter(relation -> relation.schema().relation().equals(name))
           .findFirst()
           .orElseThrow(
               () -> Refusal.notFound("query " + answer.query() + " has no output " + name));

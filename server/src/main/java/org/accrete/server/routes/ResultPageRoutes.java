@@ -69,7 +69,7 @@ final class ResultPageRoutes {
     long limit =
         Math.min(
             request.number("limit", OutputInfo.PAGE_ROWS, OutputInfo.PAGE_ROWS),
-            Math.max(1, mostValues / Math.max(1, relation.heading().arity())));
+            Math.max(1, mostValues / Math.max(1, relation.schema().arity())));
     RowBlock rows = rows(relation, request.number("from", 0, Long.MAX_VALUE), limit);
     return switch (format) {
       case "block" -> new HttpReply(200, "application/octet-stream", rows.encode());
@@ -80,7 +80,7 @@ final class ResultPageRoutes {
   }
 
   private RowBlock rows(QueryResult.Relation relation, long from, long limit) {
-    List<Type> types = relation.heading().types();
+    List<Type> types = relation.schema().types();
     int count = Math.clamp(relation.rows() - from, 0, (int) limit);
 
     RowBlock page =
@@ -104,7 +104,7 @@ final class ResultPageRoutes {
       skip = Math.max(0, skip - part.rows());
     }
     if (filled != count) {
-      throw new IllegalStateException(relation.heading() + " has fewer rows than it claims");
+      throw new IllegalStateException(relation.schema() + " has fewer rows than it claims");
     }
     return page;
   }

@@ -73,7 +73,9 @@ final class FrameReader extends SimpleChannelInboundHandler<ByteBuf> {
     receiver.receive(peer, traffic, frame);
     if (!moved) {
       moved = true;
-      channel.deregister().addListener(_ -> sockets.loopFor(Lane.of(traffic)).register(channel));
+      channel
+          .deregister()
+          .addListener(_ -> sockets.loopFor(TrafficClass.of(traffic)).register(channel));
     }
   }
 

@@ -55,7 +55,7 @@ final class PeerLink {
 
   private final Shared shared;
   private final NodeId peer;
-  private final Lane lane;
+  private final TrafficClass lane;
   private final EventLoop loop;
   private final SendQueue queue;
   private final WriteCoalescer coalescer;
@@ -68,7 +68,7 @@ final class PeerLink {
   private long wroteAtNanos = System.nanoTime();
   private long complainAtNanos = System.nanoTime();
 
-  PeerLink(Shared shared, NodeId peer, Lane lane) {
+  PeerLink(Shared shared, NodeId peer, TrafficClass lane) {
     this.shared = shared;
     this.peer = peer;
     this.lane = lane;
@@ -129,7 +129,7 @@ final class PeerLink {
       ByteBuf bytes = queue.take(open.alloc());
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
-      if (lane == Lane.FACTS) {
+      if (lane == TrafficClass.FACTS) {
         long debtNanos = shared.watcher().limitsPackets() ? shared.budget().spend(wroteAtNanos) : 0;
         coalescer.wrote(bytes.readableBytes(), debtNanos, shared.watcher().longestRestNanos());
       }

@@ -80,8 +80,8 @@ final class Sockets implements AutoCloseable {
         count, threads, EPOLL ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
   }
 
-  EventLoop loopFor(Lane lane) {
-    return (lane == Lane.URGENT ? urgentLoop : bulkLoops).next();
+  EventLoop loopFor(TrafficClass lane) {
+    return (lane == TrafficClass.URGENT ? urgentLoop : bulkLoops).next();
   }
 
   /** The address of a {@code HOST:PORT}. It may wait for a name server. */
@@ -92,7 +92,8 @@ final class Sockets implements AutoCloseable {
         Integer.parseInt(node.address().substring(colon + 1)));
   }
 
-  ChannelFuture dial(EventLoop loop, InetSocketAddress address, Lane lane, ChannelHandler handler) {
+  ChannelFuture dial(
+      EventLoop loop, InetSocketAddress address, TrafficClass lane, ChannelHandler handler) {
     Bootstrap dialler =
         new Bootstrap()
             .group(loop)

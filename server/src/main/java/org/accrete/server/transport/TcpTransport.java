@@ -29,7 +29,7 @@ public final class TcpTransport implements Network, AutoCloseable {
   /** Connections that have not yet said what they are. A large cluster dials hundreds at once. */
   private static final int MOST_SILENT = 2048;
 
-  private record Destination(NodeId peer, Lane lane) {}
+  private record Destination(NodeId peer, TrafficClass lane) {}
 
   private record Listening(Receiver receiver, PeerLink.Shared shared) {}
 
@@ -119,7 +119,7 @@ public final class TcpTransport implements Network, AutoCloseable {
     }
     links
         .computeIfAbsent(
-            new Destination(to, Lane.of(traffic)),
+            new Destination(to, TrafficClass.of(traffic)),
             key -> new PeerLink(now.shared(), to, key.lane()))
         .send(traffic, frame);
   }
@@ -129,7 +129,7 @@ public final class TcpTransport implements Network, AutoCloseable {
    * each would swallow frames meant for its next process, at the price of an epoch.
    */
   public void disconnect(NodeId peer) {
-    for (Lane lane : Lane.values()) {
+    for (TrafficClass lane : TrafficClass.values()) {
       Optional.ofNullable(links.get(new Destination(peer, lane))).ifPresent(PeerLink::disconnect);
     }
   }

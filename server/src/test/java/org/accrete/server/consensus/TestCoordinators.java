@@ -24,7 +24,7 @@ import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import org.accrete.control.port.Consensus;
 import org.accrete.control.port.FolderIdentity;
-import org.accrete.control.port.Timings;
+import org.accrete.control.port.HeartbeatSettings;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 
@@ -110,7 +110,7 @@ final class TestCoordinators implements AutoCloseable {
             ids.subList(0, size),
             identity(member),
             network,
-            Timings.DEFAULT);
+            HeartbeatSettings.DEFAULT);
     lives.add(consensus);
     running.put(member, new Member(consensus, entries));
     consensus.start(entries);

@@ -47,7 +47,7 @@ public final class Download {
   private final CRC32C checksum = new CRC32C();
   private final Set<NodeId> contributors = new LinkedHashSet<>();
   private Priority priority;
-  private SourceSearch search;
+  private ReplicaSearch search;
   private @Nullable NodeId source;
   private @Nullable IOException cancellation;
   private int written;
@@ -62,7 +62,7 @@ public final class Download {
     this.part = part;
     this.priority = priority;
     this.sink = sink;
-    this.search = new SourceSearch(io, view, part);
+    this.search = new ReplicaSearch(io, view, part);
     this.heardNanos = io.nanos();
   }
 
@@ -230,7 +230,7 @@ public final class Download {
 
   private void searchAgain() {
     source = null;
-    search = new SourceSearch(io, view, part);
+    search = new ReplicaSearch(io, view, part);
   }
 
   /** Lets other downloads use the room that this one cannot. */

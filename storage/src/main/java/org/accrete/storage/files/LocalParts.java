@@ -92,7 +92,7 @@ public final class LocalParts {
   }
 
   /** The file counts as a copy again only once all of it has been checked. */
-  public void distrust(Part part) {
+  public void markSuspect(Part part) {
     unmap(part);
     if (isVerified(part)) {
       requireNonNull(copies.get(part)).state = State.FOUND;

@@ -11,7 +11,7 @@ import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.reference.RowBlocks;
 import org.accrete.verification.reference.Value;
@@ -59,9 +59,9 @@ final class DatasetLoader {
   }
 
   private CompletableFuture<Void> load(Map<Relation, List<List<Value>>> relations, boolean append) {
-    List<Heading> headings = relations.keySet().stream().map(DatasetLoader::heading).toList();
+    List<RelationSchema> schemas = relations.keySet().stream().map(DatasetLoader::schema).toList();
     LoadRequest request =
-        new LoadRequest(Long.toHexString(random.bits()), dataset, headings, append);
+        new LoadRequest(Long.toHexString(random.bits()), dataset, schemas, append);
     return client
         .call("the start of a load", service -> service.beginLoad(caller, request))
         .thenCompose(load -> putAndCommit(load, relations))
@@ -100,8 +100,8 @@ final class DatasetLoader {
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
   }
 
-  private static Heading heading(Relation relation) {
+  private static RelationSchema schema(Relation relation) {
     List<String> names = relation.columns().stream().map(Relation.Column::name).toList();
-    return new Heading(relation.name(), names, relation.types());
+    return new RelationSchema(relation.name(), names, relation.types());
   }
 }

@@ -1,6 +1,6 @@
 package org.accrete.verification.simulator;
 
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.verification.simulator.world.LatencyModel;
 
@@ -10,7 +10,7 @@ import org.accrete.verification.simulator.world.LatencyModel;
  * @param budgetBytes what a node may hold before its memory is short
  */
 public record DrillSettings(
-    ClusterShape shape, LatencyModel latencies, Tuning tuning, long budgetBytes) {
+    ClusterShape shape, LatencyModel latencies, NodeTuning tuning, long budgetBytes) {
   /** Fast nodes with memory to spare. */
   public static DrillSettings of(int nodes) {
     return new DrillSettings(

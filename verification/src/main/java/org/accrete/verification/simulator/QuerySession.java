@@ -95,7 +95,7 @@ final class QuerySession {
     List<CompletableFuture<?>> reads = new ArrayList<>();
     for (QueryResult.Relation relation : result.relations()) {
       List<List<Value>> found = new ArrayList<>();
-      rows.put(relation.heading().relation(), found);
+      rows.put(relation.schema().relation(), found);
       for (Part part : relation.parts()) {
         reads.add(
             client

@@ -1,8 +1,8 @@
 package org.accrete.verification.simulator;
 
 import org.accrete.compiler.planner.context.PlannerThresholds;
-import org.accrete.control.port.Timings;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.storage.message.Chunking;
@@ -13,10 +13,10 @@ final class ScaledTunings {
   private ScaledTunings() {}
 
   /** For a drill. No step has more rows than a {@link LatencyModel} charges time for. */
-  static Tuning forDrills(long generationNanos) {
+  static NodeTuning forDrills(long generationNanos) {
     RuntimeLimits usual = RuntimeLimits.standard();
-    return new Tuning(
-        Timings.DEFAULT,
+    return new NodeTuning(
+        HeartbeatSettings.DEFAULT,
         new PlannerThresholds(
             0,
             PlannerThresholds.DEFAULT.hubRows(),
@@ -30,9 +30,9 @@ final class ScaledTunings {
             4, 32, 256 << 10, 8, 1 << 20, 256, generationNanos, usual.firingNanos(), 1 << 30));
   }
 
-  static Tuning draw(SeededRandom random, ClusterShape shape, RandomScenario scenario) {
+  static NodeTuning draw(SeededRandom random, ClusterShape shape, RandomScenario scenario) {
     boolean hurried = scenario.isStorm() || scenario.isRace();
-    Timings usual = Timings.DEFAULT;
+    HeartbeatSettings usual = HeartbeatSettings.DEFAULT;
     long copiedRows = hurried ? 0 : random.oneOf(0, 0, 30, 300, 100_000);
     long hubRows = random.oneOf(2, 5, 20, 2_000);
     long wholeRows = random.oneOf(0, 20, 100_000);
@@ -43,13 +43,13 @@ final class ScaledTunings {
             copiedRows, hubRows, wholeRows, propagatedEdges, largeRows, largeRows, 2048 * hubRows);
     boolean small = !shape.isLarge();
     int scale = scenario.isBulky() ? 100 : 1;
-    return new Tuning(
-        new Timings(
+    return new NodeTuning(
+        new HeartbeatSettings(
                 usual.heartbeatNanos(),
                 usual.silenceNanos(),
                 small ? random.oneOf(1, 2, 32) : usual.fanOut(),
                 usual.joinRequestNanos())
-            .forCluster(shape.nodes(), Timings.DEFAULT.silenceNanos()),
+            .forCluster(shape.nodes(), HeartbeatSettings.DEFAULT.silenceNanos()),
         thresholds,
         new Chunking((int) random.logUniform(200L * scale, 100_000)),
         small && random.chance(0.4) ? new RoutingPolicy(0) : RoutingPolicy.DEFAULT,

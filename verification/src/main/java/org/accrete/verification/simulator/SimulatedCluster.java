@@ -6,7 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.CommittedState;
 import org.accrete.core.env.NodeId;
@@ -23,7 +23,7 @@ final class SimulatedCluster implements AutoCloseable {
   final Timeline timeline;
   final ClusterShape shape;
   final LatencyModel latencies;
-  final Tuning tuning;
+  final NodeTuning tuning;
   final SimulatedNetwork network;
   final SimulatedLog log;
 
@@ -42,7 +42,7 @@ final class SimulatedCluster implements AutoCloseable {
       Timeline timeline,
       ClusterShape shape,
       LatencyModel latencies,
-      Tuning tuning,
+      NodeTuning tuning,
       SeededRandom random) {
     this.timeline = timeline;
     this.shape = shape;

@@ -17,7 +17,7 @@ import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.query.QueryState;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.GeneratorSpec;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -33,8 +33,8 @@ class AppendingTest {
     }
 
     @Override
-    public Heading heading() {
-      return whole.heading();
+    public RelationSchema schema() {
+      return whole.schema();
     }
 
     @Override

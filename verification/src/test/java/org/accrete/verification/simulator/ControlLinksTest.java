@@ -12,8 +12,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.accrete.control.api.ClusterService;
-import org.accrete.control.port.Timings;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
@@ -53,7 +53,8 @@ class ControlLinksTest {
           new LargeCluster(
               nodes,
               NODES_PER_HOST,
-              Tuning.DEFAULT.forCluster(nodes, SLACK * Timings.DEFAULT.silenceNanos()));
+              NodeTuning.DEFAULT.forCluster(
+                  nodes, SLACK * HeartbeatSettings.DEFAULT.silenceNanos()));
       timeline = large.timeline;
       cluster = large.cluster;
       cluster.network.watch(frame -> {

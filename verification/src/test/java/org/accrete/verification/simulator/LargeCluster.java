@@ -12,9 +12,9 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.verification.programs.SeededRandom;
 import org.accrete.verification.simulator.world.LatencyModel;
 import org.accrete.verification.simulator.world.Timeline;
@@ -24,7 +24,7 @@ final class LargeCluster {
   final Timeline timeline = new Timeline();
   final SimulatedCluster cluster;
 
-  LargeCluster(int nodes, int nodesPerHost, Tuning tuning) {
+  LargeCluster(int nodes, int nodesPerHost, NodeTuning tuning) {
     cluster =
         new SimulatedCluster(
             timeline,
@@ -37,7 +37,8 @@ final class LargeCluster {
   /** Starts every node at once, and returns when the partitions are placed. */
   ClusterReport form() {
     start();
-    LoadRequest load = new LoadRequest("r", "d", List.of(Heading.ofNumbers("e", "x")), false);
+    LoadRequest load =
+        new LoadRequest("r", "d", List.of(RelationSchema.ofNumbers("e", "x")), false);
     long id = ask(service -> service.beginLoad(Caller.OPERATOR, load));
     ask(service -> service.commitLoad(Caller.OPERATOR, id, 0));
     return until(status -> status.underReplicated() == 0);

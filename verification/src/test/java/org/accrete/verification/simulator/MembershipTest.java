@@ -17,7 +17,7 @@ import java.util.function.BiPredicate;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.DatasetStatus;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;
@@ -35,7 +35,7 @@ class MembershipTest {
   private static final int NODES = Integer.getInteger("nodes", 200);
   private static final int HOSTS = 40;
 
-  private final LargeCluster large = new LargeCluster(NODES, NODES / HOSTS, Tuning.DEFAULT);
+  private final LargeCluster large = new LargeCluster(NODES, NODES / HOSTS, NodeTuning.DEFAULT);
   private final Timeline timeline = large.timeline;
   private final SimulatedCluster cluster = large.cluster;
   private final ClusterReport formed = large.form();

@@ -9,7 +9,7 @@ import java.util.EnumSet;
 import java.util.List;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.simulator.world.SimulatedNetwork;
@@ -22,7 +22,7 @@ class SlowHostTest {
   private static final int NODES = 150;
   private static final int NODES_PER_HOST = 25;
 
-  private final LargeCluster large = new LargeCluster(NODES, NODES_PER_HOST, Tuning.DEFAULT);
+  private final LargeCluster large = new LargeCluster(NODES, NODES_PER_HOST, NodeTuning.DEFAULT);
   private final Timeline timeline = large.timeline;
   private final SimulatedCluster cluster = large.cluster;
   private final ClusterReport formed = large.form();

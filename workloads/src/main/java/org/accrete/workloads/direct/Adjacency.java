@@ -32,7 +32,7 @@ final class Adjacency {
       cursors.setPlain(key, starts[key]);
     }
     targets = new int[starts[ids.size()]];
-    weights = new char[edges.heading().arity() > WEIGHT_COLUMN ? targets.length : 0];
+    weights = new char[edges.schema().arity() > WEIGHT_COLUMN ? targets.length : 0];
     InputRelations.scan(
         edges,
         block -> {

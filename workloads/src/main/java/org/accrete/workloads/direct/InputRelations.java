@@ -10,7 +10,7 @@ import org.accrete.core.rows.RowSource;
 record InputRelations(List<RowSource> sources) {
   RowSource get(String relation) {
     return sources.stream()
-        .filter(source -> source.heading().relation().equals(relation))
+        .filter(source -> source.schema().relation().equals(relation))
         .findFirst()
         .orElseThrow(() -> new IllegalArgumentException("the data has no relation " + relation));
   }

@@ -3,7 +3,7 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.lang.ProcessBuilder.Redirect;
 import org.accrete.cli.command.Subcommand;
-import org.accrete.client.api.Invitation;
+import org.accrete.client.api.SignInLink;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -24,7 +24,7 @@ public final class ConsoleCommand extends Subcommand {
 
   @Override
   public Integer call() throws IOException {
-    Invitation invitation = connect().invite();
+    SignInLink invitation = connect().invite();
     if (!onlyPrint && invitation.url().matches("https?://.*")) {
       browse(invitation.url());
     }

@@ -86,7 +86,7 @@ public final class GenerateCommand extends Subcommand {
     Map<String, Long> written = new LinkedHashMap<>();
     TextTable text = new TextTable();
     for (RowSource source : sources) {
-      Path file = folder.resolve(source.heading().relation() + ".facts");
+      Path file = folder.resolve(source.schema().relation() + ".facts");
       long count =
           OutputOptions.write(source, file, terminal().progressListener("Writing " + file));
       written.put(file.toString(), count);

@@ -12,8 +12,8 @@ import org.accrete.cli.terminal.Terminal;
 import org.accrete.client.ClusterError;
 import org.accrete.client.Loader;
 import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.LoadApi;
-import org.accrete.client.api.Problem;
 import org.accrete.formats.simulation.SimulationFolder;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
@@ -64,7 +64,7 @@ final class SimulationOptions {
     try {
       return loader.readOnNodes(request);
     } catch (ClusterError error) {
-      if (onlyOnNodes || error.kind() != Problem.Kind.FORBIDDEN) {
+      if (onlyOnNodes || error.kind() != ErrorResponse.Kind.FORBIDDEN) {
         throw error;
       }
     }

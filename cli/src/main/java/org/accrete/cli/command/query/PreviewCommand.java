@@ -8,7 +8,7 @@ import org.accrete.cli.files.InputOptions;
 import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.client.Client;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.QueryStatus;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -85,7 +85,7 @@ public final class PreviewCommand extends Subcommand {
     ProgramFile file = program.read(name, datasets, () -> client);
     QueryStatus submitted =
         client.submit(options.submission(file, program.facts(), input.open(file), null));
-    program.warn(terminal(), submitted.warnings().stream().map(Problem.Diagnostic::text));
+    program.warn(terminal(), submitted.warnings().stream().map(ErrorResponse.Diagnostic::text));
     return submitted.id();
   }
 

@@ -8,7 +8,7 @@ import org.accrete.cli.files.ProgramFile;
 import org.accrete.cli.terminal.CommandFailure;
 import org.accrete.cli.terminal.TextReports;
 import org.accrete.client.Client;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.QueryStatus;
 import org.accrete.client.api.QuerySubmission;
 import org.jspecify.annotations.Nullable;
@@ -69,7 +69,7 @@ public final class QueryCommand extends Subcommand {
     output.prepare(terminal());
     Client client = connect();
     QueryStatus submitted = client.submit(submission);
-    program.warn(terminal(), submitted.warnings().stream().map(Problem.Diagnostic::text));
+    program.warn(terminal(), submitted.warnings().stream().map(ErrorResponse.Diagnostic::text));
     String fetch = "accrete fetch " + submitted.id() + " -D OUT";
     if (detach) {
       terminal()

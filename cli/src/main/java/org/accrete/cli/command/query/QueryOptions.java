@@ -43,7 +43,7 @@ public final class QueryOptions {
     List<QuerySubmission.Block> blocks = new ArrayList<>();
     AtomicLong bytes = new AtomicLong();
     for (RowSource source : sources) {
-      String relation = source.heading().relation();
+      String relation = source.schema().relation();
       int before = blocks.size();
       source.readAll(block -> {
         blocks.add(new QuerySubmission.Block(relation, block.encode()));
@@ -55,8 +55,8 @@ public final class QueryOptions {
       });
       if (blocks.size() == before) {
         // An empty file still says that the relation is supplied, and has no rows.
-        long[][] columns = new long[source.heading().arity()][0];
-        RowBlock none = new RowBlock(source.heading().types(), columns, 0, new SymbolDictionary());
+        long[][] columns = new long[source.schema().arity()][0];
+        RowBlock none = new RowBlock(source.schema().types(), columns, 0, new SymbolDictionary());
         blocks.add(new QuerySubmission.Block(relation, none.encode()));
       }
     }

@@ -34,7 +34,7 @@ import org.accrete.compiler.syntax.Parser;
 import org.accrete.compiler.syntax.SourceText;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.control.data.DatasetManager;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -178,7 +178,8 @@ final class ShellSession {
       case "\\datasets" -> terminal.print(TextReports.datasets(catalogue));
       case "\\relations" ->
           relations()
-              .forEach(relation -> terminal.print(DatasetManager.declaration(relation.heading())));
+              .forEach(relation ->
+                  terminal.print(DatasetManager.declaration(relation.toRelationSchema())));
       case "\\use" -> {
         arguments.forEach(client::dataset);
         datasets = arguments;
@@ -258,11 +259,11 @@ final class ShellSession {
         .with(new LinkOptions(Map.of(), only, Set.of(), datasets, Map.of()), this::stored);
   }
 
-  private List<Heading> stored(String dataset) {
+  private List<RelationSchema> stored(String dataset) {
     return catalogue.stream()
         .filter(each -> each.name().equals(dataset))
         .flatMap(each -> each.relations().stream())
-        .map(stored -> new Schema(stored.name(), stored.columns()).heading())
+        .map(stored -> new Schema(stored.name(), stored.columns()).toRelationSchema())
         .toList();
   }
 

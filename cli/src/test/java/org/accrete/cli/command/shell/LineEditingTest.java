@@ -6,7 +6,7 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import org.accrete.client.api.Schema;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +57,6 @@ final class LineEditingTest {
 
   private static List<String> words(String before) {
     return NameCompleter.words(
-        before, List.of(Schema.of(Heading.ofNumbers("halo", "id", "mass"))), List.of("sky"));
+        before, List.of(Schema.of(RelationSchema.ofNumbers("halo", "id", "mass"))), List.of("sky"));
   }
 }

@@ -1,13 +1,13 @@
 package org.accrete.compiler.planner.components;
 
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.BY_VERTEX;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.FIRST;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.LABEL;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.PARENT;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.VERTEX;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.emit;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.into;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.unlessFound;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.BY_VERTEX;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.FIRST;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.LABEL;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.PARENT;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.VERTEX;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.emit;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.into;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.unlessFound;
 
 import java.util.List;
 import java.util.function.Consumer;
@@ -77,19 +77,19 @@ final class ForestLabelling {
     }
     if (worklist.needAll(
         Lists.concat(names(slices, this::treeLabels), names(slices, this::roots)))) {
-      PhysicalPlanBuilder.build(worklist, problem, problem.labels().name(), this::labelAll);
+      ComponentsStageBuilder.build(worklist, problem, problem.labels().name(), this::labelAll);
     }
   }
 
   /** One stage derives the tables, once its inputs are there. */
   private void define(
-      List<String> tables, List<String> inputs, Consumer<PhysicalPlanBuilder> layout) {
+      List<String> tables, List<String> inputs, Consumer<ComponentsStageBuilder> layout) {
     for (String table : tables) {
       worklist.defineLater(
           table,
           () -> {
             if (worklist.needAll(inputs)) {
-              PhysicalPlanBuilder.build(worklist, problem, tables.getFirst(), layout);
+              ComponentsStageBuilder.build(worklist, problem, tables.getFirst(), layout);
             }
           });
     }
@@ -99,9 +99,9 @@ final class ForestLabelling {
    * Every vertex offers its parent the better of their two ids. So a label need only go further if
    * it is better than both.
    */
-  private void climb(PhysicalPlanBuilder plan, VertexSlice slice) {
+  private void climb(ComponentsStageBuilder plan, VertexSlice slice) {
     long rows = plan.stats(parents(slice)).rows();
-    PhysicalPlanBuilder.Shape shape = plan.labels(bestBelow(slice)).as(problem.previewRole());
+    ComponentsStageBuilder.Shape shape = plan.labels(bestBelow(slice)).as(problem.previewRole());
     int best = plan.store(shape, merge, BY_VERTEX, FIRST, rows);
 
     boolean least = merge == Merge.MIN;
@@ -143,7 +143,7 @@ final class ForestLabelling {
         offer);
   }
 
-  private void indexChildren(PhysicalPlanBuilder plan, VertexSlice slice) {
+  private void indexChildren(ComponentsStageBuilder plan, VertexSlice slice) {
     RelationStats inner = plan.stats(bestBelow(slice));
     Route byParent = new Route.Sliced(SECOND, hubs(plan, slice), FIRST);
     int children =
@@ -157,17 +157,17 @@ final class ForestLabelling {
   }
 
   /** The vertices with very many children. Their labels will go to every partition. */
-  private List<Long> hubs(PhysicalPlanBuilder plan, VertexSlice slice) {
+  private List<Long> hubs(ComponentsStageBuilder plan, VertexSlice slice) {
     return slice.thisAndEarlier().stream()
         .flatMap(below -> plan.stats(parents(below)).hubs(problem.keys().columns(SECOND)).stream())
         .distinct()
         .toList();
   }
 
-  private void descend(PhysicalPlanBuilder plan, VertexSlice slice) {
+  private void descend(ComponentsStageBuilder plan, VertexSlice slice) {
     List<Long> hubs = plan.hubsOf(children(slice));
     long rows = plan.stats(bestBelow(slice)).rows();
-    PhysicalPlanBuilder.Shape shape = plan.labels(treeLabels(slice));
+    ComponentsStageBuilder.Shape shape = plan.labels(treeLabels(slice));
     int labels =
         hubs.isEmpty()
             ? plan.store(shape.as(problem.previewRole()), Merge.SET, BY_VERTEX, FIRST, rows)
@@ -191,8 +191,8 @@ final class ForestLabelling {
   }
 
   /** The pipelines run in order, so only one slice's labels are being probed at a time. */
-  private void labelAll(PhysicalPlanBuilder plan) {
-    PhysicalPlanBuilder.Shape shape =
+  private void labelAll(ComponentsStageBuilder plan) {
+    ComponentsStageBuilder.Shape shape =
         plan.labels(problem.labels().name()).as(problem.labels().role());
     // An answer is spared the exchange that would let other rules look its vertices up. Its rows
     // are
@@ -210,7 +210,7 @@ final class ForestLabelling {
         plan.pipe(
             plan.stats(parents(below)),
             into(VERTEX, PARENT),
-            takeParentsLabel(plan, PhysicalPlanBuilder.NO_STEP, slice, take));
+            takeParentsLabel(plan, ComponentsStageBuilder.NO_STEP, slice, take));
       }
       plan.pipe(plan.stats(roots(slice)), into(VERTEX, LABEL), take);
     }
@@ -218,7 +218,7 @@ final class ForestLabelling {
 
   /** The steps for a vertex whose parent is in the given slice. */
   private Step[] takeParentsLabel(
-      PhysicalPlanBuilder plan, Step findParent, VertexSlice slice, Step take) {
+      ComponentsStageBuilder plan, Step findParent, VertexSlice slice, Step take) {
     Route route = worklist.context().table(treeLabels(slice)).route();
     List<Long> hubs = route instanceof Route.Sliced sliced ? sliced.hubs() : List.of();
     return Stream.of(
@@ -230,7 +230,7 @@ final class ForestLabelling {
         .toArray(Step[]::new);
   }
 
-  private Step toParent(PhysicalPlanBuilder plan, VertexSlice slice) {
+  private Step toParent(ComponentsStageBuilder plan, VertexSlice slice) {
     return plan.probe(parents(slice), VERTEX, 1, PARENT);
   }
 

@@ -1,15 +1,15 @@
 package org.accrete.compiler.planner.components;
 
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.BY_VERTEX;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.FIRST;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.GIANT;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.PARENT;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.VERTEX;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.emit;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.found;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.ifFound;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.into;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.unlessFound;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.BY_VERTEX;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.FIRST;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.GIANT;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.PARENT;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.VERTEX;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.emit;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.found;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.ifFound;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.into;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.unlessFound;
 
 import java.util.List;
 import java.util.Optional;
@@ -49,18 +49,18 @@ record ResidualEdges(
 
   /** Returns the name of the relation, which is symmetric. */
   String define(long missed) {
-    String strays = problem.name("strays");
+    String residual = problem.name("strays");
     long affordable =
         Math.max(links.rows() / LINKS_PER_COPY, worklist.context().thresholds().broadcastRows());
     if (missed > 0 && missed * worklist.context().partitions() <= affordable) {
-      worklist.defineLater(strays, () -> scan(strays));
+      worklist.defineLater(residual, () -> scan(residual));
     } else {
-      lookUp(strays);
+      lookUp(residual);
     }
-    return strays;
+    return residual;
   }
 
-  private void scan(String strays) {
+  private void scan(String residual) {
     String copies = problem.name("missed_everywhere");
     Clause copy = missing.deriving(copies, missing.head().variables());
     Definition.Form everywhere =
@@ -68,14 +68,14 @@ record ResidualEdges(
     if (worklist
         .need(worklist.define(Definition.of(Merge.SET, List.of(copy)).as(everywhere)))
         .isPresent()) {
-      PhysicalPlanBuilder.build(
-          worklist, problem, strays, builder -> scan(builder, strays, copies));
+      ComponentsStageBuilder.build(
+          worklist, problem, residual, builder -> scan(builder, residual, copies));
     }
   }
 
-  private void scan(PhysicalPlanBuilder builder, String strays, String copies) {
+  private void scan(ComponentsStageBuilder builder, String residual, String copies) {
     long rows = builder.stats(copies).rows();
-    int store = builder.store(builder.links(strays), Merge.COLLECT, BY_VERTEX, FIRST, rows);
+    int store = builder.store(builder.links(residual), Merge.COLLECT, BY_VERTEX, FIRST, rows);
     int touching = builder.passage(builder.links(problem.name("touching")));
     List<Binding> ends = into(VERTEX, PARENT);
     Step findFrom = builder.find(copies, VERTEX, 0);
@@ -99,7 +99,7 @@ record ResidualEdges(
         emit(store, GIANT, VERTEX));
   }
 
-  private void lookUp(String strays) {
+  private void lookUp(String residual) {
     Register from = problem.vertex("from");
     Register to = problem.vertex("to");
     Register giant = problem.vertex("giant");
@@ -109,9 +109,9 @@ record ResidualEdges(
     Goal isPivot = new Goal.Define(giant, pivot);
     List<Clause> clauses =
         List.of(
-            problem.clause(Atom.of(strays, from, to), outside, link, Goal.absent(reached, to)),
-            problem.clause(Atom.of(strays, from, giant), outside, link, intoGiant, isPivot),
-            problem.clause(Atom.of(strays, giant, from), outside, link, intoGiant, isPivot));
+            problem.clause(Atom.of(residual, from, to), outside, link, Goal.absent(reached, to)),
+            problem.clause(Atom.of(residual, from, giant), outside, link, intoGiant, isPivot),
+            problem.clause(Atom.of(residual, giant, from), outside, link, intoGiant, isPivot));
     worklist.define(Definition.of(Merge.SET, clauses));
   }
 }

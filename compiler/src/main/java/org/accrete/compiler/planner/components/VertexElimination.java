@@ -1,11 +1,11 @@
 package org.accrete.compiler.planner.components;
 
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.BY_VERTEX;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.FIRST;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.PARENT;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.VERTEX;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.emit;
-import static org.accrete.compiler.planner.components.PhysicalPlanBuilder.into;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.BY_VERTEX;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.FIRST;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.PARENT;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.VERTEX;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.emit;
+import static org.accrete.compiler.planner.components.ComponentsStageBuilder.into;
 
 import java.util.List;
 import java.util.stream.IntStream;
@@ -91,15 +91,15 @@ final class VertexElimination {
   private void advance(VertexSlice slice) {
     List<String> inherited = slice.earlier().reversed().stream().limit(1).map(this::fill).toList();
     if (worklist.needAll(inherited)) {
-      PhysicalPlanBuilder.build(
+      ComponentsStageBuilder.build(
           worklist, problem, parents(slice), plan -> eliminate(plan, slice, inherited));
     }
   }
 
-  private void eliminate(PhysicalPlanBuilder plan, VertexSlice slice, List<String> inherited) {
+  private void eliminate(ComponentsStageBuilder plan, VertexSlice slice, List<String> inherited) {
     long rows = vertices / slice.count();
     // Where vertices are their own seeds, any vertex of a component is a label of all the others.
-    PhysicalPlanBuilder.Shape shape = plan.links(parents(slice)).as(problem.previewRole());
+    ComponentsStageBuilder.Shape shape = plan.links(parents(slice)).as(problem.previewRole());
     int parents = plan.store(shape, Merge.LINK, BY_VERTEX, FIRST, rows);
     List<Binding> ends = into(VERTEX, PARENT);
     Step inSlice = slice.holds(plan.vertex(VERTEX));

@@ -49,7 +49,7 @@ record VertexSlice(int number, int count) {
 
   private Step compare(Expression vertex, ScalarOperator comparison) {
     if (count == 1 && comparison == ScalarOperator.EQUAL) {
-      return PhysicalPlanBuilder.NO_STEP;
+      return ComponentsStageBuilder.NO_STEP;
     }
     Expression rank = EliminationOrder.rank(vertex);
     Expression leading = numeric(ScalarOperator.SHIFT_RIGHT_UNSIGNED, rank, Long.SIZE - RANK_BITS);

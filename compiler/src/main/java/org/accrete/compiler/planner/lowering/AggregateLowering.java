@@ -36,7 +36,7 @@ final class AggregateLowering {
   /** The groups that a rule asks for narrow its aggregate if they are one in this many. */
   private static final int SELECTIVE = 8;
 
-  private final Lowering lowering;
+  private final RuleLowering lowering;
   private final LoweringScope scope;
   private final Map<Body.Aggregate, Results> overAllGroups = new HashMap<>();
 
@@ -49,7 +49,7 @@ final class AggregateLowering {
    */
   private record Results(String values, Optional<String> errors) {}
 
-  AggregateLowering(Lowering lowering, LoweringScope scope) {
+  AggregateLowering(RuleLowering lowering, LoweringScope scope) {
     this.lowering = lowering;
     this.scope = scope;
   }

@@ -26,9 +26,9 @@ public final class ErrorCheck {
   public static LogicalProgram of(Rule rule, ProgramStatistics statistics) {
     RelationNames names = new RelationNames("check" + rule.number());
     String name = names.next("error check of line %s", rule.position().line());
-    Translation.Translated translated = Translation.of(rule);
+    LiteralTranslator.Translated translated = LiteralTranslator.of(rule);
     LoweringScope scope = new LoweringScope(statistics, names, List.of());
-    Lowering lowering = new Lowering(translated, scope, true);
+    RuleLowering lowering = new RuleLowering(translated, scope, true);
     List<Clause> clauses = lowering.errors(name, List.of(), lowering.branches(translated.body()));
     scope.define(
         new Definition(name, List.of(Type.NUMBER), Merge.MAX, new Definition.Free(), clauses)
@@ -42,7 +42,7 @@ public final class ErrorCheck {
    * group is computed.
    */
   public static boolean isAlwaysNeeded(Rule rule) {
-    Body body = Translation.of(rule).body();
+    Body body = LiteralTranslator.of(rule).body();
     return body.canFail() && body.picksGroupByComputing(List.of());
   }
 

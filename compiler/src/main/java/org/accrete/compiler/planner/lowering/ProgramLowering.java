@@ -63,7 +63,7 @@ public final class ProgramLowering {
           .anyMatch(name -> wanted.contains(name) || readLater.contains(name))) {
         needed.add(stratum);
         stratum.rules().stream()
-            .flatMap(rule -> Translation.of(rule).body().relations())
+            .flatMap(rule -> LiteralTranslator.of(rule).body().relations())
             .filter(name -> !stratum.relations().contains(name))
             .forEach(readLater::add);
         stratum
@@ -102,7 +102,7 @@ public final class ProgramLowering {
         clauses.add(Clause.copying(name, givenName(name), relation.types()));
       }
       for (Rule rule : rules.getOrDefault(name, List.of())) {
-        clauses.addAll(new Lowering(Translation.of(rule), scope, false).clauses());
+        clauses.addAll(new RuleLowering(LiteralTranslator.of(rule), scope, false).clauses());
       }
       scope.define(
           new Definition(name, relation.types(), merge(relation), form(relation), clauses));

@@ -12,7 +12,7 @@ import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
-import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Route;
@@ -52,7 +52,7 @@ public final class AccessPathEnumerator {
   private static final double RANGE_LENGTH = 100;
 
   private final Map<String, RelationStats> relations;
-  private final IndexCatalog indexes;
+  private final IndexCatalogue indexes;
   private final int partitions;
 
   /** Stands for the size of a recursive relation, which nothing tells in advance. */
@@ -61,7 +61,7 @@ public final class AccessPathEnumerator {
   private GrowingSizes growing = GrowingSizes.UNKNOWN;
 
   public AccessPathEnumerator(
-      Map<String, RelationStats> relations, IndexCatalog indexes, int partitions) {
+      Map<String, RelationStats> relations, IndexCatalogue indexes, int partitions) {
     this.relations = relations;
     this.indexes = indexes;
     this.partitions = partitions;
@@ -148,7 +148,8 @@ public final class AccessPathEnumerator {
     direct.startFrom(match, Optional.empty(), (stage, bindings) -> stage.scan(stats, bindings));
     partials.add(direct);
     if (stats.isShared() && stats.distinct(atom.columns()) * MANY_REPEATS < stats.rows()) {
-      Index projection = IndexCatalog.hashed(stats, atom.columns(), atom.columns(), atom.columns());
+      Index projection =
+          IndexCatalogue.hashed(stats, atom.columns(), atom.columns(), atom.columns());
       partials.add(scan(clause, match, projection, buildCost(projection)));
     }
     if (stats.rows() > indexes.largeRows()) {

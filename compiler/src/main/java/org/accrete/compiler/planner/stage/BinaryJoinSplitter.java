@@ -22,7 +22,7 @@ import org.accrete.core.plan.Store.Merge;
 final class BinaryJoinSplitter {
   private final AccessPathEnumerator accessPaths;
   private final Map<String, Definition> relations = new LinkedHashMap<>();
-  private final List<Trigger> firings = new ArrayList<>();
+  private final List<ClauseTrigger> firings = new ArrayList<>();
 
   BinaryJoinSplitter(List<Definition> group, AccessPathEnumerator accessPaths) {
     this.accessPaths = accessPaths.forRecursion(group);
@@ -35,7 +35,7 @@ final class BinaryJoinSplitter {
     return relations;
   }
 
-  List<Trigger> firings() {
+  List<ClauseTrigger> firings() {
     return firings;
   }
 
@@ -56,7 +56,7 @@ final class BinaryJoinSplitter {
       if (Collections.disjoint(
           improving(match.atom(), relation, done), rest.liveVariables(done, later))) {
         Atom passed = supplement(rest, done, later);
-        firings.add(new Trigger.Linear(rest.with(passed, done), match));
+        firings.add(new ClauseTrigger.Linear(rest.with(passed, done), match));
         rest = rest.with(rest.head(), Lists.concat(List.of(new Goal.Match(passed)), later));
       }
     }
@@ -80,8 +80,8 @@ final class BinaryJoinSplitter {
     if (growing.size() <= 1) {
       firings.add(
           growing.isEmpty()
-              ? new Trigger.Once(clause)
-              : new Trigger.Linear(clause, growing.getFirst()));
+              ? new ClauseTrigger.Once(clause)
+              : new ClauseTrigger.Linear(clause, growing.getFirst()));
       return;
     }
     List<PartialPlan> starts =
@@ -91,7 +91,7 @@ final class BinaryJoinSplitter {
     Goal.Match left = growing.stream().filter(done::contains).findFirst().orElseThrow();
     if (!joinsDirectly(left, done, (Goal.Match) cuts.getFirst().getFirst())) {
       Clause first = clause.with(supplement(clause, done, cuts.getFirst()), done);
-      firings.add(new Trigger.Linear(first, left));
+      firings.add(new ClauseTrigger.Linear(first, left));
       left = new Goal.Match(first.head());
       done = List.of(left);
     }
@@ -101,7 +101,7 @@ final class BinaryJoinSplitter {
       List<Goal> body = Lists.concat(done, Lists.without(cuts.get(cut), later));
       Atom head = last ? clause.head() : supplement(clause, body, later);
       Goal.Match right = (Goal.Match) cuts.get(cut).getFirst();
-      firings.add(new Trigger.Symmetric(clause.with(head, body), left, right));
+      firings.add(new ClauseTrigger.Symmetric(clause.with(head, body), left, right));
       left = new Goal.Match(head);
       done = List.of(left);
     }

@@ -11,7 +11,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
-import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Route;
 
@@ -51,7 +51,7 @@ final class GroupLocalJoin {
                   other.columns().contains(column) && other.at(column).equals(atom.at(column)))
           && (stats.spreadsEvenly(key) || stats.distinct(key) > largeRows)
           && stats.hubs(key).isEmpty()) {
-        indexes.add(IndexCatalog.hashed(stats, columns, key, key));
+        indexes.add(IndexCatalogue.hashed(stats, columns, key, key));
       }
     }
     return indexes;

@@ -14,7 +14,7 @@ import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
-import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Route;
@@ -26,9 +26,9 @@ import org.accrete.core.plan.Store.Merge;
 /** The stores and pipelines that derive relations which depend on each other, or just one. */
 public final class RecursiveGroupPlanner {
   private final AccessPathEnumerator accessPaths;
-  private final IndexCatalog indexes;
+  private final IndexCatalogue indexes;
   private final Map<String, Definition> relations;
-  private final List<Trigger> firings;
+  private final List<ClauseTrigger> firings;
   private final SkewJoinRewrite placement;
   private final List<Copy> copies = new ArrayList<>();
   private final List<PartialPlan> partials = new ArrayList<>();
@@ -40,7 +40,7 @@ public final class RecursiveGroupPlanner {
       List<Definition> group,
       List<Hub> hubs,
       AccessPathEnumerator accessPaths,
-      IndexCatalog indexes,
+      IndexCatalogue indexes,
       int firstStore) {
     this.accessPaths = accessPaths;
     this.indexes = indexes;
@@ -55,7 +55,7 @@ public final class RecursiveGroupPlanner {
     }
     // Recursive clauses choose their indexes first, and the others make do with those if they can.
     firings.stream()
-        .sorted(Comparator.comparing(trigger -> trigger instanceof Trigger.Once))
+        .sorted(Comparator.comparing(trigger -> trigger instanceof ClauseTrigger.Once))
         .forEach(this::planPipelines);
   }
 
@@ -68,7 +68,7 @@ public final class RecursiveGroupPlanner {
       Set<String> wanted,
       List<Hub> hubs,
       AccessPathEnumerator accessPaths,
-      IndexCatalog indexes,
+      IndexCatalogue indexes,
       StageBuilder stage) {
     RecursiveGroupPlanner plan =
         new RecursiveGroupPlanner(group, hubs, accessPaths, indexes, stage.nextStore());
@@ -79,24 +79,24 @@ public final class RecursiveGroupPlanner {
     }
   }
 
-  private void planPipelines(Trigger trigger) {
+  private void planPipelines(ClauseTrigger trigger) {
     switch (trigger) {
-      case Trigger.Once(Clause clause) -> keep(accessPaths.best(clause));
-      case Trigger.Linear(Clause clause, Goal.Match match) ->
+      case ClauseTrigger.Once(Clause clause) -> keep(accessPaths.best(clause));
+      case ClauseTrigger.Linear(Clause clause, Goal.Match match) ->
           keep(
               JoinOrder.cheapest(
                   placement.routes(match.atom().relation()).stream()
                       .map(route -> fired(clause, match, route))
                       .toList(),
                   accessPaths));
-      case Trigger.Symmetric join -> {
+      case ClauseTrigger.Symmetric join -> {
         keep(side(join, join.left(), join.right()));
         keep(side(join, join.right(), join.left()));
       }
     }
   }
 
-  private PartialPlan side(Trigger.Symmetric join, Goal.Match fired, Goal.Match other) {
+  private PartialPlan side(ClauseTrigger.Symmetric join, Goal.Match fired, Goal.Match other) {
     PartialPlan partial = fired(join.clause(), fired, join.key(fired));
     partial.probeStore(other, store(other, join.key(other)), join.key(other));
     if (isScattered(fired, join.key(fired)) || isScattered(other, join.key(other))) {
@@ -119,7 +119,7 @@ public final class RecursiveGroupPlanner {
 
   /** A copy is searched by the columns that it is routed by, if it is searched at all. */
   private List<List<Integer>> lookups(String relation, List<Integer> route) {
-    for (Trigger.Symmetric join : Lists.ofKind(Trigger.Symmetric.class, firings)) {
+    for (ClauseTrigger.Symmetric join : Lists.ofKind(ClauseTrigger.Symmetric.class, firings)) {
       for (Goal.Match side : List.of(join.left(), join.right())) {
         if (side.atom().relation().equals(relation) && join.key(side).equals(route)) {
           return List.of(route);

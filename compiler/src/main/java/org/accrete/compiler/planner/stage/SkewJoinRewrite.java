@@ -29,7 +29,7 @@ final class SkewJoinRewrite {
   private final Map<String, Definition> relations;
   private final StoreRoutes placement;
   private final List<Hub> hubs;
-  private final List<Trigger> firings = new ArrayList<>();
+  private final List<ClauseTrigger> firings = new ArrayList<>();
   private final Map<String, List<Integer>> addedRoutes = new HashMap<>();
   private final Set<String> partners = new HashSet<>();
 
@@ -37,12 +37,12 @@ final class SkewJoinRewrite {
     this.relations = new LinkedHashMap<>(splitter.relations());
     this.placement = placement;
     this.hubs = hubs;
-    for (Trigger trigger : splitter.firings()) {
+    for (ClauseTrigger trigger : splitter.firings()) {
       firings.add(
           switch (trigger) {
-            case Trigger.Once _ -> trigger;
-            case Trigger.Linear linear -> withoutHubs(linear);
-            case Trigger.Symmetric join -> withoutHubs(join);
+            case ClauseTrigger.Once _ -> trigger;
+            case ClauseTrigger.Linear linear -> withoutHubs(linear);
+            case ClauseTrigger.Symmetric join -> withoutHubs(join);
           });
     }
   }
@@ -52,7 +52,7 @@ final class SkewJoinRewrite {
     return relations;
   }
 
-  List<Trigger> firings() {
+  List<ClauseTrigger> firings() {
     return firings;
   }
 
@@ -92,7 +92,7 @@ final class SkewJoinRewrite {
   }
 
   /** Adds the joins for the hubs of either side, and returns what is left of this one. */
-  private Trigger withoutHubs(Trigger.Symmetric join) {
+  private ClauseTrigger withoutHubs(ClauseTrigger.Symmetric join) {
     List<Long> ofLeft = sliced(join.left().atom().relation(), join.key(join.left()));
     List<Long> ofRight = sliced(join.right().atom().relation(), join.key(join.right()));
     List<Long> all = Lists.concat(ofLeft, Lists.without(ofRight, ofLeft));
@@ -108,7 +108,7 @@ final class SkewJoinRewrite {
     List<Register> key = join.left().atom().at(join.key(join.left()));
     copyPartners(join.clause(), join.left(), join.right(), key, largerLeft);
     copyPartners(join.clause(), join.right(), join.left(), key, Lists.without(all, largerLeft));
-    return new Trigger.Symmetric(
+    return new ClauseTrigger.Symmetric(
         HubGoals.excluding(join.clause(), key, all), join.left(), join.right());
   }
 
@@ -123,12 +123,12 @@ final class SkewJoinRewrite {
     Merge merge = source.merge().ofFacts();
     Goal.Match copies = addPartners(clause, List.of(small), key, whole ? merge : Merge.SET);
     Clause copying = clause.with(copies.atom(), List.of(small));
-    firings.add(new Trigger.Linear(HubGoals.among(copying, key, some), small));
+    firings.add(new ClauseTrigger.Linear(HubGoals.among(copying, key, some), small));
     meet(clause, List.of(small), copies, large);
   }
 
   /** The partners are in finished relations, and are looked up once the hub has appeared. */
-  private Trigger withoutHubs(Trigger.Linear linear) {
+  private ClauseTrigger withoutHubs(ClauseTrigger.Linear linear) {
     Clause clause = linear.clause();
     Atom atom = linear.match().atom();
     for (List<Integer> columns : placement.routes(atom.relation())) {
@@ -141,12 +141,12 @@ final class SkewJoinRewrite {
       if (!probed.isEmpty() && atom.columnsOf(key).equals(columns)) {
         Goal.Match appeared = add(clause, "hubs", key, key.size(), Merge.SET);
         Clause appearing = clause.with(appeared.atom(), List.of(linear.match()));
-        firings.add(new Trigger.Linear(HubGoals.among(appearing, key, some), linear.match()));
+        firings.add(new ClauseTrigger.Linear(HubGoals.among(appearing, key, some), linear.match()));
         Goal.Match copies = addPartners(clause, probed, key, Merge.SET);
         Clause copying = clause.with(copies.atom(), Lists.concat(List.of(appeared), probed));
-        firings.add(new Trigger.Linear(copying, appeared));
+        firings.add(new ClauseTrigger.Linear(copying, appeared));
         meet(clause, probed, copies, linear.match());
-        return new Trigger.Linear(HubGoals.excluding(clause, key, some), linear.match());
+        return new ClauseTrigger.Linear(HubGoals.excluding(clause, key, some), linear.match());
       }
     }
     return linear;
@@ -166,7 +166,8 @@ final class SkewJoinRewrite {
       body = Lists.minus(body, goal);
     }
     firings.add(
-        new Trigger.Symmetric(clause.with(clause.head(), Lists.plus(body, copies)), copies, large));
+        new ClauseTrigger.Symmetric(
+            clause.with(clause.head(), Lists.plus(body, copies)), copies, large));
   }
 
   /** Defines a relation that is routed by its leading columns. */
@@ -191,7 +192,7 @@ final class SkewJoinRewrite {
     return relation.form() instanceof Definition.Keyed;
   }
 
-  private long rows(Trigger.Symmetric join, Goal.Match side, long hash) {
+  private long rows(ClauseTrigger.Symmetric join, Goal.Match side, long hash) {
     return met(side.atom().relation(), join.key(side)).stream()
         .filter(hub -> hub.hash() == hash)
         .mapToLong(Hub::rows)

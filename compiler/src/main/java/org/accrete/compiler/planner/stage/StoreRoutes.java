@@ -25,7 +25,7 @@ final class StoreRoutes {
   private static final int RECURRENCE = 8;
 
   private final Map<String, Definition> relations;
-  private final List<Trigger> firings;
+  private final List<ClauseTrigger> firings;
   private final AccessPathEnumerator accessPaths;
   private final Map<String, List<List<Integer>>> joined = new HashMap<>();
   private final Map<String, List<Integer>> chosen = new HashMap<>();
@@ -34,11 +34,13 @@ final class StoreRoutes {
   private record Attempt(int trigger, List<Integer> route) {}
 
   StoreRoutes(
-      Map<String, Definition> relations, List<Trigger> firings, AccessPathEnumerator accessPaths) {
+      Map<String, Definition> relations,
+      List<ClauseTrigger> firings,
+      AccessPathEnumerator accessPaths) {
     this.relations = relations;
     this.firings = firings;
     this.accessPaths = accessPaths;
-    for (Trigger.Symmetric join : Lists.ofKind(Trigger.Symmetric.class, firings)) {
+    for (ClauseTrigger.Symmetric join : Lists.ofKind(ClauseTrigger.Symmetric.class, firings)) {
       for (Goal.Match side : List.of(join.left(), join.right())) {
         joined.merge(
             side.atom().relation(),
@@ -64,7 +66,7 @@ final class StoreRoutes {
   private void improve(Definition relation) {
     List<Integer> touching =
         Lists.upTo(firings.size()).stream()
-            .filter(at -> !(firings.get(at) instanceof Trigger.Symmetric))
+            .filter(at -> !(firings.get(at) instanceof ClauseTrigger.Symmetric))
             .filter(at -> touches(firings.get(at).clause(), relation.name()))
             .toList();
     List<Integer> best = relation.keyColumns();
@@ -112,18 +114,18 @@ final class StoreRoutes {
     boolean staysPut =
         partial.location().equals(Optional.of(head.at(routes(head.relation()).getFirst())))
             && !onlyForwardsSet(firings.get(trigger));
-    double weight = firings.get(trigger) instanceof Trigger.Once ? 1 : RECURRENCE;
+    double weight = firings.get(trigger) instanceof ClauseTrigger.Once ? 1 : RECURRENCE;
     return weight * (staysPut ? partial.estimate().cost() : partial.estimate().totalCost());
   }
 
   /** Routing what a join makes to suit a relation that it merely feeds could make a hub. */
-  private boolean onlyForwardsSet(Trigger trigger) {
-    return trigger instanceof Trigger.Linear(Clause clause, Goal.Match(Atom atom))
+  private boolean onlyForwardsSet(ClauseTrigger trigger) {
+    return trigger instanceof ClauseTrigger.Linear(Clause clause, Goal.Match(Atom atom))
         && clause.relationsRead().size() == 1
         && !atom.relation().equals(clause.head().relation())
         && Objects.requireNonNull(relations.get(atom.relation())).merge() == Merge.SET
         && firings.stream()
-            .map(Trigger::clause)
+            .map(ClauseTrigger::clause)
             .anyMatch(each -> each.head().relation().equals(atom.relation()) && each.joins() > 1);
   }
 
@@ -133,7 +135,7 @@ final class StoreRoutes {
   }
 
   private PartialPlan partial(int trigger) {
-    if (firings.get(trigger) instanceof Trigger.Linear(Clause clause, Goal.Match match)) {
+    if (firings.get(trigger) instanceof ClauseTrigger.Linear(Clause clause, Goal.Match match)) {
       return partials.computeIfAbsent(
           new Attempt(trigger, routes(match.atom().relation()).getFirst()),
           attempt ->

@@ -8,7 +8,7 @@ import java.util.Optional;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.statistics.Index;
-import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Expression.Register;
 
@@ -16,7 +16,8 @@ import org.accrete.core.plan.Expression.Register;
  * Plans a {@link Goal.Subquery} as steps that never leave their partition. The outer row goes to
  * where the largest relations have its group, and the others are copied to every partition.
  */
-record SubqueryPlanner(Map<String, RelationStats> relations, IndexCatalog indexes, int partitions) {
+record SubqueryPlanner(
+    Map<String, RelationStats> relations, IndexCatalogue indexes, int partitions) {
   PartialPlan extend(PartialPlan before, Goal.Subquery subquery) {
     PartialPlan outer = before.copy();
     PartialPlan inner = outer.enter(subquery);

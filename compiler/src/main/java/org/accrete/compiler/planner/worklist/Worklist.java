@@ -22,7 +22,7 @@ import org.accrete.compiler.planner.stage.ClauseEstimate;
 import org.accrete.compiler.planner.stage.RecursiveGroupPlanner;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.Index;
-import org.accrete.compiler.planner.statistics.IndexCatalog;
+import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.compiler.planner.statistics.RelationSource;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.core.plan.Reduction;
@@ -39,7 +39,7 @@ public final class Worklist {
   private static final int MOST_DEPTH = 48;
 
   private final PlanningContext context;
-  private final IndexCatalog indexes;
+  private final IndexCatalogue indexes;
   private final Map<String, Runnable> definers = new HashMap<>();
   private final Map<String, List<Definition>> groups = new HashMap<>();
   private final Map<String, Optional<RelationStats>> needed = new HashMap<>();
@@ -66,7 +66,7 @@ public final class Worklist {
 
   public Worklist(PlanningContext context) {
     this.context = context;
-    indexes = new IndexCatalog(context);
+    indexes = new IndexCatalogue(context);
   }
 
   public PlanningContext context() {
@@ -164,7 +164,7 @@ public final class Worklist {
       inputs.put(name, stats.get());
     }
     AccessPathEnumerator accessPaths =
-        new AccessPathEnumerator(inputs, new IndexCatalog(context), context.partitions());
+        new AccessPathEnumerator(inputs, new IndexCatalogue(context), context.partitions());
     return Optional.of(
         Simplifier.simplify(clause, inputs)
             .map(accessPaths::estimate)
@@ -269,7 +269,7 @@ public final class Worklist {
 
   private List<Definition> cutPrefixes(Job job, List<String> growing) {
     AccessPathEnumerator accessPaths =
-        new AccessPathEnumerator(job.inputs(), new IndexCatalog(context), context.partitions());
+        new AccessPathEnumerator(job.inputs(), new IndexCatalogue(context), context.partitions());
     UnaryOperator<Clause> cut =
         clause ->
             clause.matches(growing).isEmpty()

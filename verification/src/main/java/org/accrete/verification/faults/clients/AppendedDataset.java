@@ -7,13 +7,13 @@ import org.accrete.client.ProgressListener;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.direct.OutputDigest;
 
 /** A data set that grows by appends all through the run, and cannot be made again if it is lost. */
 final class AppendedDataset {
-  private static final Heading ENTRY = Heading.ofNumbers("entry", "serial", "noise");
+  private static final RelationSchema ENTRY = RelationSchema.ofNumbers("entry", "serial", "noise");
 
   private final AnalystSession session;
   private final String dataset;

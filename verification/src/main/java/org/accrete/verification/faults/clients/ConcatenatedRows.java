@@ -4,7 +4,7 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** The rows that several loads gave one relation. */
@@ -12,7 +12,7 @@ record ConcatenatedRows(List<RowSource> parts) implements RowSource {
   /** One source for each relation. */
   static List<RowSource> byRelation(List<RowSource> sources) {
     return sources.stream()
-        .collect(Collectors.groupingBy(source -> source.heading().relation()))
+        .collect(Collectors.groupingBy(source -> source.schema().relation()))
         .values()
         .stream()
         .<RowSource>map(ConcatenatedRows::new)
@@ -20,8 +20,8 @@ record ConcatenatedRows(List<RowSource> parts) implements RowSource {
   }
 
   @Override
-  public Heading heading() {
-    return parts.getFirst().heading();
+  public RelationSchema schema() {
+    return parts.getFirst().schema();
   }
 
   @Override

@@ -3,11 +3,11 @@ package org.accrete.verification.faults.clients;
 import java.util.List;
 import java.util.function.Consumer;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** Rows that are already in memory, each block a split. */
-record InMemoryRows(Heading heading, List<RowBlock> blocks) implements RowSource {
+record InMemoryRows(RelationSchema schema, List<RowBlock> blocks) implements RowSource {
   @Override
   public int splits() {
     return blocks.size();

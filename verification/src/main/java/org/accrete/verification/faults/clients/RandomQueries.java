@@ -11,7 +11,7 @@ import org.accrete.client.ProgressListener;
 import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.Digest;
 import org.accrete.core.columns.RowBlock;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.verification.faults.history.Expectation;
 import org.accrete.verification.programs.Dialect;
@@ -38,10 +38,10 @@ final class RandomQueries {
     for (Relation input : example.program().inputs()) {
       List<List<Value>> given = example.inputs().getOrDefault(input.name(), List.of());
       List<String> columns = input.columns().stream().map(Relation.Column::name).toList();
-      Heading heading = new Heading(input.name(), columns, input.types());
+      RelationSchema schema = new RelationSchema(input.name(), columns, input.types());
       sources.add(
           new InMemoryRows(
-              heading, given.isEmpty() ? List.of() : List.of(RowBlocks.of(input.types(), given))));
+              schema, given.isEmpty() ? List.of() : List.of(RowBlocks.of(input.types(), given))));
       rows += given.size();
     }
     String dataset = sources.isEmpty() ? null : session.name("random");

@@ -10,7 +10,7 @@ import org.accrete.client.Client;
 import org.accrete.client.ClientTransport;
 import org.accrete.client.ClusterError;
 import org.accrete.client.HttpTransport;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
@@ -42,7 +42,7 @@ public record TargetCluster(
         client.cluster();
         return client;
       } catch (ClusterError error) {
-        if (error.kind().status() != Problem.Kind.UNAVAILABLE.status()
+        if (error.kind().status() != ErrorResponse.Kind.UNAVAILABLE.status()
             || Thread.currentThread().isInterrupted()) {
           throw error;
         }

@@ -2,7 +2,7 @@ package org.accrete.verification.faults.history;
 
 import java.util.List;
 import java.util.Map;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.jspecify.annotations.Nullable;
 
 /** One line of a record. Times are Unix milliseconds on the clients' one clock. */
@@ -59,7 +59,12 @@ public sealed interface Event {
 
   /** The client library gave up on something that concerns a query or a data set. */
   record Refused(
-      long begun, long ended, Action action, String subject, Problem.Kind kind, String message)
+      long begun,
+      long ended,
+      Action action,
+      String subject,
+      ErrorResponse.Kind kind,
+      String message)
       implements Event {}
 
   /** What a client can be refused. */

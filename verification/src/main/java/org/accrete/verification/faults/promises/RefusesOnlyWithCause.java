@@ -1,7 +1,7 @@
 package org.accrete.verification.faults.promises;
 
 import java.util.stream.Stream;
-import org.accrete.client.api.Problem;
+import org.accrete.client.api.ErrorResponse;
 import org.accrete.core.query.QueryState;
 import org.accrete.verification.faults.history.Event.Refused;
 import org.accrete.verification.faults.history.History;
@@ -30,7 +30,7 @@ final class RefusesOnlyWithCause implements Promise {
   }
 
   private static boolean isExcused(History history, Refused refused) {
-    return refused.kind() == Problem.Kind.FAILED
+    return refused.kind() == ErrorResponse.Kind.FAILED
         && FailsOnlyWithCause.isExcused(
             history, refused.begun(), refused.ended(), refused.message());
   }

@@ -9,7 +9,7 @@ import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.env.NodeId;
-import org.accrete.core.rows.Heading;
+import org.accrete.core.rows.RelationSchema;
 import org.accrete.verification.simulator.CoordinatorDisks;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.FaultType;
@@ -84,7 +84,7 @@ final class CoordinatorDrills {
     NodeId coordinator = cluster.coordinators().getFirst();
     for (int i = 0; i < 50; i++) {
       LoadRequest load =
-          new LoadRequest("load" + i, "d" + i, List.of(Heading.ofNumbers("e", "x")), false);
+          new LoadRequest("load" + i, "d" + i, List.of(RelationSchema.ofNumbers("e", "x")), false);
       long id =
           cluster.await(
               cluster.askAt(coordinator, service -> service.beginLoad(Caller.OPERATOR, load)));

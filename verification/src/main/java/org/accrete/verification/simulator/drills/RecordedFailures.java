@@ -17,8 +17,8 @@ import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.program.Program;
-import org.accrete.control.port.Timings;
-import org.accrete.control.port.Tuning;
+import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.port.NodeTuning;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.routing.RoutingPolicy;
@@ -131,12 +131,13 @@ final class RecordedFailures {
             () -> cluster.inject(type, new NodeId(node), forMillis * MILLISECOND));
   }
 
-  private static Tuning tuning(
+  private static NodeTuning tuning(
       PlannerThresholds thresholds, int chunkBytes, RoutingPolicy routing, RuntimeLimits limits) {
-    Timings usual = Timings.DEFAULT;
-    Timings chain =
-        new Timings(usual.heartbeatNanos(), usual.silenceNanos(), 1, usual.joinRequestNanos());
-    return new Tuning(chain, thresholds, new Chunking(chunkBytes), routing, limits);
+    HeartbeatSettings usual = HeartbeatSettings.DEFAULT;
+    HeartbeatSettings chain =
+        new HeartbeatSettings(
+            usual.heartbeatNanos(), usual.silenceNanos(), 1, usual.joinRequestNanos());
+    return new NodeTuning(chain, thresholds, new Chunking(chunkBytes), routing, limits);
   }
 
   /** Each line of {@code NAME.rows} is a relation's name and some of its rows. */

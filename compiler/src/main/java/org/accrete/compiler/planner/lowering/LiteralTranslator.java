@@ -1,0 +1,109 @@
+package org.accrete.compiler.planner.lowering;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.Variables;
+import org.accrete.compiler.program.Literal;
+import org.accrete.compiler.program.Rule;
+import org.accrete.compiler.program.Term;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.ScalarOperator;
+
+/** Rewrites a checked rule's literals as goals, giving every computed argument a variable. */
+public final class LiteralTranslator {
+  private final Variables variables;
+  private final List<Goal> goals = new ArrayList<>();
+  private final List<Body.Aggregate> aggregates = new ArrayList<>();
+
+  /** A rule in the planner's terms. */
+  public record Translated(int rule, Variables variables, Atom head, Body body) {}
+
+  private LiteralTranslator(Variables variables) {
+    this.variables = variables;
+  }
+
+  public static Translated of(Rule rule) {
+    LiteralTranslator translation = new LiteralTranslator(new Variables());
+    rule.body().forEach(translation::add);
+    Atom head = translation.atom(rule.head());
+    return new Translated(rule.number(), translation.variables, head, translation.body());
+  }
+
+  private Body body() {
+    return new Body(List.copyOf(goals), List.copyOf(aggregates));
+  }
+
+  private void add(Literal literal) {
+    switch (literal) {
+      case Literal.Atom atom -> goals.add(new Goal.Match(atom(atom)));
+      case Literal.Negation(var relation, var columns, var arguments) ->
+          goals.add(new Goal.Absent(new Atom(relation, columns, variablesFor(arguments))));
+      case Literal.Equality(Term left, Term right) -> equate(expression(left), expression(right));
+      case Literal.Test(Term condition) -> goals.add(new Goal.Test(expression(condition)));
+      case Literal.Range(var result, var from, var to, var step) -> {
+        List<Term> bounds = Lists.concat(List.of(from, to), step.stream().toList());
+        goals.add(new Goal.Range(variables.of(result), variablesFor(bounds)));
+      }
+      case Literal.Aggregate aggregate -> aggregates.add(aggregate(aggregate));
+    }
+  }
+
+  private void equate(Expression left, Expression right) {
+    if (left instanceof Register variable) {
+      goals.add(new Goal.Define(variable, right));
+    }
+    if (right instanceof Register variable) {
+      goals.add(new Goal.Define(variable, left));
+    }
+    if (!(left instanceof Register || right instanceof Register)) {
+      goals.add(new Goal.Test(Expressions.numeric(ScalarOperator.EQUAL, left, right)));
+    }
+  }
+
+  private Body.Aggregate aggregate(Literal.Aggregate aggregate) {
+    LiteralTranslator inner = new LiteralTranslator(variables);
+    aggregate.body().forEach(inner::add);
+    Optional<Register> value = aggregate.value().map(inner::variableFor);
+    return new Body.Aggregate(
+        aggregate.function(),
+        variables.of(aggregate.result()),
+        value,
+        inner.body(),
+        variablesFor(aggregate.outer()),
+        variablesFor(aggregate.locals()));
+  }
+
+  private Atom atom(Literal.Atom atom) {
+    return Atom.of(atom.relation(), variablesFor(atom.arguments()));
+  }
+
+  private List<Register> variablesFor(List<? extends Term> terms) {
+    return terms.stream().map(this::variableFor).toList();
+  }
+
+  private Register variableFor(Term term) {
+    if (term instanceof Term.Variable variable) {
+      return variables.of(variable);
+    }
+    Register variable = variables.fresh(term.type());
+    goals.add(new Goal.Define(variable, expression(term)));
+    return variable;
+  }
+
+  private Expression expression(Term term) {
+    return switch (term) {
+      case Term.Variable variable -> variables.of(variable);
+      case Term.Constant(long bits, Type type) -> new Expression.Constant(bits, type);
+      case Term.Text(String text) -> new Expression.Text(text);
+      case Term.Apply(var operator, var operands, var type) ->
+          new Expression.Apply(operator, operands.stream().map(this::expression).toList(), type);
+    };
+  }
+}

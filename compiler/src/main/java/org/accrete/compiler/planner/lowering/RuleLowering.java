@@ -1,0 +1,209 @@
+package org.accrete.compiler.planner.lowering;
+
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.List;
+import java.util.stream.Stream;
+import org.accrete.compiler.planner.logical.Atom;
+import org.accrete.compiler.planner.logical.Clause;
+import org.accrete.compiler.planner.logical.Definition;
+import org.accrete.compiler.planner.logical.Expressions;
+import org.accrete.compiler.planner.logical.Goal;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.logical.Variables;
+import org.accrete.core.columns.Type;
+import org.accrete.core.plan.Expression;
+import org.accrete.core.plan.Expression.Register;
+import org.accrete.core.plan.ScalarOperator;
+import org.accrete.core.plan.Store.Merge;
+import org.accrete.core.query.Cancellation;
+
+/**
+ * Splits one rule into branches that have no aggregates, and defines the relations that they read
+ * in their place.
+ *
+ * <p>For an error check it also splits at every value that can fail, into the bindings where it
+ * does and those where it does not. Where it does, the goals that need the value are left out,
+ * which counts them as passed. An error check's goals never fail themselves, so their order cannot
+ * matter.
+ */
+public final class RuleLowering {
+  private static final int MOST_BRANCHES = 1024;
+
+  private final LiteralTranslator.Translated rule;
+  private final LoweringScope scope;
+  private final boolean isCheck;
+  private final AggregateLowering aggregation;
+  private int branchesMade;
+
+  private record Partial(Branch branch, Body rest) {}
+
+  /** A rule has more cases than any planner should be kept busy with. */
+  @SuppressWarnings("serial")
+  public static final class TooManyCases extends RuntimeException {
+    private final int rule;
+
+    TooManyCases(int rule) {
+      super("too many aggregates and computed values depend on each other");
+      this.rule = rule;
+    }
+
+    public int rule() {
+      return rule;
+    }
+  }
+
+  RuleLowering(LiteralTranslator.Translated rule, LoweringScope scope, boolean isCheck) {
+    this.rule = rule;
+    this.scope = scope;
+    this.isCheck = isCheck;
+    this.aggregation = new AggregateLowering(this, scope);
+  }
+
+  String headRelation() {
+    return rule.head().relation();
+  }
+
+  Variables variables() {
+    return rule.variables();
+  }
+
+  Clause clause(Atom head, List<Goal> goals) {
+    return new Clause(rule.rule(), rule.variables(), head, goals);
+  }
+
+  /** Clauses that together derive what the rule does. */
+  List<Clause> clauses() {
+    return branches(rule.body()).stream().map(each -> clause(rule.head(), each.goals())).toList();
+  }
+
+  /** Derives, for each group in which the branches met an error, that error's code. */
+  List<Clause> errors(String relation, List<Register> group, List<Branch> branches) {
+    Register code = variables().named("error", Type.NUMBER);
+    return branches.stream()
+        .filter(branch -> !branch.errors().isEmpty())
+        .map(branch -> clause(Atom.of(relation, Lists.plus(group, code)), branch.failing(code)))
+        .toList();
+  }
+
+  List<Branch> branches(Body body) {
+    long defaults = body.aggregates().stream().filter(Body.Aggregate::hasDefault).count();
+    List<Branch> branches = new ArrayList<>();
+    Deque<Partial> waiting = new ArrayDeque<>(List.of(new Partial(Branch.EMPTY, body)));
+    while (!waiting.isEmpty()) {
+      Cancellation.check();
+      Partial partial = waiting.pop();
+      List<Partial> next = advance(partial.branch(), partial.rest(), defaults);
+      next.reversed().forEach(waiting::push);
+      if (next.isEmpty()) {
+        branches.add(partial.branch());
+        if (++branchesMade > MOST_BRANCHES) {
+          throw new TooManyCases(rule.rule());
+        }
+      }
+    }
+    return branches;
+  }
+
+  /** Takes one more goal or aggregate into the branch; empty if there is none that it can take. */
+  private List<Partial> advance(Branch branch, Body body, long defaults) {
+    if (!isCheck && body.aggregates().isEmpty() && !body.goals().isEmpty()) {
+      return List.of(
+          new Partial(
+              branch.and(body.goals().toArray(Goal[]::new)), new Body(List.of(), List.of())));
+    }
+    List<Register> bound = Goal.boundBy(branch.goals());
+    for (Goal goal : body.goals()) {
+      if (bound.containsAll(goal.reads())) {
+        Body rest = body.without(goal);
+        if (isCheck
+            && goal instanceof Goal.Define define
+            && goal.canFail()
+            && !bound.contains(define.variable())
+            && rest.onlyTests(define.variable())) {
+          return List.of(withoutSplitting(branch, define, rest));
+        }
+        return cases(branch, goal, rest).map(each -> new Partial(each, rest)).toList();
+      }
+    }
+    for (Body.Aggregate aggregate : body.aggregates()) {
+      if (bound.containsAll(aggregate.group())) {
+        Body rest = body.without(aggregate);
+        return aggregation.cases(aggregate, branch, defaults).stream()
+            .map(each -> new Partial(each.branch(), rest.after(each.goals())))
+            .toList();
+      }
+    }
+    return List.of();
+  }
+
+  /**
+   * Needs no split for a value that only tests and negations use, of which a stencil has many. A
+   * test computes it again, and so passes if it fails. A negation also looks for the value's error
+   * code, in a copy of its relation where that is 0.
+   */
+  private Partial withoutSplitting(Branch branch, Goal.Define define, Body rest) {
+    Expression value = define.value();
+    Register code = variables().fresh(Type.NUMBER);
+    List<Goal> goals = new ArrayList<>();
+    for (Goal goal : rest.goals()) {
+      if (goal instanceof Goal.Absent(Atom atom) && atom.variables().contains(define.variable())) {
+        List<Register> row = variables().fresh(atom.types());
+        Atom copy = Atom.of(scope.name("copy of", atom.relation()), Lists.plus(row, code));
+        Goal original = new Goal.Match(new Atom(atom.relation(), atom.columns(), row));
+        scope.define(
+            Definition.of(
+                Merge.SET,
+                List.of(
+                    clause(
+                        copy, List.of(original, new Goal.Define(code, Expressions.number(0)))))));
+        goals.add(new Goal.Absent(Atom.of(copy.relation(), Lists.plus(atom.variables(), code))));
+      } else if (goal instanceof Goal.Test(Expression condition)) {
+        goals.add(
+            new Goal.Test(
+                Expressions.substitute(
+                    condition, each -> each.equals(define.variable()) ? value : each)));
+      } else {
+        goals.add(goal);
+      }
+    }
+    Branch computed =
+        branch.and(
+            new Goal.Define(code, new Expression.ErrorCode(value)),
+            new Goal.Define(
+                define.variable(), new Expression.OrElse(value, Expressions.zero(value.type()))));
+    return new Partial(computed.suspecting(code), new Body(goals, rest.aggregates()));
+  }
+
+  private Stream<Branch> cases(Branch branch, Goal goal, Body rest) {
+    if (isCheck && goal instanceof Goal.Test(Expression condition) && goal.canFail()) {
+      Goal lenient = new Goal.Test(new Expression.OrElse(condition, Expressions.number(1)));
+      return Stream.of(branch.and(lenient).suspecting(new Expression.ErrorCode(condition)));
+    }
+    if (isCheck && goal instanceof Goal.Define(var variable, var value) && goal.canFail()) {
+      boolean decidesNothing =
+          !rest.mentions(variable) && !Goal.boundBy(branch.goals()).contains(variable);
+      if (branch.hasFailed() && decidesNothing) {
+        return Stream.of(branch);
+      }
+      if (branch.hasFailed() && isMatched(variable, Lists.concat(branch.goals(), rest.goals()))) {
+        Expression equal = Expressions.numeric(ScalarOperator.EQUAL, variable, value);
+        return cases(branch, new Goal.Test(equal), rest);
+      }
+      Expression error = new Expression.ErrorCode(value);
+      Expression guarded = new Expression.OrElse(value, Expressions.zero(value.type()));
+      return Stream.of(
+          branch.and(
+              new Goal.Test(Expressions.numeric(ScalarOperator.EQUAL, error, 0)),
+              new Goal.Define(variable, guarded)),
+          branch.and(new Goal.Test(error)).failedWith(error));
+    }
+    return Stream.of(branch.and(goal));
+  }
+
+  private static boolean isMatched(Register variable, List<Goal> goals) {
+    return Lists.ofKind(Goal.Match.class, goals).stream()
+        .anyMatch(match -> match.binds().contains(variable));
+  }
+}

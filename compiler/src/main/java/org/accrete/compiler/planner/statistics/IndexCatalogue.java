@@ -1,0 +1,218 @@
+package org.accrete.compiler.planner.statistics;
+
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.PlanningContext;
+import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.core.plan.Route;
+import org.accrete.core.plan.Table;
+
+/** The indexes that exist, those that the stage being planned will build, and those it could. */
+public final class IndexCatalogue {
+  private static final int PROBES_PER_COPY = 16;
+
+  /** Once more than one row has been appended for so many, an index is built again in one piece. */
+  private static final int BASE_TO_APPENDED = 4;
+
+  private final PlanningContext context;
+  private final long derivedRows;
+  private final Map<String, List<Index>> existing = new HashMap<>();
+  private final Map<String, Index> requested = new LinkedHashMap<>();
+
+  public IndexCatalogue(PlanningContext context) {
+    this.context = context;
+    derivedRows = derivedRows(context);
+  }
+
+  /** Those that are built or already requested, so cost nothing more. */
+  public List<Index> available(RelationStats stats) {
+    return existing.computeIfAbsent(stats.name(), _ -> find(stats));
+  }
+
+  public void request(Index index) {
+    if (!index.isBuilt()) {
+      requested.putIfAbsent(index.name(), index);
+      existing.clear();
+    }
+  }
+
+  public PlannerThresholds thresholds() {
+    return context.thresholds();
+  }
+
+  /** From this size, building an index takes long enough to be worth avoiding. */
+  public long largeRows() {
+    return context.thresholds().largeRows();
+  }
+
+  /** The most rows that the query has derived for any one relation, if that is many. */
+  public long derivedRows() {
+    return derivedRows;
+  }
+
+  private static long derivedRows(PlanningContext context) {
+    return context.sealed().entrySet().stream()
+        .filter(table -> !table.getKey().startsWith(RelationStats.CACHED_PREFIX))
+        .mapToLong(table -> table.getValue().statistics().rows())
+        .filter(rows -> rows > context.thresholds().broadcastRows())
+        .max()
+        .orElse(0);
+  }
+
+  public Collection<Index> requested() {
+    return requested.values();
+  }
+
+  /**
+   * The new indexes worth considering for a probe.
+   *
+   * @param located the columns by which the probing rows are already routed, if they are
+   */
+  public List<Index> candidates(
+      RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> located) {
+    List<Index> options = new ArrayList<>();
+    if (stats.rows() * (double) context.partitions() <= context.thresholds().broadcastRows()) {
+      options.add(Index.unbuilt(stats, columns, key, _ -> new Route.Everywhere()));
+      return options;
+    }
+    if (key.isEmpty()) {
+      return List.of(hashed(stats, columns, key, columns));
+    }
+    List<Integer> others = columns.stream().filter(column -> !key.contains(column)).toList();
+    if (!others.isEmpty() && !stats.hubs(key).isEmpty()) {
+      List<Integer> spread = stats.spread(key, others);
+      return List.of(
+          Index.unbuilt(
+              stats,
+              columns,
+              key,
+              in -> new Route.Sliced(in.apply(key), stats.hubs(key), in.apply(spread))));
+    }
+    options.add(hashed(stats, columns, key, narrowest(stats, key)));
+    if (!located.isEmpty() && key.containsAll(located) && stats.spreadsEvenly(located)) {
+      options.add(hashed(stats, columns, key, located));
+    }
+    return options;
+  }
+
+  /**
+   * The index of just these columns, built or not: hashed by the route if there is one, or copied.
+   */
+  public Index exactly(
+      RelationStats stats,
+      List<Integer> columns,
+      List<Integer> key,
+      Optional<List<Integer>> route) {
+    Index wanted =
+        route
+            .map(some -> hashed(stats, columns, key, some))
+            .orElseGet(() -> Index.unbuilt(stats, columns, key, _ -> new Route.Everywhere()));
+    return available(stats).stream()
+        .filter(index -> index.columns().equals(columns) && index.name().equals(wanted.name()))
+        .findFirst()
+        .orElse(wanted);
+  }
+
+  public static Index hashed(
+      RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> route) {
+    return Index.unbuilt(stats, columns, key, in -> new Route.Hashed(in.apply(route)));
+  }
+
+  /**
+   * A copy of the relation in every partition, if all the copies are few beside the rows that probe
+   * them. Those then need no exchange.
+   */
+  public Optional<Index> broadcast(
+      RelationStats stats, List<Integer> columns, List<Integer> key, double probingRows) {
+    double copies = stats.rows() * (double) context.partitions();
+    return copies > context.thresholds().broadcastRows() && copies * PROBES_PER_COPY <= probingRows
+        ? Optional.of(Index.unbuilt(stats, columns, key, _ -> new Route.Everywhere()))
+        : Optional.empty();
+  }
+
+  /** Routing by one column of a key lets more joins find their rows in the same partition. */
+  private static List<Integer> narrowest(RelationStats stats, List<Integer> key) {
+    return key.stream()
+        .map(column -> List.of(column))
+        .filter(stats::spreadsEvenly)
+        .max(Comparator.comparingDouble(stats::distinct))
+        .orElse(key);
+  }
+
+  private List<Index> find(RelationStats stats) {
+    List<Index> found = findWhole(stats);
+    for (Index earlier : findOfEarlierStates(stats)) {
+      if (found.stream()
+          .noneMatch(index ->
+              index.key().equals(earlier.key())
+                  && index.columns().containsAll(earlier.columns()))) {
+        Index extended = earlier.extendedTo(stats);
+        Table built = context.sealed().get(extended.name());
+        found.add(built == null ? extended : extended.builtAs(built));
+      }
+    }
+    requested.forEach((name, index) -> {
+      if (Index.owner(name).equals(stats.identity()) && index.base().isEmpty()) {
+        found.add(new Index(stats, index.columns(), index.table()));
+      }
+    });
+    return found;
+  }
+
+  /**
+   * Large indexes that lack only a few appended rows, the latest first. Table ids rise with time,
+   * so an index can only have been built from the tables with lower ids than its own.
+   */
+  private List<Index> findOfEarlierStates(RelationStats stats) {
+    List<Long> ids = stats.tables().stream().map(Table::id).toList();
+    if (!stats.isShared() || ids.size() < 2) {
+      return List.of();
+    }
+    long ratio = context.thresholds().requiredRatio(BASE_TO_APPENDED);
+    return context.sealed().entrySet().stream()
+        .filter(each -> each.getKey().startsWith(RelationStats.CACHED_PREFIX))
+        .map(each -> (int) ids.stream().takeWhile(id -> id < each.getValue().id()).count())
+        .filter(count -> count > 0 && count < ids.size())
+        .distinct()
+        .sorted(Comparator.reverseOrder())
+        .map(count ->
+            new RelationStats(
+                stats.name(), stats.types(), stats.rowSources().subList(0, count), context))
+        .filter(earlier ->
+            earlier.rows() > largeRows()
+                && earlier.rows() >= ratio * (stats.rows() - earlier.rows()))
+        .flatMap(earlier -> findWhole(earlier).stream())
+        .filter(index ->
+            !index.columns().contains(-1) && !(index.table().route() instanceof Route.Everywhere))
+        .toList();
+  }
+
+  private List<Index> findWhole(RelationStats stats) {
+    List<Index> found = new ArrayList<>();
+    if (stats.rowSources().size() == 1
+        && stats.rowSources().getFirst() instanceof RelationSource.OfTable source) {
+      Table table = source.table();
+      List<Integer> columns = Lists.positions(source.columns(), Lists.upTo(table.types().size()));
+      if (table.route() instanceof Route.Hashed || table.route() instanceof Route.Sliced) {
+        found.add(new Index(stats, columns, table));
+      }
+    }
+    String identity = stats.identity();
+    context.sealed().keySet().stream()
+        .filter(name -> name.startsWith(identity) && !Index.isIncrement(name))
+        .sorted()
+        .forEach(name ->
+            Index.columnsIn(name, identity)
+                .map(columns -> new Index(stats, columns, context.table(name)))
+                .ifPresent(found::add));
+
+    return found;
+  }
+}

@@ -1,0 +1,151 @@
+package org.accrete.control.data;
+
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.CachedIndex;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CatalogueEntry;
+import org.accrete.control.state.DatasetEntry;
+import org.accrete.control.state.LoadEntry;
+import org.accrete.control.state.PublishedSnapshot;
+import org.accrete.control.state.QueryHistoryEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.RunningStage;
+import org.accrete.control.state.SealedWork;
+import org.accrete.control.state.SnapshotWatermark;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.control.state.TableParts;
+import org.accrete.control.state.TimelineEntry;
+
+/**
+ * Deletes what is no longer wanted. A table lives for as long as a data set, a load, a query, a
+ * stage or a snapshot names it, so nothing has to count references or free in the right order.
+ *
+ * <p>A result is kept for a week. Beyond {@value #MOST_RESULTS} results, those of queries that took
+ * under ten seconds go first, oldest first, once they are a minute old.
+ */
+public final class CatalogueGc {
+  private static final long RESULT_MILLIS = Duration.ofDays(7).toMillis();
+  private static final int MOST_RESULTS = 1000;
+  private static final long CHEAP_QUERY_MILLIS = 10_000;
+  private static final long SURPLUS_RESULT_MILLIS = 60_000;
+  private static final long SNAPSHOT_MILLIS = 120_000;
+  private static final long RECEIPT_MILLIS = 30 * 60_000;
+  private static final int MOST_KEPT = 1000;
+  private static final long BUSY_PERIOD_MILLIS = 250;
+  private static final long IDLE_PERIOD_MILLIS = 10_000;
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private long sweptAtMillis;
+  private long sweptEditCount;
+
+  public CatalogueGc(WorkingState workingState) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+  }
+
+  public void step() {
+    long now = workingState.millis();
+    boolean busy = workingState.editCount() != sweptEditCount;
+    if (now - sweptAtMillis < (busy ? BUSY_PERIOD_MILLIS : IDLE_PERIOD_MILLIS)) {
+      return;
+    }
+    sweptAtMillis = now;
+    sweptEditCount = workingState.editCount();
+    expireResults(now);
+    removeIf(PublishedSnapshot.class, published -> now - published.atMillis() > SNAPSHOT_MILLIS);
+    removeIf(RequestReceipt.class, receipt -> now - receipt.atMillis() > RECEIPT_MILLIS);
+    Set<Long> wanted = referencedTables();
+    removeIf(
+        CachedIndex.class,
+        cachedIndex -> !cachedIndex.sources().stream().allMatch(state::hasTable));
+    state.all(CachedIndex.class).stream()
+        .sorted(Comparator.comparingLong(CachedIndex::table).reversed())
+        .skip(MOST_KEPT)
+        .forEach(workingState::remove);
+    state.all(CachedIndex.class).forEach(cachedIndex -> wanted.add(cachedIndex.table()));
+    state.all(TableParts.class).stream()
+        .map(TableParts::table)
+        .filter(table -> !wanted.contains(table))
+        .forEach(workingState::removeTable);
+  }
+
+  /** Deletes a query that has ended. */
+  public void forget(QueryOutcome outcome) {
+    workingState.remove(outcome);
+    workingState.remove(state.get(SubmissionEntry.class, outcome.query()));
+    workingState.remove(state.get(QueryHistoryEntry.class, outcome.query()));
+    state.find(TimelineEntry.class, outcome.query()).ifPresent(workingState::remove);
+    state.all(PublishedSnapshot.class, outcome.query()).forEach(workingState::remove);
+  }
+
+  /**
+   * Deletes an analyst's ended queries until so many bytes of programs are freed, cheap ones first
+   * and then the oldest. Each has had a minute to be fetched.
+   */
+  public void freeProgramBytes(String analyst, long bytes) {
+    List<QueryOutcome> candidates =
+        state.all(QueryOutcome.class).stream()
+            .filter(outcome -> workingState.millis() - outcome.atMillis() > SURPLUS_RESULT_MILLIS)
+            .filter(outcome -> submission(outcome).caller().analyst().equals(analyst))
+            .sorted(
+                Comparator.comparing(outcome ->
+                    outcome.atMillis() - submission(outcome).atMillis() >= CHEAP_QUERY_MILLIS))
+            .toList();
+    long freed = 0;
+    for (int i = 0; i < candidates.size() && freed < bytes; i++) {
+      freed += state.recordBytes(candidates.get(i).query());
+      forget(candidates.get(i));
+    }
+  }
+
+  private SubmissionEntry submission(QueryOutcome outcome) {
+    return state.get(SubmissionEntry.class, outcome.query());
+  }
+
+  private void expireResults(long now) {
+    List<QueryOutcome> outcomes = state.all(QueryOutcome.class);
+    int surplus = outcomes.size() - MOST_RESULTS;
+    for (QueryOutcome outcome : outcomes) {
+      long age = now - outcome.atMillis();
+      long took = outcome.atMillis() - state.get(SubmissionEntry.class, outcome.query()).atMillis();
+      if (age > RESULT_MILLIS
+          || (surplus > 0 && took < CHEAP_QUERY_MILLIS && age > SURPLUS_RESULT_MILLIS)) {
+        forget(outcome);
+        surplus--;
+      }
+    }
+  }
+
+  private Set<Long> referencedTables() {
+    Set<Long> tables = new HashSet<>();
+    state.all(DatasetEntry.class).forEach(dataset -> tables.addAll(dataset.tables()));
+    state.all(LoadEntry.class).stream()
+        .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
+        .forEach(load -> tables.addAll(load.tables()));
+    state
+        .all(SubmissionEntry.class)
+        .forEach(submission -> tables.addAll(submission.storedTables()));
+    state.all(SealedWork.class).forEach(work -> tables.addAll(work.tables().values()));
+    state.all(RunningStage.class).forEach(stage -> tables.addAll(stage.inputs()));
+    state
+        .all(SnapshotWatermark.class)
+        .forEach(watermark -> tables.addAll(watermark.tables().values()));
+    state
+        .all(PublishedSnapshot.class)
+        .forEach(published -> tables.addAll(published.tables().values()));
+    state.all(QueryOutcome.class).forEach(outcome -> tables.addAll(outcome.answers().values()));
+    return tables;
+  }
+
+  private <T extends CatalogueEntry> void removeIf(Class<T> type, Predicate<T> unwanted) {
+    state.all(type).stream().filter(unwanted).forEach(workingState::remove);
+  }
+}

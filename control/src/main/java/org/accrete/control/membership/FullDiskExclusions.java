@@ -1,0 +1,131 @@
+package org.accrete.control.membership;
+
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import org.accrete.control.leadership.ReplicaTracker;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.ClusterView;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.SealedWork;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.storage.DiskUsage;
+
+/**
+ * The nodes that hold no partitions because their disks are too small: another program has filled
+ * them, or they are smaller than the rest. They stay members, and supply their old copies until
+ * others have them. A new leader learns of them afresh.
+ *
+ * <p>A disk that queries have filled is never a reason to move partitions, since the load would
+ * only fill the next one. The two are told apart by {@link DiskUsage#capacityBytes}, which queries
+ * do not change.
+ */
+final class FullDiskExclusions {
+  /** If more are full then so is the cluster, and moving their data would only fill the rest. */
+  private static final int MOST_EXCLUDED_DIVISOR = 4;
+
+  /** How much more room there must be than the bytes that are to move. */
+  private static final double MARGIN = 1.25;
+
+  private static final long LEAST_EXCLUDED_MILLIS = 10_000;
+
+  /**
+   * The node stays out until the queries before this one have ended, or they would fill it again.
+   */
+  private record Exclusion(long atMillis, long nextQuery) {}
+
+  private final WorkingState workingState;
+  private final Catalogue state;
+  private final ReplicaTracker replicaTracker;
+  private final Map<NodeId, Exclusion> excluded = new TreeMap<>();
+
+  FullDiskExclusions(WorkingState workingState, ReplicaTracker replicaTracker) {
+    this.workingState = workingState;
+    this.state = workingState.state();
+    this.replicaTracker = replicaTracker;
+  }
+
+  /** The live members that may hold partitions: all of them, if the others are too few. */
+  List<Member> eligible() {
+    ClusterView view = state.view();
+    return excluded.isEmpty() || !areOthersEnough(view)
+        ? view.live()
+        : view.live().stream().filter(member -> !excluded.containsKey(member.id())).toList();
+  }
+
+  /** Takes back the nodes that have room, and says whether there were any. */
+  boolean takeBack() {
+    List<NodeId> returning = excluded.keySet().stream().filter(this::mayReturn).toList();
+    returning.forEach(excluded::remove);
+    returning.stream()
+        .filter(replicaTracker::knows)
+        .forEach(
+            node -> workingState.logAfterCommit("node " + node + " has room on its disk again"));
+    return !returning.isEmpty();
+  }
+
+  /** Excludes one more node if its disk is small and full and the others can cope, and says why. */
+  Optional<String> excludeAnother() {
+    ClusterView view = state.view();
+    for (NodeId node : view.liveIds()) {
+      DiskUsage disk = replicaTracker.disk(node).orElse(DiskUsage.UNLIMITED);
+      if (disk.refusal().isPresent() && !excluded.containsKey(node) && isSmall(node, disk)) {
+        excluded.put(node, new Exclusion(workingState.millis(), state.counters().nextQuery()));
+        if (areOthersEnough(view) && areFew(view)) {
+          return Optional.of("node " + node + " gave up its partitions: " + disk.refusal().get());
+        }
+        excluded.remove(node);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** Whether the disk is small beside the others, and those have room for what it holds. */
+  private boolean isSmall(NodeId node, DiskUsage disk) {
+    List<DiskUsage> others =
+        eligible().stream()
+            .filter(member -> !member.id().equals(node))
+            .flatMap(member -> replicaTracker.disk(member.id()).stream())
+            .toList();
+    return disk.isSmallAmong(others)
+        && DiskUsage.median(others, DiskUsage::freeBytes)
+            > MARGIN * disk.usedBytes() / others.size();
+  }
+
+  private boolean mayReturn(NodeId node) {
+    Optional<DiskUsage> disk = replicaTracker.disk(node);
+    Exclusion exclusion = Objects.requireNonNull(excluded.get(node));
+    return disk.isEmpty()
+        || (disk.get().refusal().isEmpty()
+            && disk.get().freeBytes() > 0
+            && workingState.millis() - exclusion.atMillis() >= LEAST_EXCLUDED_MILLIS
+            && state.all(SealedWork.class).stream()
+                .allMatch(work -> work.query() >= exclusion.nextQuery())
+            && disk.get().capacityBytes() > MARGIN * bytesPerNode());
+  }
+
+  private double bytesPerNode() {
+    long used =
+        eligible().stream()
+            .flatMap(member -> replicaTracker.disk(member.id()).stream())
+            .mapToLong(DiskUsage::usedBytes)
+            .sum();
+    return (double) used / state.view().live().size();
+  }
+
+  private boolean areFew(ClusterView view) {
+    long hosts = view.hosts(view.liveIds().stream());
+    return view.hosts(excluded.keySet().stream()) <= Math.max(1, hosts / MOST_EXCLUDED_DIVISOR);
+  }
+
+  private boolean areOthersEnough(ClusterView view) {
+    return view.hosts(
+            view.live().stream()
+                .filter(member -> !member.draining() && !excluded.containsKey(member.id()))
+                .map(Member::id))
+        >= view.copies();
+  }
+}

@@ -1,0 +1,28 @@
+package org.accrete.control.port;
+
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.core.routing.RoutingPolicy;
+import org.accrete.runtime.port.RuntimeLimits;
+import org.accrete.storage.message.Chunking;
+
+/** Sizes and times that only a simulator, with its tiny inputs, has reason to change. */
+public record NodeTuning(
+    HeartbeatSettings timings,
+    PlannerThresholds planner,
+    Chunking storage,
+    RoutingPolicy routing,
+    RuntimeLimits limits) {
+  public static final NodeTuning DEFAULT =
+      new NodeTuning(
+          HeartbeatSettings.DEFAULT,
+          PlannerThresholds.DEFAULT,
+          Chunking.DEFAULT,
+          RoutingPolicy.DEFAULT,
+          RuntimeLimits.standard());
+
+  /** The same, with the timings of {@link HeartbeatSettings#forCluster}. */
+  public NodeTuning forCluster(int nodes, long timeoutNanos) {
+    return new NodeTuning(
+        timings.forCluster(nodes, timeoutNanos), planner, storage, routing, limits);
+  }
+}

@@ -1,0 +1,63 @@
+package org.accrete.control.query;
+
+import java.util.List;
+import java.util.Map;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusterPolicy;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.api.Refusal;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.Member;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.core.plan.StagePlan;
+import org.accrete.core.plan.Table;
+
+/** A query's time limit and quota, from what it asks for and what the operator allows. */
+final class QueryLimitPolicy {
+  private QueryLimitPolicy() {}
+
+  /** Refuses an analyst's request for more than is allowed. It reads the {@code stored} tables. */
+  static void check(
+      Caller caller, QueryRequest request, Map<String, List<Long>> stored, Catalogue state) {
+    ClusterPolicy policy = state.policy();
+    if (caller.operator()) {
+      return;
+    } else if (request.timeLimitMillis() > policy.maxTimeMillis()) {
+      throw tooMuch("a time limit of " + policy.maxTimeMillis() / 1000 + " s");
+    }
+    List<Table> inputs = stored.values().stream().flatMap(List::stream).map(state::table).toList();
+    long mostBytes =
+        policy.maxQuotaBytes() > 0
+            ? policy.maxQuotaBytes()
+            : StageQuota.defaultBytes(inputs, state.all(Member.class));
+    if (request.quotaBytes() > mostBytes) {
+      throw tooMuch("a quota of " + (mostBytes >> 20) + " MiB");
+    }
+  }
+
+  static long timeLimitMillis(SubmissionEntry submission, ClusterPolicy policy) {
+    long asked = submission.request().timeLimitMillis();
+    if (asked <= 0) {
+      return policy.maxTimeMillis();
+    }
+    return submission.caller().operator() ? asked : Math.min(asked, policy.maxTimeMillis());
+  }
+
+  static long quotaBytes(SubmissionEntry submission, StagePlan plan, Catalogue state) {
+    long asked = submission.request().quotaBytes();
+    long wanted =
+        asked > 0 ? asked : StageQuota.defaultBytes(plan.inputs(), state.all(Member.class));
+    long ceiling = state.policy().maxQuotaBytes();
+    return ceiling == 0 || (asked > 0 && submission.caller().operator())
+        ? wanted
+        : Math.min(wanted, ceiling);
+  }
+
+  private static Refusal tooMuch(String ceiling) {
+    return new Refusal(
+        Refusal.Kind.FORBIDDEN,
+        "analysts may ask for "
+            + ceiling
+            + " at most; the operator can raise that with `accrete limits`");
+  }
+}

@@ -1,0 +1,155 @@
+package org.accrete.control.data;
+
+import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
+import static org.junit.jupiter.api.Assertions.assertTrue;
+
+import java.time.Duration;
+import java.time.Instant;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.control.api.Caller;
+import org.accrete.control.api.QueryRequest;
+import org.accrete.control.leadership.LeaderContext;
+import org.accrete.control.leadership.ManualClock;
+import org.accrete.control.leadership.WorkingState;
+import org.accrete.control.message.ControlSender;
+import org.accrete.control.planning.PlanningPool;
+import org.accrete.control.port.Consensus;
+import org.accrete.control.port.HeartbeatSettings;
+import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CommittedState;
+import org.accrete.control.state.Members;
+import org.accrete.control.state.QueryHistoryEntry;
+import org.accrete.control.state.QueryOutcome;
+import org.accrete.control.state.SubmissionEntry;
+import org.accrete.control.state.TableParts;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.query.QueryState;
+import org.junit.jupiter.api.Test;
+
+class CatalogueGcTest {
+  private static final Duration CHEAP = Duration.ofSeconds(9);
+  private static final Duration DEAR = Duration.ofSeconds(10);
+
+  private final ManualClock clock = new ManualClock();
+  private final WorkingState workingState = new WorkingState(context(), 1, _ -> {});
+  private final Catalogue state = workingState.state();
+  private final CatalogueGc catalogGc = new CatalogueGc(workingState);
+
+  @Test
+  void aResultAndItsTableAreKeptForAWeekAndNoLonger() {
+    long query = complete(1, CHEAP).getFirst();
+    sweepAfter(Duration.ofDays(7));
+    assertEquals(List.of(query), results());
+    assertTrue(state.find(TableParts.class, query).isPresent());
+
+    sweepAfter(Duration.ofSeconds(10));
+    assertEquals(List.of(), results());
+    assertFalse(state.find(TableParts.class, query).isPresent());
+    assertEquals(List.of(), state.all(SubmissionEntry.class));
+    assertEquals(List.of(), state.all(QueryHistoryEntry.class));
+  }
+
+  @Test
+  void beyondAThousandTheOldestCheapOnesGoOnceTheyAreAMinuteOld() {
+    List<Long> dear = complete(3, DEAR);
+    List<Long> cheap = complete(1002, CHEAP);
+    sweepAfter(Duration.ofMinutes(1));
+    assertEquals(1005, results().size());
+
+    sweepAfter(Duration.ofSeconds(10));
+    assertEquals(dear, results().subList(0, 3));
+    assertEquals(cheap.subList(5, 1002), results().subList(3, results().size()));
+  }
+
+  @Test
+  void dearResultsAreKeptHoweverManyThereAre() {
+    List<Long> dear = complete(1005, DEAR);
+    sweepAfter(Duration.ofDays(6));
+    assertEquals(dear, results());
+  }
+
+  /** Records queries that start together and take this long. Each answer has its query's id. */
+  private List<Long> complete(int count, Duration took) {
+    long began = workingState.millis();
+    clock.advance(took.toMillis());
+    List<Long> queries =
+        LongStream.generate(workingState::issueQuery).limit(count).boxed().toList();
+    Caller ada = new Caller("ada", false);
+    for (long query : queries) {
+      QueryRequest request = QueryRequest.of("request" + query, "", "sky");
+      Map<String, Long> answers = Map.of("answer", query);
+      workingState.put(new SubmissionEntry(query, ada, request, began, 0, Map.of(), List.of()));
+      workingState.put(QueryHistoryEntry.empty(query));
+      workingState.put(new TableParts(query, List.of()));
+      workingState.put(
+          new QueryOutcome(
+              query, QueryState.COMPLETE, "", workingState.millis(), answers, 1, List.of()));
+    }
+    return queries;
+  }
+
+  private void sweepAfter(Duration wait) {
+    clock.advance(wait.toMillis());
+    catalogGc.step();
+  }
+
+  private List<Long> results() {
+    return state.all(QueryOutcome.class).stream().map(QueryOutcome::query).toList();
+  }
+
+  /** The collector only edits the working state, so the log need never answer. */
+  private LeaderContext context() {
+    Consensus silent =
+        new Consensus() {
+          @Override
+          public OptionalLong leadingTerm() {
+            return OptionalLong.of(1);
+          }
+
+          @Override
+          public CompletableFuture<Void> propose(byte[] entry) {
+            return new CompletableFuture<>();
+          }
+
+          @Override
+          public CompletableFuture<Void> confirm() {
+            return new CompletableFuture<>();
+          }
+
+          @Override
+          public Voters voters() {
+            return Voters.NONE;
+          }
+
+          @Override
+          public boolean replace(NodeId lost, NodeId successor) {
+            return false;
+          }
+
+          @Override
+          public void standBy() {}
+        };
+    return new LeaderContext(
+        Members.of(1, 1, 1).getFirst().identity(),
+        "",
+        4,
+        HeartbeatSettings.DEFAULT,
+        PlannerThresholds.DEFAULT,
+        clock,
+        () -> Instant.EPOCH,
+        new ControlSender((_, _, _) -> {}),
+        silent,
+        new CommittedState(clock),
+        Runnable::run,
+        new PlanningPool(clock, Runnable::run),
+        _ -> Optional.empty(),
+        _ -> {});
+  }
+}

@@ -1,0 +1,87 @@
+package org.accrete.formats;
+
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.accrete.core.rows.InputError;
+import org.accrete.core.rows.RelationSchema;
+import org.accrete.core.rows.RowSource;
+import org.accrete.formats.common.FileDirective;
+import org.accrete.formats.common.FileErrors;
+import org.accrete.formats.common.FileSplit;
+import org.accrete.formats.common.SplitRows;
+
+/** Finds and opens the files of an {@code .input}. Every failure is an {@link InputError}. */
+public final class InputFiles {
+  /** Not {@code .csv}: that is what results are called, and one could be taken for an input. */
+  private static final List<String> USUAL_ENDINGS =
+      List.of(".facts", ".facts.gz", ".parquet", ".hdf5", ".h5");
+
+  private InputFiles() {}
+
+  /** The relation's rows, or nothing if the folder has no file for it. */
+  public static Optional<RowSource> open(
+      Path folder, RelationSchema schema, Map<String, String> options) {
+    List<Path> files = files(folder, schema, options);
+    return files.isEmpty() ? Optional.empty() : Optional.of(open(files, schema, options));
+  }
+
+  /** Reads exactly these files, and no others. Only their headers are read now. */
+  public static RowSource open(
+      List<Path> files, RelationSchema schema, Map<String, String> options) {
+    return open(files, schema, options, files.stream().mapToLong(InputFiles::size).sum());
+  }
+
+  /** The same, for some files of an input of {@code inputBytes}, which sets the size of blocks. */
+  public static RowSource open(
+      List<Path> files, RelationSchema schema, Map<String, String> options, long inputBytes) {
+    ComputedColumns computed = new ComputedColumns(new FileDirective(schema, options));
+    FileDirective stored = computed.storedColumns();
+    Set<Path> empty =
+        files.stream()
+            .filter(file -> FileFormat.of(file, stored).lacksEveryColumn(file, stored))
+            .collect(Collectors.toSet());
+    Map<Path, List<FileSplit>> splits = new LinkedHashMap<>();
+    for (Path file : files) {
+      // If no file has the columns, they are misnamed, and reading one says so.
+      boolean skipped = empty.contains(file) && empty.size() < files.size();
+      splits.put(
+          file, skipped ? List.of() : FileFormat.of(file, stored).splits(file, stored, inputBytes));
+    }
+    return new SplitRows(schema, computed.complete(splits));
+  }
+
+  /**
+   * The files that a directive means, in order of name. They may lie outside the folder, so a
+   * server must check them before it opens them.
+   */
+  public static List<Path> files(Path folder, RelationSchema schema, Map<String, String> options) {
+    String pattern = options.get("filename");
+    if (pattern != null) {
+      return Glob.expand(folder, pattern);
+    }
+    Stream<Path> usual = USUAL_ENDINGS.stream().map(end -> folder.resolve(schema.relation() + end));
+    return usual.filter(Files::exists).limit(1).toList();
+  }
+
+  public static long size(Path file) {
+    if (Files.exists(file) && !Files.isRegularFile(file)) {
+      throw new InputError(
+          file.toString(),
+          "this is not an ordinary file",
+          "For the files in a folder, write filename=\"folder/*\". Save a pipe's output first.");
+    }
+    try {
+      return Files.size(file);
+    } catch (IOException e) {
+      throw FileErrors.unreadable(file, e);
+    }
+  }
+}

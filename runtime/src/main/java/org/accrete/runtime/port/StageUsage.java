@@ -1,0 +1,13 @@
+package org.accrete.runtime.port;
+
+import org.accrete.core.wire.Tag;
+
+/**
+ * How hard a stage has pressed on the cluster. Work is in rows, joined or merged.
+ *
+ * @param busiestWork of the one worker that did most
+ * @param peakBytes the most that the stage's stores held at once, on all nodes together
+ */
+public record StageUsage(@Tag(1) long work, @Tag(2) long busiestWork, @Tag(3) long peakBytes) {
+  public static final StageUsage NONE = new StageUsage(0, 0, 0);
+}

@@ -1,0 +1,96 @@
+package org.accrete.server.routes;
+
+import java.util.List;
+import org.accrete.client.api.ClusterStatus;
+import org.accrete.client.api.DatasetInfo;
+import org.accrete.client.api.ErrorResponse;
+import org.accrete.client.api.Schema;
+import org.accrete.compiler.program.Diagnostic;
+import org.accrete.compiler.program.ProgramError;
+import org.accrete.compiler.program.SourcePosition;
+import org.accrete.control.api.ClusterReport.NodeStatus;
+import org.accrete.control.api.DatasetStatus;
+
+/** The control plane's records as the API shows them. */
+final class ClusterResponses {
+  private ClusterResponses() {}
+
+  static ClusterStatus cluster(org.accrete.control.api.ClusterReport status, LocalNode localNode) {
+    List<ClusterStatus.Member> nodes =
+        status.nodes().stream().map(ClusterResponses::member).toList();
+    long up = nodes.stream().filter(node -> node.state() == ClusterStatus.State.UP).count();
+    return new ClusterStatus(
+        localNode.url(),
+        status.epoch(),
+        up >= (status.partitions() > 0 ? 1 : Math.max(1, localNode.expectedNodes())),
+        status.partitions(),
+        status.underReplicated(),
+        status.moving(),
+        status.redundant(),
+        nodes,
+        status.coordination().clusterId(),
+        status.degraded(),
+        status.coordination().coordinators(),
+        status.coordination().voting(),
+        status.coordination().warnings());
+  }
+
+  static DatasetInfo dataset(DatasetStatus status) {
+    return new DatasetInfo(
+        status.name(),
+        status.owner(),
+        status.relations().stream().map(ClusterResponses::stored).toList(),
+        status.indexes(),
+        status.indexBytes());
+  }
+
+  static ErrorResponse problem(ProgramError error) {
+    return new ErrorResponse(
+        ErrorResponse.Kind.INVALID,
+        String.valueOf(error.getMessage()),
+        diagnostics(error.diagnostics()));
+  }
+
+  static List<ErrorResponse.Diagnostic> diagnostics(List<Diagnostic> found) {
+    return found.stream().map(ClusterResponses::diagnostic).toList();
+  }
+
+  private static ErrorResponse.Diagnostic diagnostic(Diagnostic found) {
+    SourcePosition at = found.position();
+    return new ErrorResponse.Diagnostic(
+        at.file(),
+        at.line(),
+        at.column(),
+        found.length(),
+        found.message(),
+        found.remedy(),
+        found.render());
+  }
+
+  private static DatasetInfo.Stored stored(DatasetStatus.Relation relation) {
+    Schema schema = Schema.of(relation.schema());
+    return new DatasetInfo.Stored(
+        schema.name(),
+        schema.columns(),
+        relation.rows(),
+        relation.exact(),
+        relation.loadedRows(),
+        relation.bytes());
+  }
+
+  private static ClusterStatus.Member member(NodeStatus node) {
+    return new ClusterStatus.Member(
+        node.id().address(),
+        node.host(),
+        node.pid(),
+        node.dataDirectory(),
+        ClusterStatus.State.valueOf(node.state().name()),
+        node.coordinator(),
+        node.leader(),
+        node.draining(),
+        node.workers(),
+        node.owned().size(),
+        node.owned(),
+        node.held());
+  }
+}

@@ -1,0 +1,85 @@
+package org.accrete.storage.download;
+
+import static org.accrete.storage.message.StorageIo.SECOND;
+
+import java.util.LinkedHashSet;
+import java.util.Set;
+import org.accrete.core.env.NodeId;
+import org.accrete.core.table.Part;
+import org.accrete.storage.manifest.ManifestView;
+import org.accrete.storage.message.StorageIo;
+import org.accrete.storage.message.StorageMessage;
+
+/**
+ * Looks for a node that can supply a part: first among its replicas, then among all nodes.
+ *
+ * <p>Silence is not absence. A search is exhausted only when every node has denied having the part
+ * in two rounds running; one round could miss a copy that moved while it was being asked for.
+ */
+final class ReplicaSearch {
+  private static final long FIRST_PAUSE_NANOS = SECOND / 4;
+  private static final long LONGEST_PAUSE_NANOS = 4 * SECOND;
+
+  /** Asking everyone opens a link to every node, so replicas that are only slow get some time. */
+  private static final int ROUNDS_FOR_REPLICAS = 6;
+
+  /** A large cluster has more links to open, and bears a silent replica for longer. */
+  private static final int NODES_PER_EXTRA_ROUND = 150;
+
+  private final StorageIo io;
+  private final ManifestView view;
+  private final Part part;
+  private final Set<NodeId> awaited = new LinkedHashSet<>();
+  private int rounds;
+  private boolean askedAll;
+  private int fruitlessRounds;
+  private long nextRoundNanos;
+
+  ReplicaSearch(StorageIo io, ManifestView view, Part part) {
+    this.io = io;
+    this.view = view;
+    this.part = part;
+  }
+
+  void advance() {
+    boolean denied = awaited.isEmpty() && !askedAll && view.isCommitted(part);
+    if (rounds > 0 && !denied && io.nanos() - nextRoundNanos < 0) {
+      return;
+    }
+    int mostRounds = ROUNDS_FOR_REPLICAS + view.manifest().hosts().size() / NODES_PER_EXTRA_ROUND;
+    askedAll =
+        rounds > 0
+            && (askedAll || awaited.isEmpty() || rounds >= mostRounds)
+            && view.isCommitted(part);
+    awaited.clear();
+    awaited.addAll(
+        askedAll ? view.manifest().hosts().keySet() : view.replicas(view.partitionOf(part)));
+    awaited.remove(io.self());
+    awaited.forEach(node -> io.send(node, new StorageMessage.Ask(part)));
+    nextRoundNanos =
+        io.nanos() + Math.min(LONGEST_PAUSE_NANOS, FIRST_PAUSE_NANOS << Math.min(rounds / 2, 8));
+    rounds++;
+    countIfFruitless();
+  }
+
+  void absentAt(NodeId node) {
+    if (awaited.remove(node)) {
+      countIfFruitless();
+    }
+  }
+
+  boolean isExhausted() {
+    return fruitlessRounds >= 2;
+  }
+
+  /** Whether it has gone on for so long that it should not keep other repairs waiting. */
+  boolean isSlow() {
+    return rounds > 1;
+  }
+
+  private void countIfFruitless() {
+    if (askedAll && awaited.isEmpty()) {
+      fruitlessRounds++;
+    }
+  }
+}
