@@ -150,7 +150,8 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
       System.arraycopy(columns[column], skipped, columns[column], 0, rows);
     }
     store.accept(columns, rows);
-    savedAndTaken += taken < saved ? rows : 0;
+    // Small batches are saved together, so the checkpoint may end inside this one.
+    savedAndTaken += Math.min(rows, saved - taken);
     discard(taken + rows);
     return rows;
   }
@@ -177,6 +178,9 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
 
   /** Stops waiting for the rows before this one. */
   public void discard(long endRow) {
+    if (endRow > size) {
+      throw new IllegalStateException("a backlog of " + size + " rows cannot drop " + endRow);
+    }
     taken = endRow;
     saved = Math.max(saved, taken);
     while (!chunks.isEmpty() && chunks.firstEntry().getValue().endRow <= taken) {

@@ -63,6 +63,23 @@ final class IncrementalCheckpointTest {
   }
 
   @Test
+  void aBatchThatIsMergedWhileHalfSavedCostsNoOtherRowsTheirPlace() {
+    for (int batch = 0; batch < 100; batch++, arrived += 3) {
+      partition.appendToBacklog(0, new long[][] {{arrived, arrived + 1, arrived + 2}}, 3);
+    }
+    IncrementalCheckpoint checkpoint = new IncrementalCheckpoint(partition);
+    // Small batches are saved a vector at a time, so this chunk ends inside one.
+    stream.add(chunkOfOneVector(checkpoint));
+    partition.mergeBacklog(VECTOR);
+    for (boolean closed = false; !closed; ) {
+      closed = writeChunk(checkpoint);
+    }
+    writeCheckpoint();
+
+    assertEquals(arrived, restoredRows().count());
+  }
+
+  @Test
   void aCheckpointIsOutlivedOnceItsRowsHaveMergedIntoFarFewerFacts() {
     for (int batch = 0; batch < 100; batch++) {
       partition.appendToBacklog(0, new long[1][VECTOR], VECTOR);
@@ -92,6 +109,12 @@ final class IncrementalCheckpointTest {
     boolean closed = checkpoint.writeChunk(chunk, 64);
     stream.add(chunk.take());
     return closed;
+  }
+
+  private static byte[] chunkOfOneVector(IncrementalCheckpoint checkpoint) {
+    ByteSink chunk = new ByteSink();
+    assertFalse(checkpoint.writeChunk(chunk, 1));
+    return chunk.take();
   }
 
   private Partition restored() {

@@ -257,6 +257,10 @@ enum Flaw {
       transcript("generation-overdue"),
       edit("EpochEvaluation", "overdue && !partition.isFinished()", "false")),
 
+  A_HALF_SAVED_BATCH_COUNTS_AS_SAVED(
+      test("IncrementalCheckpointTest", "aBatchThatIsMergedWhileHalfSavedCostsNoOtherRowsTheirPlace"),
+      edit("Backlog", "Math.min(rows, saved - taken)", "taken < saved ? rows : 0")),
+
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),
       edit("OutOfCoreRecovery", "pager.isThrashing() || hasMuchToWrite()", "true")),
