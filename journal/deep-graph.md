@@ -114,6 +114,10 @@ Components began on all 200 machines, and the other three on 198 or 199. The fir
 - **Eight analysts thrashed together.** Admission compared the bytes that a stage moves with the memory, so each of eight queries over 290 million
   edges seemed too small to wait. After 9 minutes none had left its first large stage; alone, one takes 93 s. A hash table and its queues take about four times the
   bytes moved, and a query now claims that. The eight then ran two at a time, and all were exact after 615 s. We did not try eight at full density.
+  That factor came from this one workload, and applied only to rows that are scanned straight into a store. So it saw no join, and no elimination that is cut into
+  slices. A query now claims the planner's own estimate of each store, by its kind (`StateEstimate`). A recursion from a few seeds still claims almost nothing, because
+  no plan tells it from a lookup. With 30 million rows, an index build is expected to take 1.4 GB and its rows took 0.55, before the files were made; an elimination
+  2.4 GB, and the query's peak was 1.4.
 - **Huge pages** behind mapped indexes gave `height` 445 million facts after 71 s, against 352 million.
 
 ## Still open

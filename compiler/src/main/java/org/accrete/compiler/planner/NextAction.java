@@ -2,6 +2,7 @@ package org.accrete.compiler.planner;
 
 import java.util.List;
 import java.util.Map;
+import org.accrete.compiler.planner.stage.StateEstimate;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 
@@ -13,7 +14,8 @@ public sealed interface NextAction {
    * @param unneededTables the names of this query's tables that neither this stage nor a later one
    *     reads
    */
-  record Run(StagePlan stage, List<String> unneededTables) implements NextAction {}
+  record Run(StagePlan stage, StateEstimate state, List<String> unneededTables)
+      implements NextAction {}
 
   /**
    * The query is complete.

@@ -14,6 +14,7 @@ import org.accrete.compiler.planner.lowering.ErrorCheck;
 import org.accrete.compiler.planner.lowering.RuleLowering;
 import org.accrete.compiler.planner.passes.Optimizer;
 import org.accrete.compiler.planner.passes.Pass;
+import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.planner.worklist.Worklist;
 import org.accrete.compiler.program.Program;
@@ -110,7 +111,8 @@ public final class Planner {
 
   /** Runs what has been needed so far, and drops only what the answers do not need either. */
   private static NextAction run(Program program, LogicalPlan plan, Worklist worklist) {
-    StagePlan stage = worklist.stage().plan();
+    StageBuilder builder = worklist.stage();
+    StagePlan stage = builder.plan();
     worklist.needAll(plan.answers());
     Set<Integer> rules = stage.pipelines().stream().map(Pipeline::rule).collect(toSet());
     String warnings =
@@ -122,7 +124,8 @@ public final class Planner {
                         program.rules().get(finding.rule()).position().line(), finding.shape()))
             .findFirst()
             .orElse("");
-    return new NextAction.Run(stage.withTitle(stage.title() + warnings), worklist.unneededTables());
+    return new NextAction.Run(
+        stage.withTitle(stage.title() + warnings), builder.state(), worklist.unneededTables());
   }
 
   /** Why the query fails, if the relation of one of its assertions is finished and has rows. */

@@ -20,6 +20,7 @@ import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
+import org.accrete.compiler.planner.stage.StateEstimate;
 import org.accrete.compiler.planner.statistics.RelationStats;
 import org.accrete.compiler.program.Program;
 import org.accrete.core.columns.Hashing;
@@ -89,6 +90,25 @@ final class PlannerTest {
         stages(".decl same(p: number, q: number)\nsame(p, q) :- a(p, q). out(y, y) :- same(8, y).");
     assertEquals(1, later.size());
     assertInstanceOf(Source.Literal.class, later.getFirst().pipelines().getFirst().source());
+  }
+
+  @Test
+  void aRecursionIsExpectedToFillMemoryOnlyIfItStartsFromManyRows() {
+    load("a", LARGE, row -> row / 10);
+    String step = "out(x, z) :- out(x, y), a(y, z).";
+    long lookup = lastState("out(7, 7). " + step).memoryBytes();
+    StateEstimate closure = lastState("out(x, y) :- a(x, y). " + step);
+    assertTrue(closure.rowBytes() >= LARGE * 2 * Long.BYTES, closure.toString());
+    assertTrue(closure.memoryBytes() > 2 * closure.rowBytes(), closure.toString());
+    assertTrue(lookup * 50 < closure.memoryBytes(), lookup + " against " + closure);
+  }
+
+  @Test
+  void theRowsOfAJoinAreExpectedToTakeMemory() {
+    load("a", LARGE, row -> row / 10);
+    load("b", LARGE, row -> row / 10);
+    StateEstimate join = lastState("out(y, z) :- a(x, y), b(x, z).");
+    assertTrue(join.rowBytes() > 5L * LARGE * 2 * Long.BYTES, join.toString());
   }
 
   @Test
@@ -313,15 +333,23 @@ final class PlannerTest {
   }
 
   /** Plans a whole query, after which only what it kept is left. */
-  private List<StagePlan> stages(String rules) {
+  private List<NextAction.Run> runs(String rules) {
     Program program = compile(rules);
-    List<StagePlan> stages = new ArrayList<>();
-    while (Planner.next(program, context()) instanceof NextAction.Run(StagePlan stage, _)) {
-      stages.add(stage);
-      seal(stage);
+    List<NextAction.Run> runs = new ArrayList<>();
+    while (Planner.next(program, context()) instanceof NextAction.Run next) {
+      runs.add(next);
+      seal(next.stage());
     }
     sealed.keySet().removeIf(name -> !name.startsWith(RelationStats.CACHED_PREFIX));
-    return stages;
+    return runs;
+  }
+
+  private List<StagePlan> stages(String rules) {
+    return runs(rules).stream().map(NextAction.Run::stage).toList();
+  }
+
+  private StateEstimate lastState(String rules) {
+    return runs(rules).getLast().state();
   }
 
   private void seal(StagePlan stage) {

@@ -133,10 +133,10 @@ final class ActiveQuery {
   }
 
   /** What that plan will store, remembered likewise. */
-  StageSize sizeOf(StagePlan plan, Catalogue state) {
-    planBytes(plan);
+  StageSize sizeOf(NextAction.Run next, Catalogue state) {
+    planBytes(next.stage());
     if (measuredSize == null) {
-      measuredSize = StageSize.of(plan, state);
+      measuredSize = StageSize.of(next, state);
     }
     return measuredSize;
   }

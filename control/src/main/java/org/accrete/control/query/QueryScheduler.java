@@ -267,7 +267,7 @@ final class QueryScheduler {
     PlanningContext then = pendingPlan.context();
     return then.partitions() != rebalancer.partitions()
         || switch (pendingPlan.next().resultNow()) {
-          case NextAction.Run(StagePlan plan, _) ->
+          case NextAction.Run(StagePlan plan, _, _) ->
               !exist(plan.inputs())
                   || StageLifecycle.keptNames(plan).stream()
                       .filter(name -> !then.sealed().containsKey(name))
@@ -297,7 +297,7 @@ final class QueryScheduler {
       run.admitted = false;
       run.waitReason =
           "query " + builder.get().query() + " is building an index that this one needs";
-    } else if (!hasRoom(run, next.stage())) {
+    } else if (!hasRoom(run, next)) {
       run.admitted = false;
     } else if (!QueryAdmission.admit(run, next.stage(), runs.values(), workingState.millis())) {
       run.waitReason = "the cluster is running as many queries of this size as it can";
@@ -311,10 +311,10 @@ final class QueryScheduler {
   }
 
   /** If not, the query waits, or has failed. */
-  private boolean hasRoom(ActiveQuery run, StagePlan plan) {
-    StageSize size = run.sizeOf(plan, state);
+  private boolean hasRoom(ActiveQuery run, NextAction.Run next) {
+    StageSize size = run.sizeOf(next, state);
     Optional<String> never =
-        SpaceAdmission.impossibility(plan, size, state.view().copies(), space.space());
+        SpaceAdmission.impossibility(next.stage(), size, state.view().copies(), space.space());
     if (never.isPresent()) {
       stop(run, QueryState.FAILED, never.get());
       return false;

@@ -11,11 +11,8 @@ import org.accrete.core.plan.StagePlan;
  * always starts, unless it is certain not to fit.
  */
 final class SpaceAdmission {
-  /** A query's peak for each byte that one stage moves: a spill, a checkpoint and two copies. */
-  private static final int DISK_PER_BYTE_MOVED = 4;
-
-  /** A hash table with its spare slots, the queue of its facts, and the rows on their way to it. */
-  private static final int MEMORY_PER_BYTE_MOVED = 4;
+  /** At a query's peak, a stage's rows are in a spill, a checkpoint and two tables. */
+  private static final int COPIES_ON_DISK = 4;
 
   /** A query that claims less than one part in this many of the disk and memory never waits. */
   private static final int SMALL_DIVISOR = 8;
@@ -26,7 +23,7 @@ final class SpaceAdmission {
   static Optional<String> impossibility(
       StagePlan plan, StageSize size, int copies, ClusterSpace space) {
     long leastBytes = size.leastBytes() * copies;
-    long expectedBytes = Math.max(leastBytes, DISK_PER_BYTE_MOVED * size.expectedBytes());
+    long expectedBytes = Math.max(leastBytes, COPIES_ON_DISK * size.expected().rowBytes());
     // A disk that refuses writes may be about to lose its partitions, and then does not count.
     return leastBytes <= space.workingBytes() || space.refusal().isPresent()
         ? Optional.empty()
@@ -45,8 +42,8 @@ final class SpaceAdmission {
       ActiveQuery run, StageSize size, ClusterSpace space, Collection<ActiveQuery> runs) {
     QuerySpace own = run.space;
     boolean hasItsRoom = own.running && !isSmall(own, space);
-    own.diskClaim = Math.max(own.diskClaim, DISK_PER_BYTE_MOVED * size.expectedBytes());
-    own.memoryClaim = Math.max(own.memoryClaim, MEMORY_PER_BYTE_MOVED * size.expectedBytes());
+    own.diskClaim = Math.max(own.diskClaim, COPIES_ON_DISK * size.expected().rowBytes());
+    own.memoryClaim = Math.max(own.memoryClaim, size.expected().memoryBytes());
     Optional<String> reason = hasItsRoom ? Optional.empty() : obstacle(run, space, runs);
     own.waiting = reason.isPresent();
     own.running &= !own.waiting;

@@ -4,6 +4,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.NextAction;
+import org.accrete.compiler.planner.stage.StateEstimate;
 import org.accrete.control.state.Catalogue;
 import org.accrete.core.columns.ColumnCodec;
 import org.accrete.core.plan.Binding;
@@ -17,36 +19,30 @@ import org.accrete.core.table.Part;
 import org.accrete.core.table.Statistics;
 
 /**
- * What a stage will store, as far as its plan tells. That is only the rows that pass from a scan to
- * a store with no join or filter on the way, but large queries begin with such a stage.
+ * What a stage will store.
  *
- * @param expectedBytes as whole words, in one copy
- * @param leastBytes that its sealed tables must take on disk, in one copy
+ * @param expected the planner's estimate
+ * @param leastBytes that its sealed tables must take on disk, in one copy. Only rows that pass from
+ *     a scan to a store with no join or filter on the way are that certain.
  */
-record StageSize(long expectedBytes, long leastBytes) {
+record StageSize(StateEstimate expected, long leastBytes) {
   /** Leaves room for the error of a count of distinct values, and for better packing. */
   private static final double CAUTION = 0.6;
 
-  static StageSize of(StagePlan plan, Catalogue state) {
-    double expected = 0;
+  static StageSize of(NextAction.Run next, Catalogue state) {
+    StagePlan plan = next.stage();
     Map<Integer, Double> leastByStore = new HashMap<>();
     for (Pipeline pipeline : plan.pipelines()) {
-      List<Step.Emit> emits = unconditionalEmits(pipeline);
-      for (Source source : emits.isEmpty() ? List.<Source>of() : pipeline.source().underlying()) {
-        if (source instanceof Source.Scan scan) {
+      for (Step.Emit emit : unconditionalEmits(pipeline)) {
+        if (pipeline.source() instanceof Source.Scan scan && keepsAll(scan, emit, plan)) {
           Table table =
               plan.inputs().stream().filter(in -> in.id() == scan.table()).findAny().orElseThrow();
-          for (Step.Emit emit : emits) {
-            expected += expectedRows(scan, table) * emit.registers().size() * Long.BYTES;
-            if (source.equals(pipeline.source()) && keepsAll(scan, emit, plan)) {
-              leastByStore.merge(emit.store(), leastBytes(scan, table, state), Math::max);
-            }
-          }
+          leastByStore.merge(emit.store(), leastBytes(scan, table, state), Math::max);
         }
       }
     }
     double least = leastByStore.values().stream().mapToDouble(bytes -> bytes).sum();
-    return new StageSize((long) expected, (long) least);
+    return new StageSize(next.state(), (long) least);
   }
 
   private static List<Step.Emit> unconditionalEmits(Pipeline pipeline) {
@@ -58,14 +54,6 @@ record StageSize(long expectedBytes, long leastBytes) {
                 || step instanceof Step.PartitionNumber)
         .flatMap(step -> step instanceof Step.Emit emit ? Stream.of(emit) : Stream.empty())
         .toList();
-  }
-
-  private static double expectedRows(Source.Scan scan, Table table) {
-    double combinations = 1;
-    for (Binding binding : scan.bindings()) {
-      combinations *= table.statistics().distinct(binding.column());
-    }
-    return Math.min((double) table.statistics().rows(), combinations);
   }
 
   /** Whether the store's table will have every scanned value. */

@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
+import org.accrete.compiler.planner.stage.StateEstimate;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.state.SubmissionEntry;
@@ -36,9 +37,9 @@ final class SpaceAdmissionTest {
   }
 
   private List<Long> startedIfEachMoves(long bytes) {
+    StageSize size = new StageSize(new StateEstimate(bytes, 4 * bytes), 0);
     for (ActiveQuery query : queries) {
-      query.space.running =
-          SpaceAdmission.reasonToWait(query, new StageSize(bytes, 0), space, queries).isEmpty();
+      query.space.running = SpaceAdmission.reasonToWait(query, size, space, queries).isEmpty();
     }
     return queries.stream().filter(query -> query.space.running).map(ActiveQuery::id).toList();
   }

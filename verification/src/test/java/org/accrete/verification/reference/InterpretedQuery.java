@@ -96,7 +96,7 @@ final class InterpretedQuery {
     int lost = 0;
     for (stages.clear(); stages.size() < MOST_STAGES; ) {
       NextAction next = Planner.next(program, context());
-      if (!(next instanceof NextAction.Run(StagePlan stage, List<String> spent))) {
+      if (!(next instanceof NextAction.Run(StagePlan stage, _, List<String> spent))) {
         return next;
       }
       stages.add(stage);

@@ -28,8 +28,6 @@ import org.accrete.core.query.Cancellation;
  * estimates, and decide only how long a query takes.
  */
 public final class ProgramStatistics {
-  /** A recursion is taken to derive this many rows for each that it starts from. */
-  private static final double GROWTH = 1000;
 
   private final Map<String, RelationStats> inputs;
   private final PlanningContext context;
@@ -142,7 +140,7 @@ public final class ProgramStatistics {
       stratum.definitions().forEach(each -> cardinalities.put(each.name(), applyOnce(each)));
     }
     if (isRecursive) {
-      double domain = Math.max(GROWTH, largest(stratum.inputs()));
+      double domain = Math.max(PlannerThresholds.RECURSION_GROWTH, largest(stratum.inputs()));
       stratum
           .definitions()
           .forEach(each -> cardinalities.put(each.name(), grown(each, stratum, domain)));
@@ -170,10 +168,14 @@ public final class ProgramStatistics {
     List<Double> distinct = new ArrayList<>(start.distinct());
     for (int column : Lists.without(Lists.upTo(distinct.size()), stratum.invariantColumns())) {
       distinct.set(
-          column, Math.max(distinct.get(column), Math.min(distinct.get(column) * GROWTH, domain)));
+          column,
+          Math.max(
+              distinct.get(column),
+              Math.min(distinct.get(column) * PlannerThresholds.RECURSION_GROWTH, domain)));
     }
     double rows =
-        new Cardinality(start.rows() * GROWTH, distinct).distinct(definition.groupColumns());
+        new Cardinality(start.rows() * PlannerThresholds.RECURSION_GROWTH, distinct)
+            .distinct(definition.groupColumns());
     for (int column = definition.groupColumns().size(); column < distinct.size(); column++) {
       distinct.set(column, Math.sqrt(rows));
     }

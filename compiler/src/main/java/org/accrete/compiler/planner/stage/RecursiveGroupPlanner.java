@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -33,6 +34,9 @@ public final class RecursiveGroupPlanner {
   private final List<Copy> copies = new ArrayList<>();
   private final List<PartialPlan> partials = new ArrayList<>();
   private final int firstStore;
+
+  /** How many rows the clauses that run only once are expected to derive. */
+  private double seeds;
 
   private record Copy(String relation, List<Integer> route) {}
 
@@ -81,7 +85,11 @@ public final class RecursiveGroupPlanner {
 
   private void planPipelines(ClauseTrigger trigger) {
     switch (trigger) {
-      case ClauseTrigger.Once(Clause clause) -> keep(accessPaths.best(clause));
+      case ClauseTrigger.Once(Clause clause) -> {
+        PartialPlan partial = accessPaths.best(clause);
+        seeds += partial.estimate().rows();
+        keep(partial);
+      }
       case ClauseTrigger.Linear(Clause clause, Goal.Match match) ->
           keep(
               JoinOrder.cheapest(
@@ -152,7 +160,9 @@ public final class RecursiveGroupPlanner {
           .ifPresent(count ->
               intakes.computeIfPresent(
                   relation.name(),
-                  (_, total) -> count.addTo(stage, total, accessPaths.growingRows())));
+                  (_, total) ->
+                      count.addTo(
+                          stage, total, Math.min(accessPaths.growingRows(), reachableRows()))));
     }
     partials.forEach(partial ->
         partial.finish(
@@ -196,7 +206,13 @@ public final class RecursiveGroupPlanner {
             route,
             lookups(name, columns),
             wanted ? Optional.of(seal) : Optional.empty()),
-        fires ? accessPaths.growingRows() : Math.min(derived, possible));
+        fires ? accessPaths.growingRows() : Math.min(derived, possible),
+        reachableRows());
+  }
+
+  /** A recursion from a few seeds may be a lookup, however large the relations that it walks. */
+  private double reachableRows() {
+    return seeds * PlannerThresholds.RECURSION_GROWTH;
   }
 
   /** It is fed by the first, which has already removed the repeats and counted the witnesses. */
@@ -215,6 +231,6 @@ public final class RecursiveGroupPlanner {
         types,
         Lists.upTo(types.size()),
         bindings -> List.of(new Source.Fired(first, bindings)),
-        stage.add(store, accessPaths.growingRows()));
+        stage.add(store, accessPaths.growingRows(), reachableRows()));
   }
 }

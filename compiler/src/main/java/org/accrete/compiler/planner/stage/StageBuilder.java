@@ -43,6 +43,7 @@ public final class StageBuilder {
   private final Set<Integer> shallowStores = new HashSet<>();
   private final List<Pipeline> pipelines = new ArrayList<>();
   private final List<Names> names = new ArrayList<>();
+  private StateEstimate state = StateEstimate.NOTHING;
 
   /** What a pipeline calls its registers, and the table it scans, which may have several names. */
   public record Names(List<String> registers, String scanned) {}
@@ -74,6 +75,12 @@ public final class StageBuilder {
   }
 
   public int add(Store store, double rows) {
+    return add(store, rows, rows);
+  }
+
+  /** Adds a store that later stages should expect to have {@code rows}, if it grows that far. */
+  int add(Store store, double rows, double reachableRows) {
+    state = state.plus(store, Math.min(rows, reachableRows));
     stores.add(store);
     expectedRows.add(rows);
     return stores.size() - 1;
@@ -177,6 +184,10 @@ public final class StageBuilder {
         List.copyOf(pipelines),
         isDeep ? StagePlan.Recovery.CHECKPOINT : StagePlan.Recovery.RECOMPUTE,
         new TreeMap<>(bases));
+  }
+
+  public StateEstimate state() {
+    return state;
   }
 
   public String inputName(long table) {
