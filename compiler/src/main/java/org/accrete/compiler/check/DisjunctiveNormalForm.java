@@ -3,6 +3,7 @@ package org.accrete.compiler.check;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.syntax.Argument;
 import org.accrete.compiler.syntax.Formula;
 import org.accrete.compiler.syntax.SourceSpan;
@@ -12,8 +13,6 @@ import org.accrete.core.query.Cancellation;
 
 /** Rewrites a body as alternatives, each a plain conjunction: its disjunctive normal form. */
 final class DisjunctiveNormalForm {
-  private static final int MOST_ALTERNATIVES = 1024;
-  private static final int MOST_CONDITIONS = 2048;
 
   private DisjunctiveNormalForm() {}
 
@@ -58,11 +57,12 @@ final class DisjunctiveNormalForm {
 
   private static void add(List<List<Conjunct>> alternatives, List<Conjunct> added, Formula from) {
     Cancellation.check();
-    if (alternatives.size() == MOST_ALTERNATIVES || added.size() > MOST_CONDITIONS) {
+    if (alternatives.size() == ProgramLimits.MAX_ALTERNATIVES
+        || added.size() > ProgramLimits.MAX_PARTS_IN_RULE) {
       throw start(from)
           .error(
               "this rule has more than %d alternatives or %d conditions"
-                  .formatted(MOST_ALTERNATIVES, MOST_CONDITIONS),
+                  .formatted(ProgramLimits.MAX_ALTERNATIVES, ProgramLimits.MAX_PARTS_IN_RULE),
               "give each `;` group a relation of its own");
     }
     alternatives.add(added);

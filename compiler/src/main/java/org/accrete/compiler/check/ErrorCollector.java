@@ -4,15 +4,15 @@ import java.util.LinkedHashSet;
 import java.util.Set;
 import org.accrete.compiler.program.Diagnostic;
 import org.accrete.compiler.program.ProgramError;
+import org.accrete.compiler.program.ProgramLimits;
 
 /** Gathers errors, so that one run can report several. */
 final class ErrorCollector {
-  private static final int MOST_REPORTED = 20;
 
   private final Set<Diagnostic> diagnostics = new LinkedHashSet<>();
 
   void collect(Runnable check) {
-    if (diagnostics.size() >= MOST_REPORTED) {
+    if (diagnostics.size() >= ProgramLimits.MAX_DIAGNOSTICS) {
       return;
     }
     try {

@@ -1,12 +1,11 @@
 package org.accrete.compiler.check;
 
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.syntax.SourceSpan;
 import org.accrete.core.query.Cancellation;
 
 /** Bounds what a program may expand to, as heads, alternatives and witnesses multiply its text. */
 final class ExpansionBudget {
-  private static final int MOST_IN_PROGRAM = 500_000;
-  private static final int MOST_IN_RULE = 2_000;
 
   private int inProgram;
   private int inRule;
@@ -18,13 +17,14 @@ final class ExpansionBudget {
   /** Counts one condition or argument. */
   void spend(SourceSpan span) {
     Cancellation.check();
-    if (++inRule > MOST_IN_RULE) {
+    if (++inRule > ProgramLimits.MAX_PARTS_IN_RULE) {
       throw span.error(
-          "this rule has more than " + MOST_IN_RULE + " parts", "split it into smaller rules");
+          "this rule has more than " + ProgramLimits.MAX_PARTS_IN_RULE + " parts",
+          "split it into smaller rules");
     }
-    if (++inProgram > MOST_IN_PROGRAM) {
+    if (++inProgram > ProgramLimits.MAX_PARTS) {
       throw span.error(
-          "the program has more than " + MOST_IN_PROGRAM + " parts",
+          "the program has more than " + ProgramLimits.MAX_PARTS + " parts",
           "move its facts to `.input` files, and give each `;` group a relation of its own");
     }
   }

@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.Statement;
 import org.accrete.compiler.syntax.Token;
@@ -16,7 +17,6 @@ import org.accrete.core.columns.Type;
 
 /** The declared types. They may be declared in any order, but not in terms of themselves. */
 final class TypeDeclarations {
-  private static final int MAX_DEPTH = 100;
 
   private final Map<String, Supplier<DeclaredType>> definitions = new LinkedHashMap<>();
   private final Map<String, DeclaredType> resolved = new HashMap<>();
@@ -47,7 +47,7 @@ final class TypeDeclarations {
     if (definition == null) {
       throw NameSuggestions.unknown("type", name, definitions.keySet(), ".type");
     }
-    if (resolving.size() > MAX_DEPTH || !resolving.add(name.text())) {
+    if (resolving.size() > ProgramLimits.MAX_DEPTH || !resolving.add(name.text())) {
       throw name.span()
           .error(
               "type " + name.span().quoted() + " is defined in terms of itself, or too deeply",
@@ -72,7 +72,8 @@ final class TypeDeclarations {
 
   private DeclaredType subtype(Token name, Token parentName) {
     DeclaredType parent = named(parentName);
-    if (parent.members().size() > 1 || parent.members().getFirst().size() > MAX_DEPTH) {
+    if (parent.members().size() > 1
+        || parent.members().getFirst().size() > ProgramLimits.MAX_DEPTH) {
       throw parentName
           .span()
           .error(

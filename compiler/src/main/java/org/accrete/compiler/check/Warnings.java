@@ -8,6 +8,7 @@ import java.util.stream.Stream;
 import org.accrete.compiler.program.Diagnostic;
 import org.accrete.compiler.program.Literal;
 import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.program.Relation;
 import org.accrete.compiler.program.Rule;
 import org.accrete.compiler.program.Stratum;
@@ -19,7 +20,6 @@ import org.accrete.compiler.syntax.Statement;
  * the warnings about those relations and their rules, and {@code "*"} all.
  */
 final class Warnings {
-  private static final int MOST_REPORTED = 20;
 
   private final Set<String> suppressed = new HashSet<>();
   private final Set<Diagnostic> found = new LinkedHashSet<>();
@@ -55,7 +55,7 @@ final class Warnings {
   boolean wants(String relation) {
     // A pragma inside a component speaks of the relation by its name there.
     String unqualified = relation.substring(relation.lastIndexOf('.') + 1);
-    return found.size() < MOST_REPORTED
+    return found.size() < ProgramLimits.MAX_DIAGNOSTICS
         && Stream.of("*", relation, unqualified).noneMatch(suppressed::contains);
   }
 

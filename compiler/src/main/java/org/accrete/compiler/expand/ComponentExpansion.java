@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.syntax.Formula;
 import org.accrete.compiler.syntax.NameSuggestions;
 import org.accrete.compiler.syntax.Statement;
@@ -21,10 +22,6 @@ import org.jspecify.annotations.Nullable;
  * Any other name is left for an enclosing instance, or the top level, to declare.
  */
 final class ComponentExpansion {
-  private static final int MAX_DEPTH = 50;
-
-  /** Instances of instances multiply, so a short text could otherwise fill any heap. */
-  private static final int MOST_COPIED_CHARACTERS = 8 << 20;
 
   private static final int CHARACTERS_PER_STATEMENT = 40;
 
@@ -79,7 +76,7 @@ final class ComponentExpansion {
   }
 
   private Content content(ComponentType use, Scope user, int depth) {
-    if (depth > MAX_DEPTH) {
+    if (depth > ProgramLimits.MAX_DEPTH) {
       throw use.name()
           .span()
           .error(
@@ -178,7 +175,7 @@ final class ComponentExpansion {
             default -> CHARACTERS_PER_STATEMENT;
           };
     }
-    if (copiedCharacters > MOST_COPIED_CHARACTERS) {
+    if (copiedCharacters > ProgramLimits.MAX_EXPANDED_CHARACTERS) {
       throw place
           .span()
           .error("the components expand to more than 8 MiB of text", "instantiate fewer of them");

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.program.ProgramError;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.program.SourcePosition;
 import org.accrete.compiler.syntax.Lexer;
 import org.accrete.compiler.syntax.SourceText;
@@ -20,8 +21,6 @@ import org.accrete.compiler.syntax.Token;
  */
 final class IncludeExpansion {
   private static final String LIBRARY = "<library>/";
-  private static final int MAX_DEPTH = 50;
-  private static final int MOST_CHARACTERS = 8 << 20;
 
   private final IncludedFiles files;
   private final StringBuilder expanded = new StringBuilder();
@@ -81,7 +80,8 @@ final class IncludeExpansion {
 
   private void include(Token path, int depth) {
     SourceText source = find(path);
-    if (depth > MAX_DEPTH || expanded.length() > MOST_CHARACTERS) {
+    if (depth > ProgramLimits.MAX_DEPTH
+        || expanded.length() > ProgramLimits.MAX_EXPANDED_CHARACTERS) {
       throw path.span()
           .error(
               "the included files are nested too deeply, or come to more than 8 MiB",

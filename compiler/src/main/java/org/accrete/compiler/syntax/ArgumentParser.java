@@ -5,6 +5,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.program.Literal.Aggregate.Function;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.syntax.Token.Kind;
 import org.accrete.core.plan.ScalarOperator;
 
@@ -196,7 +197,7 @@ final class ArgumentParser {
       ScalarOperator operator, Token spelling, List<Argument> operands, Token first) {
     Argument apply =
         new Argument.Apply(operator, spelling.text(), operands, tokens.spanSince(first));
-    if (height(apply) > TokenStream.MAX_DEPTH) {
+    if (height(apply) > ProgramLimits.MAX_DEPTH) {
       throw TokenStream.tooDeep(spelling.span());
     }
     return apply;

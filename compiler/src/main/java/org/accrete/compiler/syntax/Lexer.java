@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.accrete.compiler.program.ProgramError;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.syntax.Token.Kind;
 import org.accrete.core.query.Cancellation;
 
@@ -22,9 +23,6 @@ public final class Lexer {
       Pattern.compile(
           "\\.(?:decl|input|output|printsize|type|number_type|symbol_type|plan|pragma"
               + "|comp|init|override|functor|lattice|limitsize|include|once|param|error|only)(?![\\w?(])");
-
-  /** Each takes about 200 bytes of a node's heap while the program is checked. */
-  private static final int MOST_TOKENS = 200_000;
 
   private static final String ESCAPES = "\"'\\abfnrtv";
   private static final String ESCAPED = "\"'\\\007\b\f\n\r\t\013";
@@ -136,10 +134,10 @@ public final class Lexer {
   }
 
   private void add(Kind kind, String contents, int end) {
-    if (tokens.size() == MOST_TOKENS) {
+    if (tokens.size() == ProgramLimits.MAX_TOKENS) {
       throw spanTo(end)
           .error(
-              "the program has more than " + MOST_TOKENS + " words, numbers and signs",
+              "the program has more than " + ProgramLimits.MAX_TOKENS + " words, numbers and signs",
               "move its facts to `.input` files");
     }
     Cancellation.check();

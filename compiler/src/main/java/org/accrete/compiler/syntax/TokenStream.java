@@ -7,11 +7,11 @@ import java.util.Deque;
 import java.util.List;
 import java.util.function.Supplier;
 import org.accrete.compiler.program.ProgramError;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.compiler.syntax.Token.Kind;
 
 /** The parsers' place in the text. Brackets are paired beforehand, so nothing is parsed twice. */
 final class TokenStream {
-  static final int MAX_DEPTH = 100;
 
   private final List<Token> tokens;
   private final int[] closingBracket;
@@ -139,7 +139,7 @@ final class TokenStream {
 
   /** Parses one level deeper. Every cycle of the grammar passes through here. */
   <T> T nested(Supplier<T> part) {
-    if (++depth > MAX_DEPTH) {
+    if (++depth > ProgramLimits.MAX_DEPTH) {
       throw tooDeep(peek().span());
     }
     T result = part.get();
@@ -149,7 +149,7 @@ final class TokenStream {
 
   static ProgramError tooDeep(SourceSpan span) {
     return span.error(
-        "this is nested more than " + MAX_DEPTH + " deep",
+        "this is nested more than " + ProgramLimits.MAX_DEPTH + " deep",
         "name its parts with `=`, or split the rule");
   }
 

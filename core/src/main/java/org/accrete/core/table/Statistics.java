@@ -27,7 +27,7 @@ public record Statistics(
     @Tag(4) List<Sampled> sample,
     @Tag(5) List<ColumnBounds> bounds) {
   public static final Statistics EMPTY = counted(0);
-  static final int SAMPLE_ROWS = 4096;
+  public static final int SAMPLE_ROWS = 4096;
 
   /** Samples enter the coordinators' log, so a wide table's has fewer rows. */
   static final int SAMPLE_BYTES = 768 << 10;

@@ -6,6 +6,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.core.plan.Expression;
@@ -17,8 +18,6 @@ import org.accrete.core.plan.Expression.Register;
  * with a constant are tried on its sample.
  */
 public final class JoinEstimate {
-  private static final double DEFAULT_SELECTIVITY = 0.5;
-  private static final double DEFAULT_RANGE_LENGTH = 100;
 
   private final ProgramStatistics statistics;
   private final List<Goal> body;
@@ -88,11 +87,12 @@ public final class JoinEstimate {
       case Goal.Range(Register variable, _) -> {
         Interval values = statistics.bounds(body).of(variable);
         double length = values.high() - values.low();
-        yield length >= 1 && length < Integer.MAX_VALUE ? length : DEFAULT_RANGE_LENGTH;
+        yield length >= 1 && length < Integer.MAX_VALUE ? length : Heuristics.DEFAULT_RANGE_LENGTH;
       }
       case Goal.Test(Expression condition) ->
-          SampledSelectivity.of(condition, body, statistics::input).orElse(DEFAULT_SELECTIVITY);
-      case Goal.Absent _ -> DEFAULT_SELECTIVITY;
+          SampledSelectivity.of(condition, body, statistics::input)
+              .orElse(Heuristics.DEFAULT_SELECTIVITY);
+      case Goal.Absent _ -> Heuristics.DEFAULT_SELECTIVITY;
       case Goal.Subquery _ -> 1;
     };
   }

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Clause;
@@ -140,7 +141,7 @@ public final class ProgramStatistics {
       stratum.definitions().forEach(each -> cardinalities.put(each.name(), applyOnce(each)));
     }
     if (isRecursive) {
-      double domain = Math.max(PlannerThresholds.RECURSION_GROWTH, largest(stratum.inputs()));
+      double domain = Math.max(Heuristics.RECURSION_GROWTH, largest(stratum.inputs()));
       stratum
           .definitions()
           .forEach(each -> cardinalities.put(each.name(), grown(each, stratum, domain)));
@@ -171,10 +172,10 @@ public final class ProgramStatistics {
           column,
           Math.max(
               distinct.get(column),
-              Math.min(distinct.get(column) * PlannerThresholds.RECURSION_GROWTH, domain)));
+              Math.min(distinct.get(column) * Heuristics.RECURSION_GROWTH, domain)));
     }
     double rows =
-        new Cardinality(start.rows() * PlannerThresholds.RECURSION_GROWTH, distinct)
+        new Cardinality(start.rows() * Heuristics.RECURSION_GROWTH, distinct)
             .distinct(definition.groupColumns());
     for (int column = definition.groupColumns().size(); column < distinct.size(); column++) {
       distinct.set(column, Math.sqrt(rows));

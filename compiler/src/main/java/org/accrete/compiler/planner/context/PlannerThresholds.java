@@ -23,8 +23,6 @@ public record PlannerThresholds(
     long largeRows,
     long maxRequiredRatio,
     long partitionBytes) {
-  /** A recursion is taken to derive this many rows for each that it starts from. */
-  public static final double RECURSION_GROWTH = 1000;
 
   public static final PlannerThresholds DEFAULT =
       new PlannerThresholds(1 << 17, 2_000, 1 << 17, 1 << 14, 1 << 20, Long.MAX_VALUE);

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.accrete.compiler.planner.analysis.JoinEstimate;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -32,9 +33,6 @@ import org.jspecify.annotations.Nullable;
 final class AggregateLowering {
   /** Each default doubles a rule's clauses, so with more than this they are filled in first. */
   private static final int MOST_DEFAULTS = 3;
-
-  /** The groups that a rule asks for narrow its aggregate if they are one in this many. */
-  private static final int SELECTIVE = 8;
 
   private final RuleLowering lowering;
   private final LoweringScope scope;
@@ -248,6 +246,6 @@ final class AggregateLowering {
     ProgramStatistics statistics = scope.statistics();
     JoinEstimate asking = statistics.estimate(outer.stream().filter(scope::isAnalysed).toList());
     double all = statistics.estimate(aggregate.body().goals()).distinct(aggregate.group());
-    return asking.distinct(aggregate.group()) * SELECTIVE < all;
+    return asking.distinct(aggregate.group()) * Heuristics.SELECTIVE_RATIO < all;
   }
 }

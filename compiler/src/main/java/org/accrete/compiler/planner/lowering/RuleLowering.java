@@ -12,6 +12,7 @@ import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.Variables;
+import org.accrete.compiler.program.ProgramLimits;
 import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Expression;
 import org.accrete.core.plan.Expression.Register;
@@ -29,7 +30,6 @@ import org.accrete.core.query.Cancellation;
  * matter.
  */
 public final class RuleLowering {
-  private static final int MOST_BRANCHES = 1024;
 
   private final LiteralTranslator.Translated rule;
   private final LoweringScope scope;
@@ -98,7 +98,7 @@ public final class RuleLowering {
       next.reversed().forEach(waiting::push);
       if (next.isEmpty()) {
         branches.add(partial.branch());
-        if (++branchesMade > MOST_BRANCHES) {
+        if (++branchesMade > ProgramLimits.MAX_ALTERNATIVES) {
           throw new TooManyCases(rule.rule());
         }
       }

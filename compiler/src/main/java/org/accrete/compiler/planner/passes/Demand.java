@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -22,8 +23,6 @@ import org.accrete.core.plan.Expression.Register;
  * @param rows how many it is expected to derive
  */
 record Demand(String relation, List<Integer> columns, Clause clause, double rows) {
-  /** Values are few if the relation has this many times more. */
-  private static final int SELECTIVE = 8;
 
   /** Joining a recursion is worth it for a relation this many times larger than its inputs. */
   private static final int EXPANDING = 4;
@@ -36,7 +35,8 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
       MagicSets.Use use, LogicalProgram.Stratum read, ProgramStatistics statistics) {
     List<Goal> candidates = new ArrayList<>(candidates(use, read, statistics));
     List<Goal> chosen = new ArrayList<>();
-    double most = statistics.seeds(read) / statistics.thresholds().requiredRatio(SELECTIVE);
+    double most =
+        statistics.seeds(read) / statistics.thresholds().requiredRatio(Heuristics.SELECTIVE_RATIO);
     while (chosen.size() < MOST_GOALS) {
       List<Register> bound = Goal.boundBy(chosen);
       Optional<Goal> next =
@@ -111,7 +111,8 @@ record Demand(String relation, List<Integer> columns, Clause clause, double rows
     double rows = statistics.estimate(body).distinct(values);
     double all = statistics.cardinality(relation.name()).distinct(columns);
     Clause clause = use.clause().with(Atom.of("", values), body).withoutUnusedColumns();
-    return !columns.isEmpty() && rows * statistics.thresholds().requiredRatio(SELECTIVE) <= all
+    return !columns.isEmpty()
+            && rows * statistics.thresholds().requiredRatio(Heuristics.SELECTIVE_RATIO) <= all
         ? Optional.of(new Demand(relation.name(), columns, clause, rows))
         : Optional.empty();
   }

@@ -8,6 +8,7 @@ import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.accrete.compiler.planner.analysis.Cardinality;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.CanonicalForm;
 import org.accrete.compiler.planner.logical.Clause;
@@ -36,7 +37,6 @@ import org.accrete.core.query.Cancellation;
  */
 final class HoistInvariantJoins implements Pass {
   private static final int FEWEST_ROWS_A_FACT = 8;
-  private static final long FEW_SEEDS = 16;
 
   /** The join may be this many times as large as the input by which facts enter it. */
   static final double MOST_GROWTH = 1.5;
@@ -68,7 +68,8 @@ final class HoistInvariantJoins implements Pass {
           && stratum.isPlain()
           && stratum.inputs().stream().anyMatch(statistics::isLargeInput)) {
         boolean isLookup =
-            statistics.seeds(stratum) <= statistics.thresholds().requiredRatio(FEW_SEEDS);
+            statistics.seeds(stratum)
+                <= statistics.thresholds().requiredRatio(Heuristics.LOOKUP_KEYS);
         for (Definition relation : stratum.definitions()) {
           Cancellation.check();
           List<Definition> hoisted = hoist(relation, stratum, names, statistics);

@@ -5,6 +5,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -25,8 +26,6 @@ import org.accrete.core.query.Cancellation;
  * RecursiveInlining}.
  */
 final class InlineRelations implements Pass {
-  /** A filtered input must be this many times as large as what its reader starts from. */
-  private static final int SELECTIVE = 4096;
 
   /** A join that yields under this fraction of its input, or of its bindings, is worth storing. */
   private static final double REDUCTION = 0.25;
@@ -152,7 +151,7 @@ final class InlineRelations implements Pass {
                   .mapToDouble(atom -> statistics.rows(atom.relation()))
                   .min()
                   .orElse(Double.POSITIVE_INFINITY);
-      double fewest = start * statistics.thresholds().requiredRatio(SELECTIVE);
+      double fewest = start * statistics.thresholds().requiredRatio(Heuristics.LOOKUP_RATIO);
       return relation.relationsRead().stream()
           .allMatch(name ->
               statistics

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.CanonicalForm;
 import org.accrete.compiler.planner.logical.Clause;
@@ -29,8 +30,6 @@ import org.accrete.core.plan.Store.Merge;
  * path with rising labels is quadratic. docs/optimiser.md says which programs qualify.
  */
 final class MatchComponents implements Pass {
-  /** With this many links for each seed, the query is a lookup that should not touch the rest. */
-  private static final int LINKS_PER_SEED = 4096;
 
   @Override
   public LogicalProgram apply(LogicalProgram program, ProgramStatistics statistics) {
@@ -234,7 +233,7 @@ final class MatchComponents implements Pass {
 
     private long fewestSeeds(List<Clause> links) {
       List<String> read = links.stream().flatMap(link -> link.relationsRead().stream()).toList();
-      return (long) Math.ceil(statistics.largest(read) / LINKS_PER_SEED);
+      return (long) Math.ceil(statistics.largest(read) / Heuristics.LOOKUP_RATIO);
     }
   }
 }

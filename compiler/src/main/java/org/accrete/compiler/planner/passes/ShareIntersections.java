@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import org.accrete.compiler.planner.analysis.ProgramStatistics;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.CanonicalForm;
 import org.accrete.compiler.planner.logical.Clause;
@@ -33,9 +34,6 @@ import org.accrete.core.query.Cancellation;
 final class ShareIntersections implements Pass {
   /** Finding triangles is cubic in a clause's atoms. */
   private static final int MOST_ATOMS = 32;
-
-  /** A clause with an atom this many times smaller than its others is left to start from that. */
-  private static final int SELECTIVE = 8;
 
   /** Three atoms that each share a variable of their own with each of the others. */
   private record Triangle(List<Goal> atoms, List<Register> variables) {}
@@ -65,7 +63,7 @@ final class ShareIntersections implements Pass {
         && atoms.size() <= MOST_ATOMS
         && atoms.stream()
             .allMatch(atom ->
-                statistics.rows(atom.relation()) * SELECTIVE
+                statistics.rows(atom.relation()) * Heuristics.SELECTIVE_RATIO
                     >= statistics.largest(clause.relationsRead()))
         && Lists.ofKind(Goal.Define.class, clause.body()).stream()
             .noneMatch(define ->

@@ -6,6 +6,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -24,32 +25,27 @@ import org.accrete.core.plan.Table;
  */
 public final class AccessPathEnumerator {
   /** What it costs to put one row in an index, where reading a row costs 1. */
-  private static final double BUILD = 8;
+  private static final double BUILD_COST = 8;
 
   /**
    * The same for an index that is kept. It serves later queries too, so it is preferred to a scan.
    */
-  private static final double BUILD_KEPT = 0.5;
+  private static final double CACHED_BUILD_COST = 0.5;
 
   /** What waiting for one more stage is worth. */
-  private static final double STAGE = 20_000;
+  private static final double STAGE_COST = 20_000;
 
   /** A projection is worth an index of its own when each row stands for this many. */
   static final double MANY_REPEATS = 4;
 
   /** A probe reads an index widely if it asks for at least one key in this many. */
-  private static final double WIDE = 32;
+  private static final double WIDE_PROBE_RATIO = 32;
 
   /** A query that has already derived this fraction of a relation's rows is not a mere lookup. */
-  private static final double HEAVY = 1024;
-
-  /** A second index of a large relation is built for a lookup of at most this many keys. */
-  private static final int FEW_KEYS = 16;
+  private static final double HEAVY_QUERY_RATIO = 1024;
 
   /** Allows for large groups that a sample is too small to show. */
-  private static final double SEARCH = 4;
-
-  private static final double RANGE_LENGTH = 100;
+  private static final double GROUP_SIZE_MARGIN = 4;
 
   private final Map<String, RelationStats> relations;
   private final IndexCatalogue indexes;
@@ -222,7 +218,12 @@ public final class AccessPathEnumerator {
           .broadcast(stats, atom.columns(), bound, partial.estimate().rows())
           .ifPresent(index ->
               partials.add(
-                  probe(partial, goal, atom, index, stats.rows() * BUILD * partitions + STAGE)));
+                  probe(
+                      partial,
+                      goal,
+                      atom,
+                      index,
+                      stats.rows() * BUILD_COST * partitions + STAGE_COST)));
     }
     return partials;
   }
@@ -238,19 +239,24 @@ public final class AccessPathEnumerator {
             && index.stats().isShared()
             && rows > indexes.largeRows()
             && relations.keySet().containsAll(before.clause().relationsRead())
-            && (before.estimate().rows() * WIDE >= index.keys()
-                || indexes.derivedRows() * HEAVY >= rows
-                || (before.estimate().rows() > FEW_KEYS && isIndexedOtherwise(index.stats())));
+            && (before.estimate().rows() * WIDE_PROBE_RATIO >= index.keys()
+                || indexes.derivedRows() * HEAVY_QUERY_RATIO >= rows
+                || (before.estimate().rows() > Heuristics.LOOKUP_KEYS
+                    && isIndexedOtherwise(index.stats())));
     if (!wide) {
       return probe(before, goal, atom, index, buildCost(index));
     }
-    if (before.joinsDone() < 2 || before.estimate().rows() * BUILD > rows) {
-      return probe(before, goal, atom, index, rows * BUILD + STAGE);
+    if (before.joinsDone() < 2 || before.estimate().rows() * BUILD_COST > rows) {
+      return probe(before, goal, atom, index, rows * BUILD_COST + STAGE_COST);
     }
     PartialPlan cut = before.copy();
     cut.cutBefore(goal);
     return probe(
-        cut, goal, atom, index, rows * (1 + CostEstimate.PROBE) + before.estimate().rows() * BUILD);
+        cut,
+        goal,
+        atom,
+        index,
+        rows * (1 + CostEstimate.PROBE) + before.estimate().rows() * BUILD_COST);
   }
 
   private boolean isIndexedOtherwise(RelationStats stats) {
@@ -297,13 +303,13 @@ public final class AccessPathEnumerator {
       double fanOut =
           found
               * (searches
-                  ? SEARCH * Math.max(group, index.stats().typicalGroupSize(index.key()))
+                  ? GROUP_SIZE_MARGIN * Math.max(group, index.stats().typicalGroupSize(index.key()))
                   : group);
       partial.updateEstimate(cost -> cost.times(fanOut).addCostPerRow(CostEstimate.PROBE));
       partial.probe(match, index);
     } else {
       double passing =
-          Math.min(CostEstimate.DEFAULT_SELECTIVITY, goal instanceof Goal.Match ? found : 1);
+          Math.min(Heuristics.DEFAULT_SELECTIVITY, goal instanceof Goal.Match ? found : 1);
       partial.updateEstimate(cost -> cost.times(passing));
       partial.check(goal, atom, index);
     }
@@ -324,12 +330,12 @@ public final class AccessPathEnumerator {
     }
     // Columns are seldom independent, so a wide key is not trusted to find fewer than one row.
     double fanOut =
-        Math.max(rows / keys, key.equals(atom.columns()) ? CostEstimate.DEFAULT_SELECTIVITY : 1);
+        Math.max(rows / keys, key.equals(atom.columns()) ? Heuristics.DEFAULT_SELECTIVITY : 1);
     double imbalance = before.estimate().imbalance(atom.at(key), partitions);
     partial.updateEstimate(cost ->
         withDomains(
-            cost.addCostPerRow(BUILD * imbalance)
-                .addCost(rows * BUILD)
+            cost.addCostPerRow(BUILD_COST * imbalance)
+                .addCost(rows * BUILD_COST)
                 .times(fanOut)
                 .addCostPerRow(1),
             atom));
@@ -351,7 +357,9 @@ public final class AccessPathEnumerator {
   private static PartialPlan enumeration(PartialPlan before, Goal.Range range) {
     PartialPlan partial = before.copy();
     partial.updateEstimate(cost ->
-        cost.times(RANGE_LENGTH).addCostPerRow(1).withDomain(range.variable(), RANGE_LENGTH));
+        cost.times(Heuristics.DEFAULT_RANGE_LENGTH)
+            .addCostPerRow(1)
+            .withDomain(range.variable(), Heuristics.DEFAULT_RANGE_LENGTH));
     partial.enumerate(range);
     return partial;
   }
@@ -359,7 +367,9 @@ public final class AccessPathEnumerator {
   private double buildCost(Index index) {
     int copies = index.table().route() instanceof Route.Everywhere ? partitions : 1;
     double rows = (double) index.stats().rows();
-    return index.stats().isShared() ? rows * BUILD_KEPT : rows * (BUILD + copies) + STAGE;
+    return index.stats().isShared()
+        ? rows * CACHED_BUILD_COST
+        : rows * (BUILD_COST + copies) + STAGE_COST;
   }
 
   private RelationStats statsOf(Atom atom) {

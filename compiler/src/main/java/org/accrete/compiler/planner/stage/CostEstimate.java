@@ -20,9 +20,6 @@ record CostEstimate(
   static final double PROBE = 2;
   static final double EXCHANGE = 3;
 
-  /** The share of rows assumed to pass a test about which nothing is known. */
-  static final double DEFAULT_SELECTIVITY = 0.5;
-
   static CostEstimate of(double rows) {
     return new CostEstimate(rows, rows, Map.of(), Map.of());
   }

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
@@ -92,7 +93,7 @@ final class GroupLocalJoin {
     double fanOut =
         goal instanceof Goal.Match
             ? index.rows() / stats.distinct(Lists.plus(key, column))
-            : CostEstimate.DEFAULT_SELECTIVITY;
+            : Heuristics.DEFAULT_SELECTIVITY;
     partial.updateEstimate(flow -> flow.addCost(cost).addCostPerRow(HASH).times(fanOut));
     for (int read : Lists.without(atom.columns(), bound)) {
       partial.updateEstimate(flow -> flow.reading(atom.at(read), stats, read));

@@ -11,6 +11,7 @@ import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Expressions;
@@ -327,7 +328,7 @@ final class PartialPlan {
     steps.add(
         new Step.Filter(Expressions.numeric(ScalarOperator.EQUAL, registerOf(variable), value)));
     estimate =
-        estimate.times(Math.min(CostEstimate.DEFAULT_SELECTIVITY, 1 / estimate.domain(variable)));
+        estimate.times(Math.min(Heuristics.DEFAULT_SELECTIVITY, 1 / estimate.domain(variable)));
   }
 
   /** Evaluates tests as early as possible, and what can fail after what cannot. */
@@ -360,7 +361,7 @@ final class PartialPlan {
     remaining.removeIf(other -> other.restates(goal));
     if (goal instanceof Goal.Test(Expression condition)) {
       steps.add(new Step.Filter(Expressions.rename(condition, this::registerOf)));
-      estimate = estimate.times(CostEstimate.DEFAULT_SELECTIVITY);
+      estimate = estimate.times(Heuristics.DEFAULT_SELECTIVITY);
     } else if (goal instanceof Goal.Define(Register variable, Expression definition)) {
       Expression value = Expressions.rename(definition, this::registerOf);
       if (isBound(variable)) {

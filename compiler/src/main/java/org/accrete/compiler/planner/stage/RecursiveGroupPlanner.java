@@ -8,7 +8,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import org.accrete.compiler.planner.context.PlannerThresholds;
+import org.accrete.compiler.planner.context.Heuristics;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -212,7 +212,7 @@ public final class RecursiveGroupPlanner {
 
   /** A recursion from a few seeds may be a lookup, however large the relations that it walks. */
   private double reachableRows() {
-    return seeds * PlannerThresholds.RECURSION_GROWTH;
+    return seeds * Heuristics.RECURSION_GROWTH;
   }
 
   /** It is fed by the first, which has already removed the repeats and counted the witnesses. */

@@ -12,10 +12,10 @@ import java.util.TreeMap;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.core.columns.Hashing;
 import org.accrete.core.columns.Type;
+import org.accrete.core.table.Statistics;
 
 /** Finds a relation's hubs in a sample of its rows. */
 final class SkewEstimator {
-  private static final int SAMPLE_ROWS = 4096;
 
   /** A key is a hub from this part of one partition's fair share of the rows. */
   private static final double HUB_SHARE = 0.25;
@@ -33,7 +33,8 @@ final class SkewEstimator {
     types = stats.types();
     rows = (double) stats.rows();
     for (RelationSource source : stats.rowSources()) {
-      sample.addAll(source.sample((int) Math.round(SAMPLE_ROWS * (source.rows() / rows))));
+      sample.addAll(
+          source.sample((int) Math.round(Statistics.SAMPLE_ROWS * (source.rows() / rows))));
     }
     long fewest = context.thresholds().hubRows();
     double hubRows = Math.max(HUB_SHARE * rows / context.partitions(), (double) fewest);
