@@ -21,10 +21,13 @@ import org.accrete.core.columns.Hashing;
  */
 public final class BlockChecksums {
   /** Raise it whenever a table file's bytes change their meaning. */
-  public static final int FORMAT_VERSION = 3;
+  public static final int FORMAT_VERSION = 4;
 
-  /** A block is one page of memory, so a lookup verifies no more than it makes the system read. */
-  static final int BLOCK_BITS = 12;
+  /** Blocks are so small that a probe can afford to verify each one that it reads, every time. */
+  static final int BLOCK_BITS = 7;
+
+  /** A checksum also covers the next block's first word, and so every value that starts here. */
+  static final int COVERED_BYTES = (1 << BLOCK_BITS) + Long.BYTES;
 
   static final int FOOTER_BYTES = Long.BYTES + 3 * Integer.BYTES;
   static final ValueLayout.OfInt INT =
@@ -36,17 +39,17 @@ public final class BlockChecksums {
 
   /** The size of a file with such a body. A whole word can be read at any place in the body. */
   public static long fileBytes(long bodyBytes) {
-    return bodyBytes + (long) blocks(bodyBytes) * Integer.BYTES + FOOTER_BYTES;
+    return bodyBytes + blocks(bodyBytes) * Integer.BYTES + FOOTER_BYTES;
   }
 
   /** Fills in all that follows the body, and returns the checksum for the file's name. */
   public static int write(MemorySegment file, long bodyBytes) {
-    MemorySegment body = file.asSlice(0, bodyBytes);
-    int bodyCrc = Checksums.of(body);
+    int bodyCrc = Checksums.of(file.asSlice(0, bodyBytes));
+    byte[] copy = new byte[COVERED_BYTES];
     CRC32C crc = new CRC32C();
     long at = bodyBytes;
-    for (int block = 0; block < blocks(bodyBytes); block++, at += Integer.BYTES) {
-      file.set(INT, at, of(body, block, bodyCrc, crc));
+    for (long block = 0; block < blocks(bodyBytes); block++, at += Integer.BYTES) {
+      file.set(INT, at, of(file, bodyBytes, block, bodyCrc, copy, crc));
     }
     int crcSoFar = Checksums.extend(bodyCrc, file.asSlice(bodyBytes, at - bodyBytes));
     MemorySegment footer = file.asSlice(at, FOOTER_BYTES);
@@ -58,16 +61,18 @@ public final class BlockChecksums {
   }
 
   /** The last block may be empty, so that the body's end lies in a block too. */
-  static int blocks(long bodyBytes) {
-    return Math.toIntExact((bodyBytes >>> BLOCK_BITS) + 1);
+  private static long blocks(long bodyBytes) {
+    return (bodyBytes >>> BLOCK_BITS) + 1;
   }
 
-  /** It also covers the next block's first word, and so every value that starts in this block. */
-  static int of(MemorySegment body, int block, int bodyCrc, CRC32C crc) {
-    long start = (long) block << BLOCK_BITS;
-    long length = Math.min((1 << BLOCK_BITS) + Long.BYTES, body.byteSize() - start);
+  /** Copies what a block's checksum covers, and computes the checksum from that copy. */
+  static int of(
+      MemorySegment file, long bodyBytes, long block, int bodyCrc, byte[] copy, CRC32C crc) {
+    long start = block << BLOCK_BITS;
+    int length = (int) Math.min(COVERED_BYTES, bodyBytes - start);
+    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, copy, 0, length);
     crc.reset();
-    crc.update(body.asSlice(start, length).asByteBuffer());
-    return (int) crc.getValue() ^ (int) Hashing.extend(bodyCrc, (long) block << Integer.SIZE);
+    crc.update(copy, 0, length);
+    return (int) crc.getValue() ^ (int) Hashing.extend(bodyCrc, block << Integer.SIZE);
   }
 }

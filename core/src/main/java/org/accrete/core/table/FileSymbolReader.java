@@ -41,9 +41,9 @@ final class FileSymbolReader {
     prepare();
     if (ids[place] == 0) {
       long start = starts.get(place);
-      MemorySegment bytes = file.asSlice(start, starts.get(place + 1) - start);
-      verifier.verifyOnce(start, bytes.byteSize());
-      ids[place] = symbols.intern(bytes.toArray(ValueLayout.JAVA_BYTE));
+      byte[] text = file.asSlice(start, starts.get(place + 1) - start).toArray(ValueLayout.JAVA_BYTE);
+      verifier.verify(start, text.length);
+      ids[place] = symbols.intern(text);
     }
     return ids[place];
   }
@@ -86,8 +86,8 @@ final class FileSymbolReader {
     ByteSink texts = new ByteSink();
     for (int i = 0; i < count; i++) {
       int length = (int) (starts.get(places[i] + 1) - found[i]);
-      verifier.verifyOnce(found[i], length);
       texts.putInt(length).put(file, found[i], length);
+      verifier.verify(found[i], length);
     }
     ColumnCodec.read(ColumnCodec.reader(texts.take()), Type.SYMBOL, found, count, symbols);
     for (int i = 0; i < count; i++) {

@@ -39,8 +39,12 @@ record PackedField(long offset, int stride, int count, long base, int width) {
     }
 
     long get(int index) {
-      return base
-          + (NativeAccess.getLong(address + Objects.checkIndex(index, count) * stride) & mask);
+      return decode(NativeAccess.getLong(address + Objects.checkIndex(index, count) * stride));
+    }
+
+    /** The value that a word begins with. */
+    long decode(long word) {
+      return base + (word & mask);
     }
 
     /** Reads consecutive values. */

@@ -62,8 +62,8 @@ final class RunLengthColumn {
     at = 0;
     count = Math.min(someValues.length, runs - run);
 
-    values.scan(run, count, someValues);
-    ends.scan(run, count, someEnds);
+    values.read(run, count, someValues, 0);
+    ends.read(run, count, someEnds, 0);
   }
 
   private int runOf(int row) {

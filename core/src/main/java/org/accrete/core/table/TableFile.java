@@ -37,12 +37,6 @@ public final class TableFile {
   private final boolean[] isSymbol;
   private final boolean oneRowEach;
 
-  /**
-   * Holds the result of reads that are made only to warm the cache, so that they are not elided.
-   */
-  @SuppressWarnings("unused")
-  private long touched;
-
   private TableFile(Part part, MemorySegment file, SymbolDictionary symbols) {
     this.part = part;
     this.file = file;
@@ -83,16 +77,9 @@ public final class TableFile {
     return new TableFile(part, file, symbols);
   }
 
-  /** Another reader of the same bytes, for another thread. It verifies them anew. */
+  /** Another reader of the same bytes, for another thread. */
   public TableFile reopen() {
     return new TableFile(part, file, symbols);
-  }
-
-  /**
-   * Whether all that has been read so far was read from intact blocks: see {@link BlockVerifier}.
-   */
-  public boolean recheck() {
-    return verifier.recheck();
   }
 
   public int rows() {
@@ -132,7 +119,7 @@ public final class TableFile {
     if (inRuns != null) {
       inRuns.scan(fromRow, count, out);
     } else if (!isKey[column] || oneRowEach) {
-      columns[column].scan(fromRow, count, out);
+      columns[column].read(fromRow, count, out, 0);
     } else {
       for (int done = 0, group = groupOf(fromRow); done < count; group++) {
         int end = Math.min(count, start(group + 1) - fromRow);
@@ -173,7 +160,7 @@ public final class TableFile {
       int bucket = KeyColumns.bucket(hashes[i], bits);
       groups[i] = Math.clamp(bucketLine.at(bucket) + buckets.peek(bucket), 0, last);
     }
-    touch(columns[key[0]], groups, count);
+    columns[key[0]].touch(groups, 0, count);
     if (!isSymbol[key[0]]) {
       pickLikely(keys[0], count, groups);
     }
@@ -183,14 +170,6 @@ public final class TableFile {
       }
     }
     Reference.reachabilityFence(file);
-  }
-
-  private void touch(VerifiedField field, int[] positions, int count) {
-    long sum = 0;
-    for (int i = 0; i < count; i++) {
-      sum += field.peek(positions[i]);
-    }
-    touched = sum;
   }
 
   /** Moves each position on to whichever of the next few groups starts with the right value. */

@@ -90,7 +90,7 @@ record TableHeader(
 
   private static ByteBuffer prefix(MemorySegment file, BlockVerifier verifier, int length) {
     byte[] bytes = file.asSlice(0, length).toArray(ValueLayout.JAVA_BYTE);
-    verifier.verifyOnce(0, length);
+    verifier.verify(0, length);
     return ColumnCodec.reader(bytes);
   }
 
