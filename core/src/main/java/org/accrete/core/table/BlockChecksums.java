@@ -3,7 +3,8 @@ package org.accrete.core.table;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
-import java.util.zip.CRC32C;
+import org.accrete.core.memory.NativeAccess;
+import java.util.stream.LongStream;
 import org.accrete.core.columns.Hashing;
 
 /**
@@ -11,8 +12,8 @@ import org.accrete.core.columns.Hashing;
  * {@link BlockVerifier} check what a query reads and nothing else, whatever the body's layout.
  *
  * <pre>
- * body | a checksum for each block | body length | format version | body's CRC | CRC so far
- *      | 4 bytes each              | 8           | 4              | 4          | 4
+ * body | zeros | a checksum for each block | body length | version | body's CRC | CRC so far
+ *      |       | 4 bytes each              | 8           | 4       | 4          | 4
  * </pre>
  *
  * <p>Extending "CRC so far" by the footer must give the checksum in the {@link Part}'s name, which
@@ -26,8 +27,11 @@ public final class BlockChecksums {
   /** Blocks are so small that a probe can afford to verify each one that it reads, every time. */
   static final int BLOCK_BITS = 7;
 
-  /** A checksum also covers the next block's first word, and so every value that starts here. */
-  static final int COVERED_BYTES = (1 << BLOCK_BITS) + Long.BYTES;
+  private static final int WORDS = (1 << BLOCK_BITS) / Long.BYTES;
+
+  /** They keep ordinary values, such as zero, from hiding the word that they are multiplied by. */
+  private static final long[] WORD_MASKS =
+      LongStream.rangeClosed(0, WORDS).map(word -> Hashing.extend(Hashing.SEED, word)).toArray();
 
   static final int FOOTER_BYTES = Long.BYTES + 3 * Integer.BYTES;
   static final ValueLayout.OfInt INT =
@@ -39,18 +43,16 @@ public final class BlockChecksums {
 
   /** The size of a file with such a body. A whole word can be read at any place in the body. */
   public static long fileBytes(long bodyBytes) {
-    return bodyBytes + blocks(bodyBytes) * Integer.BYTES + FOOTER_BYTES;
+    return checksumOffset(bodyBytes, blocks(bodyBytes)) + FOOTER_BYTES;
   }
 
   /** Fills in all that follows the body, and returns the checksum for the file's name. */
   public static int write(MemorySegment file, long bodyBytes) {
     int bodyCrc = Checksums.of(file.asSlice(0, bodyBytes));
-    byte[] copy = new byte[COVERED_BYTES];
-    CRC32C crc = new CRC32C();
-    long at = bodyBytes;
-    for (long block = 0; block < blocks(bodyBytes); block++, at += Integer.BYTES) {
-      file.set(INT, at, of(file, bodyBytes, block, bodyCrc, copy, crc));
+    for (long block = 0; block < blocks(bodyBytes); block++) {
+      file.set(INT, checksumOffset(bodyBytes, block), of(file.address(), block, bodyCrc));
     }
+    long at = fileBytes(bodyBytes) - FOOTER_BYTES;
     int crcSoFar = Checksums.extend(bodyCrc, file.asSlice(bodyBytes, at - bodyBytes));
     MemorySegment footer = file.asSlice(at, FOOTER_BYTES);
     footer.set(LONG, 0, bodyBytes);
@@ -65,14 +67,30 @@ public final class BlockChecksums {
     return (bodyBytes >>> BLOCK_BITS) + 1;
   }
 
-  /** Copies what a block's checksum covers, and computes the checksum from that copy. */
-  static int of(
-      MemorySegment file, long bodyBytes, long block, int bodyCrc, byte[] copy, CRC32C crc) {
-    long start = block << BLOCK_BITS;
-    int length = (int) Math.min(COVERED_BYTES, bodyBytes - start);
-    MemorySegment.copy(file, ValueLayout.JAVA_BYTE, start, copy, 0, length);
-    crc.reset();
-    crc.update(copy, 0, length);
-    return (int) crc.getValue() ^ (int) Hashing.extend(bodyCrc, block << Integer.SIZE);
+  /** Zeros fill the body's last block and one word more, so that every block is covered alike. */
+  static long checksumOffset(long bodyBytes, long block) {
+    return (blocks(bodyBytes) << BLOCK_BITS) + Long.BYTES + block * Integer.BYTES;
+  }
+
+  /**
+   * A block's checksum. It also covers the next block's first word, and so every value that starts
+   * in this block. Words are multiplied in pairs, as XXH3 does for short inputs, since the JDK's
+   * CRC takes longer to set up than this takes in all.
+   */
+  static int of(long fileAddress, long block, int bodyCrc) {
+    long start = fileAddress + (block << BLOCK_BITS);
+    long sum = multiply(word(start, WORDS), Hashing.extend(bodyCrc, block << Integer.SIZE));
+    for (int word = 0; word < WORDS; word += 2) {
+      sum += multiply(word(start, word), word(start, word + 1));
+    }
+    return (int) (sum ^ sum >>> Integer.SIZE);
+  }
+
+  private static long word(long start, int word) {
+    return NativeAccess.getLong(start + (long) word * Long.BYTES) ^ WORD_MASKS[word];
+  }
+
+  private static long multiply(long left, long right) {
+    return left * right ^ Math.multiplyHigh(left, right);
   }
 }

@@ -1,30 +1,26 @@
 package org.accrete.core.table;
 
 import static org.accrete.core.table.BlockChecksums.BLOCK_BITS;
-import static org.accrete.core.table.BlockChecksums.COVERED_BYTES;
 import static org.accrete.core.table.BlockChecksums.FOOTER_BYTES;
 import static org.accrete.core.table.BlockChecksums.INT;
 import static org.accrete.core.table.BlockChecksums.LONG;
 
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
-import java.util.zip.CRC32C;
 import org.accrete.core.memory.NativeAccess;
 
 /**
- * Checks the blocks of one file against its {@link BlockChecksums}. For one thread at a time.
+ * Checks the blocks of one file against its {@link BlockChecksums}. The caller keeps the
+ * file mapped.
  *
  * <p>The file is mapped, so the system may read a block from disk again at any moment, and get
  * other bytes. No block is therefore trusted for having passed before: every read is verified.
  */
 final class BlockVerifier {
   private final Part part;
-  private final MemorySegment file;
-  private final long bodyBytes;
+  private final long address;
+  private final long checksums;
   private final int bodyCrc;
-  private final CRC32C crc = new CRC32C();
-
-  private final byte[] scratch = new byte[COVERED_BYTES];
 
   /**
    * Reads only the footer.
@@ -33,7 +29,7 @@ final class BlockVerifier {
    */
   BlockVerifier(Part part, MemorySegment file) {
     this.part = part;
-    this.file = file;
+    address = file.address();
     long footerStart = part.bytes() - FOOTER_BYTES;
     if (file.byteSize() != part.bytes() || footerStart < 0) {
       throw new CorruptBlock(part, file.byteSize());
@@ -41,7 +37,7 @@ final class BlockVerifier {
     MemorySegment footer =
         MemorySegment.ofArray(file.asSlice(footerStart).toArray(ValueLayout.JAVA_BYTE));
     int crcSoFar = footer.get(INT, Long.BYTES + 2 * Integer.BYTES);
-    bodyBytes = footer.get(LONG, 0);
+    long bodyBytes = footer.get(LONG, 0);
     if (Checksums.extend(crcSoFar, footer) != part.checksum()) {
       throw new CorruptBlock(part, footerStart);
     }
@@ -52,35 +48,38 @@ final class BlockVerifier {
               .formatted(part.table(), version, BlockChecksums.FORMAT_VERSION));
     }
     bodyCrc = footer.get(INT, Long.BYTES + Integer.BYTES);
+    checksums = address + BlockChecksums.checksumOffset(bodyBytes, 0);
   }
 
   /** Checks bytes of the body that have just been read, or throws {@link CorruptBlock}. */
   void verify(long offset, long length) {
-    long last = length <= 0 ? -1 : (offset + length - 1) >>> BLOCK_BITS;
-    for (long block = offset >>> BLOCK_BITS; block <= last; block++) {
-      copy(block, scratch);
+    long last = length <= 0 ? -1 : blockOf(offset + length - 1);
+    for (long block = blockOf(offset); block <= last; block++) {
+      verifyBlock(block);
     }
   }
 
-  /** Copies the bytes that a block's checksum covers, and checks the copy. */
-  void copy(long block, byte[] into) {
-    if (BlockChecksums.of(file, bodyBytes, block, bodyCrc, into, crc)
-        != file.get(INT, checksumOffset(block))) {
+  /** The same for all values of up to eight bytes that start in one block. */
+  void verifyBlock(long block) {
+    if (BlockChecksums.of(address, block, bodyCrc) != checksum(block)) {
       throw new CorruptBlock(part, block << BLOCK_BITS);
     }
   }
 
   /** Begins to bring a block and its checksum into the cache. The caller must keep the result. */
   long touch(long block) {
-    long start = file.address() + (block << BLOCK_BITS);
-    long end = Math.min(start + COVERED_BYTES, file.address() + bodyBytes);
+    long start = address + (block << BLOCK_BITS);
     return NativeAccess.getInt(start)
-        + NativeAccess.getInt((start + end) >>> 1)
-        + NativeAccess.getInt(end - 1)
-        + NativeAccess.getInt(file.address() + checksumOffset(block));
+        + NativeAccess.getInt(start + (1 << BLOCK_BITS) / 2)
+        + NativeAccess.getInt(start + (1 << BLOCK_BITS))
+        + checksum(block);
   }
 
-  private long checksumOffset(long block) {
-    return bodyBytes + block * Integer.BYTES;
+  static long blockOf(long offset) {
+    return offset >>> BLOCK_BITS;
+  }
+
+  private int checksum(long block) {
+    return NativeAccess.getInt(checksums + block * Integer.BYTES);
   }
 }

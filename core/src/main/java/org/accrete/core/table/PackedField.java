@@ -39,12 +39,8 @@ record PackedField(long offset, int stride, int count, long base, int width) {
     }
 
     long get(int index) {
-      return decode(NativeAccess.getLong(address + Objects.checkIndex(index, count) * stride));
-    }
-
-    /** The value that a word begins with. */
-    long decode(long word) {
-      return base + (word & mask);
+      return base
+          + (NativeAccess.getLong(address + Objects.checkIndex(index, count) * stride) & mask);
     }
 
     /** Reads consecutive values. */

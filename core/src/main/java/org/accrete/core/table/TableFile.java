@@ -22,7 +22,6 @@ public final class TableFile {
 
   private final Part part;
   private final MemorySegment file;
-  private final BlockVerifier verifier;
   private final TableHeader header;
   private final SymbolDictionary symbols;
   private final VerifiedField[] columns;
@@ -36,12 +35,13 @@ public final class TableFile {
   private final boolean[] isKey;
   private final boolean[] isSymbol;
   private final boolean oneRowEach;
+  private final long[] bucketBounds = new long[2];
 
   private TableFile(Part part, MemorySegment file, SymbolDictionary symbols) {
     this.part = part;
     this.file = file;
     this.symbols = symbols;
-    verifier = new BlockVerifier(part, file);
+    BlockVerifier verifier = new BlockVerifier(part, file);
     header = TableHeader.read(file, verifier);
     int arity = header.types().size();
     columns = new VerifiedField[arity];
@@ -104,6 +104,17 @@ public final class TableFile {
     return oneRowEach ? group : startLine.at(group) + (int) starts.get(group);
   }
 
+  /** The first rows of several groups. It is quicker than asking for each. */
+  public void starts(int[] groups, int count, long[] out) {
+    if (!oneRowEach) {
+      starts.gather(groups, count, out);
+    }
+    for (int i = 0; i < count; i++) {
+      out[i] = oneRowEach ? groups[i] : startLine.at(groups[i]) + (int) out[i];
+    }
+    Reference.reachabilityFence(file);
+  }
+
   /** Every column of consecutive rows. */
   public RowBlock read(int fromRow, int count) {
     long[][] values = new long[columns.length][count];
@@ -121,13 +132,24 @@ public final class TableFile {
     } else if (!isKey[column] || oneRowEach) {
       columns[column].read(fromRow, count, out, 0);
     } else {
-      for (int done = 0, group = groupOf(fromRow); done < count; group++) {
-        int end = Math.min(count, start(group + 1) - fromRow);
-        Arrays.fill(out, done, end, columns[column].get(group));
-        done = end;
-      }
+      repeatKeys(column, fromRow, count, out);
     }
     translate(column, out, 0, count);
+  }
+
+  /** A key is stored once for its whole group. */
+  private void repeatKeys(int column, int fromRow, int count, long[] out) {
+    int first = groupOf(fromRow);
+    int touched = count == 0 ? 0 : groupOf(fromRow + count - 1) + 1 - first;
+    long[] keys = new long[touched];
+    long[] ends = new long[touched];
+    columns[column].read(first, touched, keys, 0);
+    starts.read(first + 1, touched, ends, 0);
+    for (int i = 0, done = 0; i < touched; i++) {
+      int end = Math.min(count, startLine.at(first + 1 + i) + (int) ends[i] - fromRow);
+      Arrays.fill(out, done, end, keys[i]);
+      done = end;
+    }
   }
 
   /** Consecutive values as stored: by group for a key column, and by row for any other. */
@@ -165,7 +187,7 @@ public final class TableFile {
       pickLikely(keys[0], count, groups);
     }
     for (int i = 0; i < count; i++) {
-      if (!hasKey(groups[i], keys, i)) {
+      if (!mayHaveKey(groups[i], keys, i) || !hasKey(groups[i], keys, i)) {
         groups[i] = search(KeyColumns.bucket(hashes[i], bits), keys, i);
       }
     }
@@ -196,18 +218,22 @@ public final class TableFile {
     return (int) ((difference | -difference) >>> 63) - 1;
   }
 
-  private int firstGroup(int bucket) {
-    return bucketLine.at(bucket) + (int) buckets.get(bucket);
-  }
-
   private int search(int bucket, long[][] keys, int i) {
-    int end = firstGroup(bucket + 1);
-    for (int group = firstGroup(bucket); group < end; group++) {
-      if (hasKey(group, keys, i)) {
+    buckets.read(bucket, 2, bucketBounds, 0);
+    int first = bucketLine.at(bucket) + (int) bucketBounds[0];
+    int end = bucketLine.at(bucket + 1) + (int) bucketBounds[1];
+    for (int group = first; group < end; group++) {
+      if (mayHaveKey(group, keys, i) && hasKey(group, keys, i)) {
         return group;
       }
     }
+    columns[key[0]].verify(first, end - first);
     return ABSENT;
+  }
+
+  /** Spares verifying the groups one by one. A refusal counts only once they are verified. */
+  private boolean mayHaveKey(int group, long[][] keys, int i) {
+    return isSymbol[key[0]] || columns[key[0]].peek(group) == keys[0][i];
   }
 
   private boolean hasKey(int group, long[][] keys, int i) {

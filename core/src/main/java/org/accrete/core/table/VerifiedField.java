@@ -1,28 +1,18 @@
 package org.accrete.core.table;
 
-import static org.accrete.core.table.BlockChecksums.BLOCK_BITS;
-
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 import java.util.Objects;
 
 /** Reads a {@link PackedField} of a file, and hands over no value that has not been verified. */
 final class VerifiedField {
-  private static final VarHandle WORD =
-      MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
   /** So many blocks stay in the processor's nearest cache between being touched and being read. */
   private static final int TOUCHED_AT_ONCE = 64;
 
-  private final PackedField field;
   private final PackedField.Accessor values;
   private final BlockVerifier verifier;
-
-  /** A verified copy of one block, for the values that lie next to the last one. */
-  private final byte[] copy = new byte[BlockChecksums.COVERED_BYTES];
-
-  private long copiedBlock = -1;
+  private final long offset;
+  private final long stride;
+  private final int width;
+  private final int size;
 
   /**
    * Holds the result of reads that are made only to warm the cache, so that they are not elided.
@@ -31,23 +21,21 @@ final class VerifiedField {
   private long touched;
 
   VerifiedField(PackedField field, long fileAddress, BlockVerifier verifier) {
-    this.field = field;
     this.verifier = verifier;
     values = new PackedField.Accessor(field, fileAddress);
+    offset = field.offset();
+    stride = field.stride();
+    width = field.width();
+    size = field.count();
   }
 
   long get(int index) {
-    long offset = offsetOf(index);
-    long block = offset >>> BLOCK_BITS;
-    if (block != copiedBlock) {
-      copiedBlock = -1;
-      verifier.copy(block, copy);
-      copiedBlock = block;
-    }
-    return values.decode((long) WORD.get(copy, (int) (offset - (block << BLOCK_BITS))));
+    long value = values.get(index);
+    verifier.verifyBlock(blockOf(index));
+    return value;
   }
 
-  /** For a value that only steers a search, whose outcome is confirmed by {@link #get}. */
+  /** For a value that only steers a search, or that the caller goes on to {@link #verify}. */
   long peek(int index) {
     return values.get(index);
   }
@@ -56,31 +44,46 @@ final class VerifiedField {
   void touch(int[] indexes, int from, int to) {
     long sum = 0;
     for (int i = from; i < to; i++) {
-      sum += verifier.touch(offsetOf(indexes[i]) >>> BLOCK_BITS);
+      sum += verifier.touch(blockOf(Objects.checkIndex(indexes[i], size)));
     }
     touched = sum;
   }
 
-  /** Reads scattered values. */
+  /** Reads scattered values. Neighbours that share a block are verified together. */
   void gather(int[] indexes, int count, long[] out) {
     for (int from = 0; from < count; from += TOUCHED_AT_ONCE) {
       int to = Math.min(count, from + TOUCHED_AT_ONCE);
       touch(indexes, from, to);
       for (int i = from; i < to; i++) {
-        out[i] = get(indexes[i]);
+        out[i] = values.get(indexes[i]);
       }
+      verifyScattered(indexes, from, to);
     }
   }
 
   /** Reads consecutive values, and verifies them while they are in the processor's cache. */
   void read(int from, int length, long[] out, int outStart) {
     values.read(from, length, out, outStart);
-    if (length > 0) {
-      verifier.verify(offsetOf(from), (length - 1L) * field.stride() + field.width());
+    verify(from, length);
+  }
+
+  /** Verifies consecutive values that have just been read. */
+  void verify(int from, int length) {
+    verifier.verify(offset + from * stride, length == 0 ? 0 : (length - 1) * stride + width);
+  }
+
+  private void verifyScattered(int[] indexes, int from, int to) {
+    long last = -1;
+    for (int i = from; i < to; i++) {
+      long block = blockOf(indexes[i]);
+      if (block != last) {
+        verifier.verifyBlock(block);
+        last = block;
+      }
     }
   }
 
-  private long offsetOf(int index) {
-    return field.offset() + (long) Objects.checkIndex(index, field.count()) * field.stride();
+  private long blockOf(int index) {
+    return BlockVerifier.blockOf(offset + index * stride);
   }
 }

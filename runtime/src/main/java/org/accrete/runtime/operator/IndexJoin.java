@@ -11,6 +11,11 @@ final class IndexJoin extends ExpandingOperator {
   private final IndexLookup search;
   private final Binding[] bindings;
   private final int[] positions;
+
+  /** For each input row, its group and the next one, and the rows at which those start. */
+  private final int[] groupBounds;
+
+  private final long[] rowBounds;
   private @Nullable TableFile file;
 
   /** How many of the current row's matches have been produced. */
@@ -26,6 +31,8 @@ final class IndexJoin extends ExpandingOperator {
     this.search = search;
     this.bindings = bindings.toArray(Binding[]::new);
     positions = new int[output.capacity];
+    groupBounds = new int[2 * input.capacity];
+    rowBounds = new long[2 * input.capacity];
   }
 
   @Override
@@ -33,6 +40,14 @@ final class IndexJoin extends ExpandingOperator {
     file = search.run(partition);
     current = file == null ? input.rows : 0;
     produced = 0;
+    if (file != null) {
+      for (int row = 0; row < input.rows; row++) {
+        // An absent key gets an empty range.
+        groupBounds[2 * row] = Math.max(0, search.groups[row]);
+        groupBounds[2 * row + 1] = search.groups[row] + 1;
+      }
+      file.starts(groupBounds, 2 * input.rows, rowBounds);
+    }
   }
 
   @Override
@@ -40,7 +55,7 @@ final class IndexJoin extends ExpandingOperator {
     if (file == null) {
       return 0;
     }
-    int count = match(file);
+    int count = match();
     for (Binding binding : bindings) {
       long[] values = output.register(binding.register());
       if (file.isKey(binding.column())) {
@@ -56,25 +71,22 @@ final class IndexJoin extends ExpandingOperator {
     return count;
   }
 
-  private int match(TableFile file) {
+  private int match() {
     int count = 0;
     for (; current < input.rows; current++) {
-      int group = search.groups[current];
-      if (group != TableFile.ABSENT) {
-        int start = file.start(group) + produced;
-        int left = file.start(group + 1) - start;
-        int run = Math.min(left, positions.length - count);
-        for (int i = 0; i < run; i++) {
-          positions[count + i] = start + i;
-          parents[count + i] = current;
-        }
-        count += run;
-        if (run < left) {
-          produced += run;
-          break;
-        }
-        produced = 0;
+      int start = (int) rowBounds[2 * current] + produced;
+      int left = (int) rowBounds[2 * current + 1] - start;
+      int run = Math.min(left, positions.length - count);
+      for (int i = 0; i < run; i++) {
+        positions[count + i] = start + i;
+        parents[count + i] = current;
       }
+      count += run;
+      if (run < left) {
+        produced += run;
+        break;
+      }
+      produced = 0;
     }
     return count;
   }
