@@ -122,11 +122,6 @@ public final class Storage implements PartStorage {
   }
 
   @Override
-  public long revision(Part part) {
-    return files.revision(part);
-  }
-
-  @Override
   public void diskRefused(String reason) {
     monitor.refused(reason);
   }

@@ -116,13 +116,6 @@ final class LostTableHandler {
                     replicaTracker.describeDownNodes()));
   }
 
-  /** Runs the stage again from its start, because none of its facts can be trusted. */
-  void restart(ActiveQuery run, RunningStage stage, String cause) {
-    abandon(run, stage, cause);
-    run.rebuilding = true;
-    historyRecorder.recordRecovery(run, cause, workingState.millis());
-  }
-
   private void abandon(ActiveQuery run, RunningStage stage, String cause) {
     ActiveQuery.AbandonedStage abandoned =
         new ActiveQuery.AbandonedStage(

@@ -207,7 +207,7 @@ public final class QueryManager {
 
   /** The engine's decisions, for the control thread. */
   public StageDecisions decisions(MembershipManager membership) {
-    return new StageDecisionHandler(stages, queryScheduler, snapshots, lostTables, membership);
+    return new StageDecisionHandler(stages, queryScheduler, snapshots, membership);
   }
 
   private long accept(Caller caller, QueryRequest request, CompiledQuery compiled, long atMillis) {

@@ -18,7 +18,6 @@ record StageDecisionHandler(
     StageLifecycle stages,
     QueryScheduler queryScheduler,
     SnapshotManager snapshots,
-    LostTableHandler lostTables,
     MembershipManager membership)
     implements StageDecisions {
 
@@ -51,7 +50,6 @@ record StageDecisionHandler(
 
   private void failed(ActiveQuery run, RunningStage stage, StageFailure failure) {
     switch (failure.kind()) {
-      case TAINTED -> lostTables.restart(run, stage, failure.reason());
       case CORRUPT_INPUT -> membership.failOver(failure.node(), failure.reason());
       case DISK_FULL -> {
         if (queryScheduler.mayRecover(run, stage, failure.reason())) {

@@ -17,9 +17,6 @@ public interface PartStorage {
   /** The part failed a checksum. It is not opened again until it has been checked or replaced. */
   void suspect(Part part);
 
-  /** A number that changes if this node's file is written to, replaced or deleted. */
-  long revision(Part part);
-
   /**
    * Writes a part here and at its partition's backups. The future completes once it is fsynced on
    * two hosts (one, if the cluster only ever had one; an index is written, and fsynced later),

@@ -3,9 +3,9 @@ package org.accrete.core.table;
 import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteOrder;
-import org.accrete.core.memory.NativeAccess;
 import java.util.stream.LongStream;
 import org.accrete.core.columns.Hashing;
+import org.accrete.core.memory.NativeAccess;
 
 /**
  * The end of every table file: a checksum for each block of its body, and then a footer. They let a
@@ -79,7 +79,7 @@ public final class BlockChecksums {
    */
   static int of(long fileAddress, long block, int bodyCrc) {
     long start = fileAddress + (block << BLOCK_BITS);
-    long sum = multiply(word(start, WORDS), Hashing.extend(bodyCrc, block << Integer.SIZE));
+    long sum = multiply(word(start, WORDS), Hashing.extend(Hashing.SEED + bodyCrc, block << Integer.SIZE));
     for (int word = 0; word < WORDS; word += 2) {
       sum += multiply(word(start, word), word(start, word + 1));
     }

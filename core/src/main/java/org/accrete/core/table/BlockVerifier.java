@@ -10,8 +10,8 @@ import java.lang.foreign.ValueLayout;
 import org.accrete.core.memory.NativeAccess;
 
 /**
- * Checks the blocks of one file against its {@link BlockChecksums}. The caller keeps the
- * file mapped.
+ * Checks the blocks of one file against its {@link BlockChecksums}. The caller keeps the file
+ * mapped.
  *
  * <p>The file is mapped, so the system may read a block from disk again at any moment, and get
  * other bytes. No block is therefore trusted for having passed before: every read is verified.

@@ -41,7 +41,8 @@ final class FileSymbolReader {
     prepare();
     if (ids[place] == 0) {
       long start = starts.get(place);
-      byte[] text = file.asSlice(start, starts.get(place + 1) - start).toArray(ValueLayout.JAVA_BYTE);
+      byte[] text =
+          file.asSlice(start, starts.get(place + 1) - start).toArray(ValueLayout.JAVA_BYTE);
       verifier.verify(start, text.length);
       ids[place] = symbols.intern(text);
     }

@@ -2,6 +2,7 @@ package org.accrete.core.table;
 
 import static java.lang.foreign.ValueLayout.JAVA_BYTE;
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertNotEquals;
 import static org.junit.jupiter.api.Assertions.assertThrows;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
@@ -70,26 +71,43 @@ class TableFileTest {
   }
 
   @Test
-  void aLookupVerifiesOnlyItsOwnBlocksAndARecheckOnlyThose() {
+  void aLookupVerifiesItsOwnBlocksEveryTimeAndNoOthers() {
     TableImage image = image(numbers(0), List.of(0), 0);
-    long size = image.bytes().byteSize();
+    TableFile file = open(image);
+    int group = find(file, List.of(0), List.of(777L, 0L));
     int blocksThatMatter = 0;
-    for (long at = 100; at < size - 4096; at += 4096) {
-      TableFile before = open(image);
-      assertTrue(find(before, List.of(0), List.of(777L, 0L)) >= 0);
+    for (long at = 100; at < image.bytes().byteSize(); at += 1 << BlockChecksums.BLOCK_BITS) {
       flip(image, at, 0);
-      boolean matters = !before.recheck();
-      if (matters) {
-        assertThrows(CorruptBlock.class, () -> find(open(image), List.of(0), List.of(777L, 0L)));
-      } else {
-        assertTrue(find(open(image), List.of(0), List.of(777L, 0L)) >= 0);
+      try {
+        assertEquals(group, find(file, List.of(0), List.of(777L, 0L)));
+      } catch (CorruptBlock _) {
+        blocksThatMatter++;
       }
-      blocksThatMatter += matters ? 1 : 0;
       flip(image, at, 0);
     }
-    assertTrue(
-        blocksThatMatter == 2 || blocksThatMatter == 3,
-        "the header, a group and perhaps a bucket, of " + size / 4096);
+    assertTrue(blocksThatMatter >= 1 && blocksThatMatter <= 4, blocksThatMatter + " blocks");
+  }
+
+  @Test
+  void noOneOrTwoFlippedBitsKeepABlocksChecksum() {
+    Random random = new Random(1);
+    int bits = ((1 << BlockChecksums.BLOCK_BITS) + Long.BYTES) * Byte.SIZE;
+    TableImage image = TableWriter.segment(numbers(0), memory);
+    long address = image.bytes().address();
+    for (int pattern : new int[] {0, -1, random.nextInt()}) {
+      image.bytes().fill((byte) pattern);
+      int sound = BlockChecksums.of(address, 0, 0);
+      for (int first = 0; first < bits; first++) {
+        flip(image, first / Byte.SIZE, first % Byte.SIZE);
+        assertNotEquals(sound, BlockChecksums.of(address, 0, 0));
+        for (int second = 0; second < first; second++) {
+          flip(image, second / Byte.SIZE, second % Byte.SIZE);
+          assertNotEquals(sound, BlockChecksums.of(address, 0, 0), first + " and " + second);
+          flip(image, second / Byte.SIZE, second % Byte.SIZE);
+        }
+        flip(image, first / Byte.SIZE, first % Byte.SIZE);
+      }
+    }
   }
 
   @Test

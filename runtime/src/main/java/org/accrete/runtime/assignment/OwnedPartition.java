@@ -1,12 +1,13 @@
 package org.accrete.runtime.assignment;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.stream.IntStream;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
@@ -46,7 +47,6 @@ public final class OwnedPartition implements AutoCloseable {
   public final boolean takenOver;
 
   private final WorkerContext context;
-  private final List<InputPart> inputs;
   private final PartBuilder partBuilder;
   private final PartPublisher publisher;
   private final PartitionSealer sealer;
@@ -66,16 +66,11 @@ public final class OwnedPartition implements AutoCloseable {
       WorkerContext context,
       StageAssignment assignment,
       Partition partition,
-      List<InputPart> inputs,
       WorkingSet workingSet) {
     this.workingSet = workingSet;
-    this.inputs = inputs;
     this.context = context;
     this.assignment = assignment;
     this.partition = partition;
-    inputs.stream()
-        .filter(input -> assignment.fragmentedPlan.probes(input.table()))
-        .forEach(input -> workingSet.probes(input.bytes));
     long stage = assignment.order.id();
     partBuilder = new PartBuilder(context.memory(), assignment.symbols);
     publisher =
@@ -118,14 +113,19 @@ public final class OwnedPartition implements AutoCloseable {
       int number,
       ScratchBuffers shared,
       Memory memory) {
-    List<InputPart> inputs = new ArrayList<>();
     WorkingSet workingSet = new WorkingSet(memory);
     ScratchBuffers scratch = new ScratchBuffers(shared, workingSet);
-    return openAll(context, assignment, assignment.order.inputs(), number, inputs::add)
+    BiConsumer<Part, MemorySegment> noteIfProbed =
+        (part, bytes) -> {
+          if (assignment.fragmentedPlan.probes(part.table())) {
+            workingSet.probes(bytes);
+          }
+        };
+    return openAll(context, assignment, assignment.order.inputs(), number, noteIfProbed)
         .map(files ->
             new Partition(
                 number, assignment.fragmentedPlan, files, scratch, memory, assignment.symbols))
-        .map(partition -> new OwnedPartition(context, assignment, partition, inputs, workingSet));
+        .map(partition -> new OwnedPartition(context, assignment, partition, workingSet));
   }
 
   /** Asks for every part, even after one is found missing, so that all are fetched at once. */
@@ -134,15 +134,18 @@ public final class OwnedPartition implements AutoCloseable {
       StageAssignment assignment,
       Map<K, List<Part>> tables,
       int number,
-      Consumer<InputPart> each) {
+      BiConsumer<Part, MemorySegment> each) {
     Map<K, List<TableFile>> opened = new HashMap<>();
     boolean whole = true;
     for (Map.Entry<K, List<Part>> table : tables.entrySet()) {
       List<TableFile> files = new ArrayList<>();
       for (Part part : table.getValue()) {
         if (part.partitionAmong(assignment.orders.placement().size()) == number) {
-          Optional<InputPart> open = InputPart.open(context.parts(), part, assignment.symbols);
-          open.ifPresent(each.andThen(input -> files.add(input.file)));
+          Optional<MemorySegment> open = context.parts().open(part);
+          open.ifPresent(bytes -> {
+            files.add(TableFile.open(part, bytes, assignment.symbols));
+            each.accept(part, bytes);
+          });
           whole &= open.isPresent();
         }
       }
@@ -192,14 +195,6 @@ public final class OwnedPartition implements AutoCloseable {
    */
   private boolean mayMoveTo(NodeId node) {
     return !assignment.fragmentedPlan.onlyMovesRows() || originalBackups.contains(node);
-  }
-
-  public void requireIntactInputIfWritten() {
-    inputs.forEach(InputPart::requireIntactIfWritten);
-  }
-
-  public void requireIntactInput() {
-    inputs.forEach(InputPart::requireIntact);
   }
 
   public boolean isRestored() {
@@ -262,7 +257,6 @@ public final class OwnedPartition implements AutoCloseable {
   /** Does nothing unless it {@link #awaitsSealing}. */
   public void beginSealing() {
     if (awaitsSealing()) {
-      requireIntactInput();
       sealer.begin();
     }
   }
@@ -277,10 +271,9 @@ public final class OwnedPartition implements AutoCloseable {
     if (snapshot == null || snapshotTable != request.firstTable()) {
       // If this one cannot begin, the last one must not pass for it.
       snapshot = null;
-      requireIntactInput();
       snapshotTable = request.firstTable();
       snapshot =
-          openAll(context, assignment, request.previous(), partition.number(), _ -> {})
+          openAll(context, assignment, request.previous(), partition.number(), (_, _) -> {})
               .map(previous ->
                   SealJob.ofSnapshot(
                       assignment.order.plan().stores(),

@@ -13,8 +13,6 @@ public record StageFailure(Kind kind, NodeId node, String reason) {
 
   /** What it takes to go on, the gravest first. */
   public enum Kind {
-    /** Input changed after it was verified. Any fact may be false, so the stage starts again. */
-    TAINTED,
     /** The query fails. */
     FATAL,
     /** A worker has lost its partitions for want of disk. A new epoch helps once there is room. */

@@ -9,7 +9,6 @@ import java.util.stream.IntStream;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.table.CorruptBlock;
-import org.accrete.runtime.assignment.InputPart;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
@@ -30,9 +29,7 @@ final class FailureDiagnoser {
   /** Says what went wrong, and tells storage if the cause lies there. */
   StageFailure diagnose(Throwable error, StageAssignment assignment) {
     StageFailure.Kind kind = StageFailure.Kind.FATAL;
-    if (error instanceof InputPart.Overwritten) {
-      kind = StageFailure.Kind.TAINTED;
-    } else if (error instanceof CorruptBlock corrupt) {
+    if (error instanceof CorruptBlock corrupt) {
       context.parts().suspect(corrupt.part());
       kind = StageFailure.Kind.CORRUPT_INPUT;
     } else if (MemoryExhausted.isForDisk(error)) {
@@ -45,7 +42,7 @@ final class FailureDiagnoser {
   }
 
   private String explain(Throwable error, StageAssignment assignment) {
-    if (error instanceof InputPart.Overwritten || error instanceof CorruptBlock) {
+    if (error instanceof CorruptBlock) {
       return "on node " + context.self() + ", " + error.getMessage();
     } else if (error instanceof IOException) {
       return "node " + context.self() + " could not save its work: " + error.getMessage();

@@ -7,7 +7,6 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.env.NodeId;
-import org.accrete.runtime.assignment.InputPart;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
@@ -86,14 +85,10 @@ final class StageTask implements AutoCloseable {
     partitions.values().forEach(owned -> owned.update(latest));
   }
 
-  /** What a departing partition derived stays behind, so its input is checked one last time. */
   private boolean releaseUnassigned() {
-    List<OwnedPartition> departing =
-        partitions.values().stream()
-            .filter(owned -> !assigned.contains(owned.partition.number()))
-            .toList();
-    departing.forEach(OwnedPartition::requireIntactInput);
-    departing.forEach(OwnedPartition::close);
+    partitions.values().stream()
+        .filter(owned -> !assigned.contains(owned.partition.number()))
+        .forEach(OwnedPartition::close);
     return partitions.keySet().retainAll(assigned);
   }
 
@@ -193,13 +188,6 @@ final class StageTask implements AutoCloseable {
       return action.get();
     } catch (RuntimeException | OutOfMemoryError | StackOverflowError e) {
       failure = diagnoser.diagnose(e, assignment);
-      try {
-        // A block that changed under a probe can cause any failure at all.
-        partitions.values().forEach(OwnedPartition::requireIntactInput);
-      } catch (InputPart.Overwritten damage) {
-        failure = diagnoser.diagnose(damage, assignment);
-      }
-
       buffer.truncate(0);
       close();
       return otherwise;

@@ -47,7 +47,6 @@ final class WaveHandler {
         assignment.order.snapshot().filter(request -> request.firstTable() == wave.snapshot());
     WaveReport problems = WaveReport.NONE;
     for (OwnedPartition owned : partitions) {
-      checkInput(owned, wave.gather());
       advanceCheckpoints(owned, wave);
       if (sealing) {
         problems = problems.plus(seal(owned, inTurn, assignment));
@@ -57,15 +56,6 @@ final class WaveHandler {
       }
     }
     return problems;
-  }
-
-  /** Rows that ride on this wave may be committed, so they must follow from intact input. */
-  private static void checkInput(OwnedPartition owned, Gather gather) {
-    if (gather == Gather.ROWS) {
-      owned.requireIntactInput();
-    } else if (gather == Gather.USAGE) {
-      owned.requireIntactInputIfWritten();
-    }
   }
 
   private static void advanceCheckpoints(OwnedPartition owned, Wave wave) {

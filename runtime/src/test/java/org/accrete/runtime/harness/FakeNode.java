@@ -36,7 +36,6 @@ final class FakeNode implements Scheduler, Network, PartStorage {
   private final List<Agent> agents = new ArrayList<>();
   private final Deque<Runnable> tasks = new ArrayDeque<>();
   private final Map<Part, MemorySegment> openParts = new HashMap<>();
-  private long revision;
 
   FakeNode(NodeId id, int workers, FakeCheckpointStorage disk, EngineCluster cluster) {
     this.id = id;
@@ -61,11 +60,12 @@ final class FakeNode implements Scheduler, Network, PartStorage {
     Optional.ofNullable(tasks.poll()).ifPresent(Runnable::run);
   }
 
-  /** Flips a bit in this node's copy of the part, as another program might. */
+  /** Flips bits all over this node's copy of the part, as a failing disk might. */
   void damage(Part part) {
     MemorySegment file = open(part).orElseThrow();
-    file.set(ValueLayout.JAVA_BYTE, 0, (byte) (file.get(ValueLayout.JAVA_BYTE, 0) ^ 1));
-    revision++;
+    for (long at = 0; at < file.byteSize(); at += Long.BYTES) {
+      file.set(ValueLayout.JAVA_BYTE, at, (byte) (file.get(ValueLayout.JAVA_BYTE, at) ^ 1));
+    }
   }
 
   @Override
@@ -102,11 +102,6 @@ final class FakeNode implements Scheduler, Network, PartStorage {
   @Override
   public void suspect(Part part) {
     openParts.remove(part);
-  }
-
-  @Override
-  public long revision(Part part) {
-    return revision;
   }
 
   @Override

@@ -98,11 +98,6 @@ class SmallResultCollectorTest {
     public void suspect(Part part) {}
 
     @Override
-    public long revision(Part part) {
-      return 0;
-    }
-
-    @Override
     public void diskRefused(String reason) {}
   }
 }

@@ -31,14 +31,14 @@ import org.accrete.core.wire.StoredCodec;
  * The files that say what a node's folder is.
  *
  * <p>The format version and the cluster's id are the <i>name</i> of an empty file, such as {@code
- * format-1.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
+ * format-2.cluster-00c0ffee00c0ffee}. So damage to the contents of files cannot change them, and
  * they can be written on a full disk. Each subfolder with data has that marker too, since it may be
  * mounted or copied by itself. The file {@code last-seen} has the rest of a {@link LastSeen}. It is
  * written in the background, and ignored if its checksum is wrong.
  */
 final class IdentityFiles implements FolderIdentity, AutoCloseable {
   /** Raised with every release that changes anything stored; see docs/storage-format.md. */
-  static final int FORMAT_VERSION = 1;
+  static final int FORMAT_VERSION = 2;
 
   private static final Pattern MARKER =
       Pattern.compile("format-([0-9]{1,9})\\.cluster-([0-9a-f]{16})");

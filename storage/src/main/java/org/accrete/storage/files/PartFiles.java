@@ -73,7 +73,7 @@ public final class PartFiles {
   }
 
   /** As {@link Disk#revision}, with one number for all files that cannot be looked at. */
-  public long revision(Part part) {
+  long revision(Part part) {
     try {
       return disk.revision(name(part));
     } catch (IOException gone) {

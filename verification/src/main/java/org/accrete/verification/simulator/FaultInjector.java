@@ -70,17 +70,11 @@ final class FaultInjector {
           powerOff(host, machine -> machine.disk.restore(random.pick(backupsOf(machine))));
       case CORRUPT_DISK -> powerOff(host, machine -> machine.disk.corrupt(random));
       case ROT -> {
-        List<String> inUse =
-            cluster.committedState().all(RunningStage.class).stream()
-                .flatMap(stage -> stage.inputs().stream())
-                .map(table -> "parts/" + table + "-")
-                .toList();
-        victim.disk.rot(
-            name -> inUse.stream().noneMatch(name::startsWith), random.oneOf(0.2, 1.0), random);
+        victim.disk.rot(random.oneOf(0.2, 1.0), random);
         yield () -> {};
       }
       case ROT_IN_EVERY_FILE -> {
-        victim.disk.rot(_ -> true, 1, random);
+        victim.disk.rot(1, random);
         yield () -> {};
       }
       case DESTRUCTION -> {

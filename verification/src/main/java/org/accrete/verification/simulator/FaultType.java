@@ -17,12 +17,9 @@ public enum FaultType {
   EMPTY_DISK(6, FaultSeverity.CRASH),
   OLD_DISK(6, FaultSeverity.CRASH),
   CORRUPT_DISK(4, FaultSeverity.CRASH),
-  /** Bits flip under a running node, in any file but those that a running stage is reading. */
+  /** Bits flip under a running node, in some of its files. */
   ROT(5, FaultSeverity.CRASH),
-  /**
-   * Bits flip in those too. It is only for drills, since it must come alone: a node that dies
-   * before it has rechecked its blocks takes the evidence with it.
-   */
+  /** The same in all of them. It is only for drills. */
   ROT_IN_EVERY_FILE(0, FaultSeverity.DISTURBANCE),
   /** A host goes silent for good. */
   DESTRUCTION(5, FaultSeverity.CRASH),

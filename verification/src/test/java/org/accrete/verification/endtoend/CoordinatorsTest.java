@@ -88,7 +88,7 @@ class CoordinatorsTest {
         coordinators(shell.json("cluster start --dir cluster --nodes 3" + SMALL)).getFirst();
     kill(node);
     Folders.delete(folder(node));
-    shell.write(folder(node) + "/format-1.cluster-00000000000000aa", "");
+    shell.write(folder(node) + "/format-2.cluster-00000000000000aa", "");
     shell.run("cluster start --dir cluster").expect(2, "belongs to cluster 00000000000000aa");
   }
 

@@ -59,8 +59,8 @@ class ReleaseTest {
 
   /** The folder was written by {@code verification/stored-formats/make}, and must not be remade. */
   @Test
-  void aNodesFolderAndABackupInFormatOneStillOpen() throws Exception {
-    shell.script("tar -xzf $SOURCES/verification/stored-formats/format-1.tar.gz").expect(0);
+  void aNodesFolderAndABackupInTheReleasedFormatStillOpen() throws Exception {
+    shell.script("tar -xzf $SOURCES/verification/stored-formats/format-2.tar.gz").expect(0);
     String address = Files.readString(shell.path("address")).strip();
     Process node =
         shell.start(

@@ -32,6 +32,7 @@ public enum Drill {
 
   ROT_BETWEEN_QUERIES(DrillSettings.of(4), RotDrills::betweenQueries),
   ROT_UNDER_A_RECURSION(DrillSettings.slow(4), RotDrills::underARecursion),
+  ROT_AND_THEN_A_CRASH(DrillSettings.slow(4), RotDrills::onANodeThatThenDies),
 
   POWER_RETURNS(DrillSettings.of(6), RejoinDrills::afterAPowerCut),
   BRIEF_EVICTION(DrillSettings.slow(5), RejoinDrills::beforeItsWorkerNotices),

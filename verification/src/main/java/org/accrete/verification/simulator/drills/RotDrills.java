@@ -45,4 +45,18 @@ final class RotDrills {
     cluster.inject(FaultType.ROT_IN_EVERY_FILE, cluster.random().pick(cluster.nodes()), SECOND);
     cluster.assertAtMost("recoveries too few", 1 - cluster.finish(query).recoveries().size(), 0);
   }
+
+  /** The same, but the node dies before the stage ends, so no later check can find the damage. */
+  static void onANodeThatThenDies(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 60), 30);
+    long first = cluster.submit(job);
+    long tenthNanos = (long) (cluster.finish(first).seconds() * SECOND / 10);
+    long query = cluster.submitAgain(first);
+    NodeId victim = cluster.random().pick(cluster.nodes());
+    cluster.advance(tenthNanos * cluster.random().between(1, 3));
+    cluster.inject(FaultType.ROT_IN_EVERY_FILE, victim, SECOND);
+    cluster.advance(tenthNanos * cluster.random().between(2, 5));
+    cluster.inject(FaultType.DESTRUCTION, victim, SECOND);
+    cluster.finish(query);
+  }
 }

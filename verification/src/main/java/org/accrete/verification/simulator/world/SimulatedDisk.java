@@ -195,11 +195,11 @@ public final class SimulatedDisk implements Disk {
     restore(image);
   }
 
-  /** Flips a bit in some of these files, and in their mappings, and leaves no other trace. */
-  public void rot(Predicate<String> exposed, double share, SeededRandom random) {
+  /** Flips a bit in a share of the files, and in their mappings, and leaves no other trace. */
+  public void rot(double share, SeededRandom random) {
     for (String name : names()) {
       byte[] bytes = files.getOrDefault(name, new byte[0]).clone();
-      if (bytes.length > 0 && exposed.test(name) && random.chance(share)) {
+      if (bytes.length > 0 && random.chance(share)) {
         revisionsBeforeRot.putIfAbsent(name, (long) Arrays.hashCode(bytes));
         int at = random.below(bytes.length);
         bytes[at] ^= (byte) (1 << random.below(8));

@@ -287,11 +287,11 @@ enum Flaw {
   /** This one was made. */
   A_FAILED_SNAPSHOT_LEAVES_THE_LAST_ONE(
       transcript("snapshot-refused-in-a-lost-wave"),
-      edit("OwnedPartition", "snapshot = null; requireIntactInput();", "requireIntactInput();")),
+      edit("OwnedPartition", "snapshot = null; snapshotTable =", "snapshotTable =")),
 
-  INPUT_IS_NOT_WATCHED(
+  DAMAGED_BLOCKS_ARE_READ(
       transcript("input-damaged-while-it-is-read"),
-      edit("OwnedPartition", "inputs.forEach(InputPart::requireIntactIfWritten);", "")),
+      edit("BlockVerifier", "throw new CorruptBlock(part, block << BLOCK_BITS);", "")),
 
   THE_QUOTA_IS_IGNORED(
       transcript("memory-quota"),
