@@ -1,7 +1,7 @@
 # Checksums
 
-**Outcome.** A query verifies each 4 KiB block that it reads, which takes about 3% of a first run's processor time. One case is
-still open: see the end.
+**Outcome.** A query verifies every read of a table, in blocks of 128 bytes, and remembers nothing. The first design, with blocks of
+4 KiB, could still give a wrong answer; [the second](#verifying-every-read) replaced it.
 
 ## The problem
 
@@ -17,7 +17,7 @@ Only the last was built. The others were ruled out by arithmetic.
 | Check whole parts at the start of each stage | a lookup of milliseconds would read gigabytes |
 | Copy verified blocks into a buffer pool | the only complete answer, but the pool would take the memory that the stores need, and every probe a page-table look-up |
 | Verify a block at every probe | several hundred nanoseconds for 4 KiB, against about 140 for the probe |
-| **Verify at first use, and again before committing** | chosen |
+| **Verify at first use, and again before committing** | chosen at first |
 
 A scan verifies each stretch just after reading it, and remembers nothing. A probe keeps one bit for each block, and those
 blocks are checked again before the stage seals or takes a snapshot. Without that second check, 5 of 8 seeds of
@@ -46,11 +46,34 @@ because the test sat in the loops whose cache misses should overlap. A probe tha
 took 119 to 160 ns before, and 223 to 260 after. With the tests in loops of their own it takes 168 to 185. The table above was
 not measured again after that change, nor at 150 million rows a machine, where the second check may have to read from disk.
 
+## Verifying every read
+
+**The hole.** A block could change after a stage had probed it. If that node then died before its second check, the false facts had
+already reached the survivors, and the evidence was gone. We had known that, and had kept the simulator's random rot away from files in use.
+The drill `ROT_AND_THEN_A_CRASH` made it plain: 4 of 12 seeds gave a wrong answer, reported complete.
+
+| | why not |
+| --- | --- |
+| Start the stage again whenever a node dies unchecked | breaks promise 4 |
+| Trust a block until the process reads from disk again | any trickle of reads would have every probe verify 4 KiB |
+| Lock verified pages in memory | needs a limit that only root can raise |
+| Probe a private, verified copy of the file | an index would have to fit `--memory` beside the state, and each query would hold its own |
+| **Blocks so small that every read can verify one** | chosen |
+
+The last also deleted the bits, the second check, the watch on each file's time of change, and the restart of a tainted stage. Random
+rot now strikes any file. Files grew by 3%. A probe that finds a key and fetches two columns of two rows, one thread, best of six on a shared machine:
+
+| nanoseconds | 20,000 keys | 8 million keys | a scanned row |
+| --- | --- | --- | --- |
+| 4 KiB, trusted after the first read | 38 to 49 | 123 to 185 | 1.3 to 2.5 |
+| 128 bytes, copied and checked with the JDK's CRC32C | 139 | 278 | 2.7 to 3.3 |
+| **128 bytes, with multiplications, and probes by the vector** | 113 to 124 | 234 to 329 | 2.9 to 3.3 |
+
+We expected the multiplications to halve the cost, and they barely changed it. A CRC is certain to catch a few flipped bits and
+this is only very likely to, so a test tries every pair of bits. It found at once that one word was multiplied by zero in a file whose own CRC was zero.
+
 ## What is still open
 
-- If a block changes after a stage has probed it, *and* that node dies before its second check, the damage goes unnoticed.
-  A write by another program is seen within a wave or two, by the file's time of change, which cannot be set back; so this
-  needs a disk that returns other bytes on a second read, or a crash within that moment. The simulator's random rot therefore
-  spares the files that a running stage reads, and only a drill flips those.
-- Spilled memory is not checksummed.
+- Spilled memory has no checksums. Stores change it in place and the kernel writes it back when it likes, so there is no moment at which to
+  compute one. It would take a pager that never lets a store touch a block on disk, and a partition would then have to fit in memory. We treat it as swap.
 - If both copies of a file are damaged, in different blocks, neither is used to mend the other.

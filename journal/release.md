@@ -11,7 +11,7 @@ module that a library loads by reflection would then be missed only on an operat
 Documents are copied with every file that they link to, so links work by construction. Rewriting links to point at a public
 repository was the alternative, and the project has no public address.
 
-`ReleaseTest` also opens a node's folder and a backup that are kept as format 1 wrote them. `LogSchemaTest` guards the log's
+`ReleaseTest` also opens a node's folder and a backup that are kept as the released format wrote them. `LogSchemaTest` guards the log's
 schema, but only such a folder covers Ratis's files and the tables too.
 
 The Maven wrapper names no repository. It takes one from `MVNW_REPOURL` or from the mirror in the user's settings, and with neither

@@ -16,7 +16,6 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
-import org.accrete.control.state.RunningStage;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.SeededRandom;

@@ -35,18 +35,37 @@ final class RotDrills {
     cluster.finish(first);
   }
 
-  /** The index rots after the recursion has verified it, and while it is still being probed. */
+  /**
+   * The index rots after the recursion has verified it, and while it is still being probed. One bit
+   * may lie where that query never reads again, so then the next must meet it. Of many bits, the
+   * running query must meet one.
+   */
   static void underARecursion(DrillCluster cluster) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 60), 30);
     long first = cluster.submit(job);
     double undisturbed = cluster.finish(first).seconds();
-    long query = cluster.submitAgain(first);
-    cluster.advance((long) (undisturbed * SECOND * cluster.random().between(5, 50) / 100));
-    cluster.inject(FaultType.ROT_IN_EVERY_FILE, cluster.random().pick(cluster.nodes()), SECOND);
-    cluster.assertAtMost("recoveries too few", 1 - cluster.finish(query).recoveries().size(), 0);
+    int recoveries = recoveriesWithRot(cluster, first, undisturbed, 1);
+    recoveries += cluster.finish(cluster.submitAgain(first)).recoveries().size();
+    cluster.assertAtMost("recoveries too few", 1 - recoveries, 0);
+    // Every file is sound again before another node's copies rot.
+    cluster.advance(20 * SECOND);
+    cluster.settle();
+    recoveries = recoveriesWithRot(cluster, first, undisturbed, 20);
+    cluster.assertAtMost("recoveries too few", 1 - recoveries, 0);
   }
 
-  /** The same, but the node dies before the stage ends, so no later check can find the damage. */
+  private static int recoveriesWithRot(
+      DrillCluster cluster, long first, double undisturbedSeconds, int bits) {
+    long query = cluster.submitAgain(first);
+    cluster.advance((long) (undisturbedSeconds * SECOND * cluster.random().between(5, 50) / 100));
+    NodeId victim = cluster.random().pick(cluster.nodes());
+    for (int bit = 0; bit < bits; bit++) {
+      cluster.inject(FaultType.ROT_IN_EVERY_FILE, victim, SECOND);
+    }
+    return cluster.finish(query).recoveries().size();
+  }
+
+  /** The node then dies before the stage ends, so no later check can find the damage. */
   static void onANodeThatThenDies(DrillCluster cluster) {
     Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 400, 60), 30);
     long first = cluster.submit(job);

@@ -15,7 +15,6 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import org.accrete.core.env.Disk;
 import org.accrete.verification.programs.SeededRandom;
 
