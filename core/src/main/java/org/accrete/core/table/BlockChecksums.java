@@ -79,7 +79,8 @@ public final class BlockChecksums {
    */
   static int of(long fileAddress, long block, int bodyCrc) {
     long start = fileAddress + (block << BLOCK_BITS);
-    long sum = multiply(word(start, WORDS), Hashing.extend(Hashing.SEED + bodyCrc, block << Integer.SIZE));
+    long sum =
+        multiply(word(start, WORDS), Hashing.extend(Hashing.SEED + bodyCrc, block << Integer.SIZE));
     for (int word = 0; word < WORDS; word += 2) {
       sum += multiply(word(start, word), word(start, word + 1));
     }

@@ -67,7 +67,7 @@ final class BlockVerifier {
   }
 
   /** Begins to bring a block and its checksum into the cache. The caller must keep the result. */
-  long touch(long block) {
+  int touch(long block) {
     long start = address + (block << BLOCK_BITS);
     return NativeAccess.getInt(start)
         + NativeAccess.getInt(start + (1 << BLOCK_BITS) / 2)

@@ -10,7 +10,6 @@ import org.accrete.runtime.assignment.WorkerContext;
 import org.accrete.runtime.output.SealJob;
 import org.accrete.runtime.port.StageOrder;
 import org.accrete.runtime.port.StageProgress.Phase;
-import org.accrete.runtime.progress.WaveMessage.Gather;
 import org.accrete.runtime.progress.WaveMessage.Wave;
 import org.accrete.runtime.progress.WaveReport;
 

@@ -258,7 +258,9 @@ enum Flaw {
       edit("EpochEvaluation", "overdue && !partition.isFinished()", "false")),
 
   A_HALF_SAVED_BATCH_COUNTS_AS_SAVED(
-      test("IncrementalCheckpointTest", "aBatchThatIsMergedWhileHalfSavedCostsNoOtherRowsTheirPlace"),
+      test(
+          "IncrementalCheckpointTest",
+          "aBatchThatIsMergedWhileHalfSavedCostsNoOtherRowsTheirPlace"),
       edit("Backlog", "Math.min(rows, saved - taken)", "taken < saved ? rows : 0")),
 
   ANY_SPILL_BEGINS_TURNS(
