@@ -22,10 +22,17 @@ node's disk did 20 operations a second. It answered one fetch with a final 500, 
 We have no heap dump, so the cause is inferred: send queues may take half the heap, symbols a third, and received checkpoints, request bodies and answers an eighth each. One budget for all
 of them should mend it. We made no change, since we could not have checked it, and the simulator has no heap to run out of.
 
-**Open: "a message was lost", every five seconds.** One `bulk` query recovered from it 24 times in under three minutes, most of them with no fault in force. Each recovery reported under a second, yet the query took
-199 seconds. It happened twice more, to a later such query. Neither earlier run logged it at all, but their queries differed in timing, so we cannot say whether it is new.
-One clue: the small nodes' partitions began to take turns in its stage 125 times in those minutes. A partition earns a turn only with credit, and a full backlog withholds
-credit, so nodes that take turns may wait for each other until a new epoch frees them. That is a guess, which we have not reproduced.
+**Mended: "a message was lost", every five seconds.** One `bulk` query recovered from it 24 times in under three minutes, most of them with no fault in force. Each recovery reported under a second, yet the query took
+199 seconds. It happened twice more, to a later such query. The small nodes' partitions began to take turns 125 times in those minutes, so we guessed at a credit deadlock between nodes that take turns. That was wrong.
+
+The same query with 60 million rows on four local nodes of 448M, one of them killed and restarted, **gave a wrong answer** in three runs of three: 3,406 to 13,643 rows were missing.
+Since `690f8425` small batches of a backlog are saved together, so a checkpoint's chunk can end inside a batch. If that batch was merged just then, all of it was counted as saved and merged,
+and a restore dropped as many rows from the front of the saved backlog. That lost rows which were still waiting. If none were, the backlog had a negative length. A node with ample memory never adds to a backlog,
+so its worker was then never idle and never had work, in every later epoch, until the partition moved.
+
+The drill `HALF_SAVED_BACKLOGS` has one small node among large ones. Without the mend, 6 of its 16 seeds recover from "a message was lost" every five seconds for ever. With it none does, and the three real runs are exact.
+The logs of the first run are gone, so that this was its cause is inferred from the symptoms. Random seeds missed it because all their nodes are short of memory or none is, and their checkpoints close within a few steps.
+A backlog now refuses to drop rows that it does not have.
 
 **The 64 seconds** began when the cluster came back from a power cut to every machine. The checker saw no status during the cut, so it did not connect the two. We left the verdict as it is.
 
@@ -200,6 +207,8 @@ These were found by aiming a fault, by the simulator, or by reading. All are fix
 22. **A crash cost 466 seconds when memory was really short** ([journal](spilling.md#a-crash-while-partitions-take-turns)).
 23. **A node restored a checkpoint that another build had written**, and failed the stage. It now reads only its own build's.
 24. **A leader whose disk was backed up committed nothing, and was not replaced** ([journal](coordinators.md#a-leader-whose-disk-is-backed-up)).
+25. **A wrong answer, or a stage that never ended.** A restored backlog dropped rows that had never been merged
+    ([above](#the-run-on-78901a43); `HALF_SAVED_BACKLOGS`).
 
 **Seen, and not explained.** At `8ac3ae3` a leader committed nothing for 13 seconds, on overloaded machines, and so was 10 seconds late in
 acting on a kill. That run's logs cannot show whether bug 24 was the cause.

@@ -274,6 +274,11 @@ public final class DrillCluster {
     cluster.machines.forEach(machine -> machine.disk.setCapacity(bytes));
   }
 
+  /** Until it restarts, the node is short of memory. */
+  public void shortenMemoryOf(NodeId node) {
+    cluster.machine(node).incarnation().orElseThrow().memory().setBudget(1);
+  }
+
   /** From now on a query may fail for want of disk. */
   public void expectShortage() {
     monitor.observe(new Observation.FaultInjected(FaultType.FULL_DISK.severity, 0));

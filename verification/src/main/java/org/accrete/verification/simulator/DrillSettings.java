@@ -38,6 +38,15 @@ public record DrillSettings(
     return new DrillSettings(shape, latencies, ScaledTunings.forDrills(nanos), budgetBytes);
   }
 
+  /** Most batches are smaller than a vector, and a vector fills a checkpoint's chunk. */
+  public DrillSettings withVectorsOf(int rows) {
+    return new DrillSettings(
+        shape,
+        latencies,
+        ScaledTunings.forDrills(tuning.limits().generationNanos(), rows, Integer.BYTES * rows),
+        budgetBytes);
+  }
+
   public DrillSettings shortOfMemory() {
     return new DrillSettings(shape, latencies, tuning, 1);
   }

@@ -14,6 +14,10 @@ final class ScaledTunings {
 
   /** For a drill. No step has more rows than a {@link LatencyModel} charges time for. */
   static NodeTuning forDrills(long generationNanos) {
+    return forDrills(generationNanos, 4, 256);
+  }
+
+  static NodeTuning forDrills(long generationNanos, int vectorRows, int chunkBytes) {
     RuntimeLimits usual = RuntimeLimits.standard();
     return new NodeTuning(
         HeartbeatSettings.DEFAULT,
@@ -27,7 +31,15 @@ final class ScaledTunings {
         Chunking.DEFAULT,
         RoutingPolicy.DEFAULT,
         new RuntimeLimits(
-            4, 32, 256 << 10, 8, 1 << 20, 256, generationNanos, usual.firingNanos(), 1 << 30));
+            vectorRows,
+            32,
+            256 << 10,
+            8,
+            1 << 20,
+            chunkBytes,
+            generationNanos,
+            usual.firingNanos(),
+            1 << 30));
   }
 
   static NodeTuning draw(SeededRandom random, ClusterShape shape, RandomScenario scenario) {

@@ -71,6 +71,24 @@ final class DrillPrograms {
         new Outcome.Fixpoint(Map.of("least", labels)));
   }
 
+  /** The numbers below a limit, each derived once, so that a row that is lost stays lost. */
+  static Example numbersBelow(int limit) {
+    String text =
+        """
+        .decl held(id: number) .output held
+        held(0).
+        held(j) :- held(i), j = i * 4 + range(0, 4), j < %d.
+        """
+            .formatted(limit);
+    Set<List<Value>> numbers =
+        IntStream.range(0, limit).mapToObj(id -> List.of(Value.of(id))).collect(Collectors.toSet());
+    return new Example(
+        text,
+        Compiler.compile(Example.FILE, text),
+        Map.of(),
+        new Outcome.Fixpoint(Map.of("held", numbers)));
+  }
+
   /** The answer must not depend on {@code TRIES}, so the reference is spared all but one. */
   static Example withRepeatedWork(String text, Map<String, List<List<Value>>> inputs, int tries) {
     Example brief = Example.of(text.replace("TRIES", "1"), inputs, ExampleSize.COMPONENTS);

@@ -84,6 +84,22 @@ final class RewindDrills {
     cluster.finish(query);
   }
 
+  /**
+   * Rows leave a small node's backlogs while those are being checkpointed. Its backups have memory
+   * to spare, so they merge what they restore and put nothing more in the backlogs.
+   */
+  static void ofHalfSavedBacklogs(DrillCluster cluster) {
+    NodeId victim = cluster.random().pick(cluster.workers());
+    cluster.shortenMemoryOf(victim);
+    cluster
+        .network()
+        .delay(frame -> frame.traffic() == Traffic.CHECKPOINTS ? 100 * MILLISECOND : 0);
+    long query = cluster.submit(DrillPrograms.numbersBelow(8_000));
+    cluster.advance(cluster.random().logUniform(10 * SECOND, 20 * SECOND));
+    cluster.inject(FaultType.KILL, victim, 600 * SECOND);
+    cluster.assertAtMost("recoveries from one crash", cluster.finish(query).recoveries().size(), 1);
+  }
+
   /** The second snapshot must still show the facts that the crash takes away. */
   static void betweenTwoSnapshots(DrillCluster cluster) {
     NodeId victim = cluster.random().pick(cluster.workers());

@@ -15,8 +15,8 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
   private record Allocation(Arena arena, long bytes) {}
 
   private final Map<Long, Allocation> allocations = new HashMap<>();
-  private final long budgetBytes;
   private final Consumer<String> tally;
+  private long budgetBytes;
   private long allocatedBytes;
   private int refusals;
   private boolean spillsRefused;
@@ -91,6 +91,10 @@ public final class SimulatedMemory implements Memory, Pager, AutoCloseable {
       throw new AssertionError("paged " + block.byteSize() + " bytes that were not allocated");
     }
     tally.accept(what);
+  }
+
+  public void setBudget(long bytes) {
+    budgetBytes = bytes;
   }
 
   /** Refuses that many of the next allocations. */
