@@ -20,8 +20,12 @@ public final class BuildId {
 
   /** The same wherever and whenever the same classes were packed. */
   public static String current() throws IOException {
+    return of(System.getProperty("java.class.path"));
+  }
+
+  static String of(String classPath) throws IOException {
     long sum = 0;
-    for (String entry : System.getProperty("java.class.path").split(File.pathSeparator, -1)) {
+    for (String entry : classPath.split(File.pathSeparator, -1)) {
       if (NODE_JAR.matcher(String.valueOf(Path.of(entry).getFileName())).matches()) {
         try (ZipFile jar = new ZipFile(entry)) {
           sum +=
