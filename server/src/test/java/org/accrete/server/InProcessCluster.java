@@ -5,8 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -87,14 +85,11 @@ final class InProcessCluster implements AutoCloseable {
   }
 
   static List<String> freeAddresses(int count) throws IOException {
-    List<ServerSocket> held = new ArrayList<>();
+    List<String> addresses = new ArrayList<>();
     for (int i = 0; i < count; i++) {
-      held.add(new ServerSocket(0, 1, InetAddress.getLoopbackAddress()));
+      addresses.add("127.0.0.1:" + TestPorts.next());
     }
-    for (ServerSocket socket : held) {
-      socket.close();
-    }
-    return held.stream().map(socket -> "127.0.0.1:" + socket.getLocalPort()).toList();
+    return addresses;
   }
 
   String operator() {

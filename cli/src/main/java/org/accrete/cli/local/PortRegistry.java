@@ -18,7 +18,7 @@ import org.accrete.cli.terminal.CommandFailure;
  * cluster's folder. That keeps a stopped cluster's ports from being given to a new one, and lets a
  * command that was given only an address find the token.
  */
-final class PortRegistry {
+public final class PortRegistry {
   /** Below those that systems lend to outgoing connections, so still free at a restart. */
   private static final int FIRST = 20_000;
 
@@ -27,7 +27,8 @@ final class PortRegistry {
 
   private PortRegistry() {}
 
-  static List<Integer> reserve(int count, Path cluster) {
+  /** Chooses free ports, which are the cluster's until its folder is deleted. */
+  public static List<Integer> reserve(int count, Path cluster) {
     forgetDeletedClusters();
     List<Integer> ports = new ArrayList<>();
     for (int tries = 0; ports.size() < count; tries++) {
@@ -78,7 +79,8 @@ final class PortRegistry {
     }
   }
 
-  private static Path links() {
+  /** The folder that holds the links. */
+  public static Path links() {
     return UserHome.folder().resolve("ports");
   }
 }

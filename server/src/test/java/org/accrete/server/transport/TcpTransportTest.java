@@ -21,6 +21,7 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.server.TestPorts;
 import org.accrete.server.security.Credentials;
 import org.accrete.server.security.NodeTls;
 import org.accrete.server.security.Tls;
@@ -48,8 +49,8 @@ class TcpTransportTest {
   void framesOfEverySizeArriveWhole(boolean secure, @TempDir Path folder) throws Exception {
     Optional<NodeTls> tls =
         secure ? Optional.of(Tls.forNode(Credentials.createWithTls(folder))) : Optional.empty();
-    RecordingEndpoint sender = open(RecordingEndpoint.freePort(), SECRET, tls);
-    RecordingEndpoint receiver = open(RecordingEndpoint.freePort(), SECRET, tls);
+    RecordingEndpoint sender = open(TestPorts.next(), SECRET, tls);
+    RecordingEndpoint receiver = open(TestPorts.next(), SECRET, tls);
     for (Traffic traffic : List.of(Traffic.WAVES, Traffic.FACTS)) {
       List<byte[]> frames =
           IntStream.range(0, 300).mapToObj(index -> noise(1 << (index % 22))).toList();
@@ -106,7 +107,7 @@ class TcpTransportTest {
 
   @Test
   void anotherClustersNodeIsNotHeard() throws Exception {
-    RecordingEndpoint stranger = open(RecordingEndpoint.freePort(), "other", Optional.empty());
+    RecordingEndpoint stranger = open(TestPorts.next(), "other", Optional.empty());
     RecordingEndpoint receiver = open();
     stranger.transport.send(receiver.id, Traffic.CONTROL, new byte[1]);
     assertEquals(receiver.id, stranger.broken.take());
@@ -117,7 +118,7 @@ class TcpTransportTest {
   void nodesOfDifferentBuildsRefuseEachOtherAndBothSayWhy() throws Exception {
     RecordingEndpoint member = open();
     try (RecordingEndpoint newer =
-        new RecordingEndpoint(RecordingEndpoint.freePort(), SECRET, "newer", Optional.empty())) {
+        new RecordingEndpoint(TestPorts.next(), SECRET, "newer", Optional.empty())) {
       newer.transport.send(member.id, Traffic.CONTROL, new byte[1]);
       assertEquals(member.id, newer.broken.take());
       assertEquals(newer.id, member.broken.take());
@@ -205,7 +206,7 @@ class TcpTransportTest {
   }
 
   private RecordingEndpoint open() throws IOException {
-    return open(RecordingEndpoint.freePort(), SECRET, Optional.empty());
+    return open(TestPorts.next(), SECRET, Optional.empty());
   }
 
   private RecordingEndpoint open(int port, String secret, Optional<NodeTls> tls)

@@ -5,8 +5,6 @@ import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -54,7 +52,7 @@ class CoordinatorsTest {
     // A node that is new to the cluster, and a client, each know one worker and nothing else.
     JsonNode status = shell.json("cluster status");
     String worker = worker(status).get("id").asText();
-    startNode(freeAddress(), shell.path("new"), worker);
+    startNode("127.0.0.1:" + shell.reservePort(), shell.path("new"), worker);
     Shell throughWorker = shell.with("ACCRETE_CLUSTER", worker);
     throughWorker.until("cluster status", now -> up(now) == 6);
 
@@ -159,12 +157,6 @@ class CoordinatorsTest {
   private void killStarted() throws InterruptedException {
     for (Process node : started) {
       node.destroyForcibly().waitFor();
-    }
-  }
-
-  private static String freeAddress() throws IOException {
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      return "127.0.0.1:" + free.getLocalPort();
     }
   }
 

@@ -178,7 +178,8 @@ class OperatorTest {
   void aNodeRunsInTheForegroundAndSaysThatOneHostHasNoRedundancy() throws Exception {
     String address;
     String node;
-    try (ServerSocket taken = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+    try (ServerSocket taken =
+        new ServerSocket(shell.reservePort(), 1, InetAddress.getLoopbackAddress())) {
       address = "127.0.0.1:" + taken.getLocalPort();
       node = "node --data data --listen " + address + " --coordinators " + address + SMALL;
       shell.run(node).expect(2, address, "in use");
@@ -196,10 +197,7 @@ class OperatorTest {
 
   @Test
   void aClientOnLoopbackFindsOutThatItsNodeUsesTls() throws Exception {
-    int port;
-    try (ServerSocket free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      port = free.getLocalPort();
-    }
+    int port = shell.reservePort();
     String names = " --listen 127.0.0.1:" + port + " --coordinators localhost:" + port;
     Process process = shell.start("node --data data --tls" + names + SMALL);
     try {

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -16,12 +17,22 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Predicate;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import java.util.regex.Pattern;
+import org.accrete.cli.local.PortRegistry;
 
 /** Runs {@code bin/accrete} as a user would, in a folder that is also that user's home. */
 final class Shell {
   private static final Path LAUNCHER = Path.of("../bin/accrete").toAbsolutePath();
   private static final long MINUTES_UNTIL_HUNG = 5;
+
+  /** JUnit would warn of each home's link to the registry of ports, when it deletes the home. */
+  private static final Logger TEMP_DIR_LOG = Logger.getLogger("org.junit.jupiter.api.io");
+
+  static {
+    TEMP_DIR_LOG.setLevel(Level.SEVERE);
+  }
 
   private final Path folder;
   private final Map<String, String> environment;
@@ -49,6 +60,16 @@ final class Shell {
 
   Shell(Path folder) {
     this(folder, Map.of("HOME", folder.toString(), "ACCRETE_CLUSTER", "cluster"));
+    // All homes share one registry, so that no test is given the port of another's stopped node.
+    Path registry = folder.resolve(".accrete/ports");
+    try {
+      if (Files.notExists(registry)) {
+        Files.createDirectories(registry.getParent());
+        Files.createSymbolicLink(registry, Files.createDirectories(PortRegistry.links()));
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private Shell(Path folder, Map<String, String> environment) {
@@ -121,6 +142,11 @@ final class Shell {
       }
       assertTrue(System.nanoTime() < deadline, result::toString);
     }
+  }
+
+  /** A port for a node that the test starts itself. No other test is given it. */
+  int reservePort() {
+    return PortRegistry.reserve(1, folder).getFirst();
   }
 
   Path path(String name) {
