@@ -24,7 +24,6 @@ nav:
       - docs/library.md
       - docs/python.md
       - docs/fast-rules.md
-      - docs/optimiser.md
       - docs/console.md
       - docs/operations.md
       - docs/backup.md

@@ -14,11 +14,14 @@ repository was the alternative, and the project has no public address.
 `ReleaseTest` also opens a node's folder and a backup that are kept as the released format wrote them. `LogSchemaTest` guards the log's
 schema, but only such a folder covers Ratis's files and the tables too.
 
-The Maven wrapper names no repository. It takes one from `MVNW_REPOURL` or from the mirror in the user's settings, and with neither
-the scripts use an installed Maven.
+The project names no Maven repository, since sites differ in which they may reach. Apache's wrapper needs one, and without it
+failed with only `wget: Failed to fetch /org/apache/...`. So `mvnw` is now a short script in front of Apache's, which is unchanged. It
+takes the repository from `MVNW_REPOURL` or from the mirror in the user's settings. With neither, it uses a Maven that was fetched
+before or installed, or says what to do. A machine with no Maven and no mirror therefore still needs that one variable.
 
 **A bug found on the way.** `BuildId` chose the jars to checksum by module names that [the renaming](renaming.md) had changed. Builds that
-differed only in `core`, `compiler`, `runtime` or `server` would have accepted each other. It now takes every module's jar.
+differed only in `core`, `compiler`, `runtime` or `server` would have accepted each other. It now takes every module's jar, and
+`BuildIdTest` reads the list of modules from the build.
 
 ## Backups
 
@@ -40,3 +43,24 @@ writable. A marker file ties a folder to one attempt, and also shows when the fo
 
 **A wrong assumption.** We expected to restore through the Parquet reader as it was. It cut each *file* into 192 blocks, and every
 block becomes a part, so thousands of files would have made a million tiny parts. It now sizes blocks by the whole input.
+
+## The time that the tests take
+
+`bin/test` took 21 minutes on 32 cores, mostly with few of them busy. Classes that start real nodes ran one after another, because
+their ports could clash in two ways:
+
+- A test asked the system for a free port, closed it, and gave it to a node. Meanwhile, or while that node was stopped, the
+  system could lend the port to any outgoing connection.
+- `cluster start` keeps a stopped node's port in a registry in the home folder, and each test had a home of its own.
+
+Now the end-to-end tests share one registry, and the server's tests take blocks of ports that the system never lends. A range for each
+Maven fork would also have worked, but needed a new option in `cluster start` and did not cover the Python tests. Classes run in one
+JVM for every 6 cores and 16 GB, with the static checks and the Python tests beside them. A small machine runs everything in turn, as before.
+No test's workload or limits changed.
+
+The first run took 503 s, without the real data, on a machine that others were also loading.
+
+## The examples in the documents
+
+Tests ran the examples of four pages, from a list. They now run every page that does not say why it cannot be run, which makes 15.
+Ten of those share one node. Fragments of programs were completed, so that they compile.

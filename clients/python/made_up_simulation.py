@@ -1,5 +1,9 @@
-"""Lets the tutorial and the tests run without a real simulation. This is not physics."""
+"""Lets the tutorial and the tests run without a real simulation. This is not physics.
 
+usage: python3 made_up_simulation.py FOLDER
+"""
+
+import sys
 from pathlib import Path
 
 import h5py
@@ -71,3 +75,7 @@ def _create(folder, directory, base, snapshot, chunk):
     parent = folder / f"{directory}_{snapshot:03d}"
     parent.mkdir(parents=True, exist_ok=True)
     return h5py.File(parent / f"{base}_{snapshot:03d}.{chunk}.hdf5", "w")
+
+
+if __name__ == "__main__":
+    write_simulation(sys.argv[1])

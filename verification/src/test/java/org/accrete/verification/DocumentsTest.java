@@ -41,6 +41,26 @@ class DocumentsTest {
   }
 
   @Test
+  void everyExampleIsRunOrMarkedAsNotRun() throws IOException {
+    for (Path page : PageExamples.pages(ROOT)) {
+      assertEquals(
+          List.of(),
+          PageExamples.of(page).untested(),
+          page
+              + " has examples that no test runs; see 'Examples in the documents' in"
+              + " CONTRIBUTING.md");
+    }
+  }
+
+  @Test
+  void anUnmarkedBlockOfNoKnownKindIsNoticed() {
+    String block = "```ruby\nputs 1\n```\n";
+    assertEquals(List.of("puts 1\n"), PageExamples.parse(block).untested());
+    assertEquals(List.of("puts 1"), PageExamples.parse("Try:\n\n    puts 1\n").untested());
+    assertEquals(List.of(), PageExamples.parse("<!-- not run: no Ruby -->\n" + block).untested());
+  }
+
+  @Test
   void commitsAreNamedOnlyInTheJournal() throws IOException {
     Pattern hash = Pattern.compile("`(?=\\w*\\d)(?=\\w*[a-f])[0-9a-f]{7,10}`");
     for (Path page : Stream.concat(pagesIn(".").stream(), pagesIn("docs").stream()).toList()) {
