@@ -3,6 +3,7 @@ site_name: Accrete
 docs_dir: target/site-source
 site_dir: target/site
 use_directory_urls: false
+hooks: [bin/lib/site_hooks.py]
 
 theme:
   name: material

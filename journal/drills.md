@@ -107,3 +107,18 @@ At `4efa36d8`, on 26 threads, in 24 minutes:
 
 The 100,000 held 145,104 programs, 360,794 faults, 304,782 complete queries and 682,505 partial snapshots with rows in them. No answer was wrong,
 no acknowledged data was lost, and no snapshot went back. The same run at `185c6d20` was stopped after about 65,000 seeds, for the bug in symbols.
+
+## Which drills guard which bugs
+The numbers are those of [the outside checks' bugs](outside-checks.md#bugs-found).
+
+| drills | bugs |
+| --- | --- |
+| `LONG_FIRING`, `RUN_OF_CRASHES`, `RUN_OF_CRASHES_SHORT_OF_MEMORY` | 5 |
+| `STAGE_GIVEN_UP`, `EPOCH_WHILE_REDOING` | 7 |
+| `POWER_RETURNS` | 8 |
+| `PARTITIONS_RETURN` | 11 |
+| `RISING_COUNT`, `SLOW_BACKUP`, `MANY_LINKS` | 6, 9, 13 |
+| six named `SNAPSHOT_...` | 3, 10, 12 |
+| `HALF_SAVED_BACKLOGS` | 25 |
+
+`ROUNDS_WITH_A_HUB`, `AGGREGATES_IN_ROUNDS` and `EMPTY_RANGE_BESIDE_A_JOIN` are [three seeds](strict-checks.md#three-seeds) that once missed the deadline.

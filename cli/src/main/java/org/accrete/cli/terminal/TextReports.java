@@ -66,7 +66,8 @@ public final class TextReports {
         .map(host ->
             2 * Collections.frequency(hosts, host) > hosts.size()
                 ? "Most coordinators are on " + host + ", so the data cannot survive its loss."
-                : "The data survives the loss of a host, but it takes three hosts to work on.");
+                : "The data survives the loss of a host, but queries would wait for its return."
+                    + " With three hosts they go on.");
   }
 
   private static String health(ClusterStatus cluster) {

@@ -57,6 +57,21 @@ class ReleaseTest {
     assertEquals(Roads.FROM_1, shell.sortedLines("out/distance.csv"));
   }
 
+  @Test
+  void withNoMavenTheWrapperSaysWhatToDoOrUsesTheOneThatItFetched() throws Exception {
+    shell.script("mkdir tools && ln -s $(type -P bash cat dirname readlink sed) tools").expect(0);
+    String mvnw = "PATH=$PWD/tools MAVEN_USER_HOME=m2 MVNW_REPOURL= $SOURCES/mvnw verify";
+    shell.script(mvnw).expect(2, "MVNW_REPOURL", "install Maven");
+
+    shell.script(
+        """
+        pinned=$(grep -o 'apache-maven-[0-9.]*[0-9]' $SOURCES/.mvn/wrapper/maven-wrapper.properties)
+        mkdir -p m2/wrapper/dists/$pinned/0/bin
+        ln -s $(type -P echo) m2/wrapper/dists/$pinned/0/bin/mvn
+        """);
+    assertEquals("verify\n", shell.script(mvnw).expect(0).out());
+  }
+
   /** The folder was written by {@code verification/stored-formats/make}, and must not be remade. */
   @Test
   void aNodesFolderAndABackupInTheReleasedFormatStillOpen() throws Exception {
