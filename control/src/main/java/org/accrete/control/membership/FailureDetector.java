@@ -131,7 +131,7 @@ final class FailureDetector {
           .flatMap(mate -> bystander(mate).stream())
           .forEach(mate -> mate.silentSince = Math.min(mate.silentSince, since));
     }
-    new ControlTree(view.get(), timings.fanOut()).children(node).forEach(this::bystander);
+    ControlTree.of(view.get(), timings.fanOut()).children(node).forEach(this::bystander);
   }
 
   /** Asks every member, in turn, to show that it is alive. Those that never do are lost. */

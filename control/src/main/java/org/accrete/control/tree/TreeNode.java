@@ -16,6 +16,7 @@ import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.NodeIdentity;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.routing.SpanningTree;
 
 /**
  * A node's place in the tree. It talks to one parent and a bounded number of children, whatever the
@@ -189,7 +190,7 @@ public final class TreeNode {
     parent = Optional.empty();
     detour = List.of();
     if (view.isLive(self.id(), self.incarnation())) {
-      ControlTree tree = new ControlTree(view, timings.fanOut());
+      SpanningTree tree = ControlTree.of(view, timings.fanOut());
       parent = tree.parent(self.id());
       ancestors = tree.ancestors(self.id());
       detour = tree.detour(self.id());

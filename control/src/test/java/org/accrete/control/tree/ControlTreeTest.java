@@ -9,13 +9,14 @@ import java.util.Optional;
 import org.accrete.control.state.ClusterView;
 import org.accrete.control.state.Members;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.routing.SpanningTree;
 import org.junit.jupiter.api.Test;
 
 class ControlTreeTest {
   @Test
   void aThousandNodesAreEachOneChildWithinTwoHopsOfTheLeader() {
     ClusterView view = Members.view(Members.of(1000, 10, 1));
-    ControlTree tree = new ControlTree(view, 32);
+    SpanningTree tree = ControlTree.of(view, 32);
     List<NodeId> reached = new ArrayList<>(List.of(Members.id(0)));
     for (NodeId relay : tree.children(Members.id(0))) {
       reached.add(relay);

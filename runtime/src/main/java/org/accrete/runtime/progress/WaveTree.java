@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.routing.SpanningTree;
 import org.accrete.runtime.port.ClusterOrders;
 
 /**
@@ -29,37 +30,12 @@ record WaveTree(Optional<NodeId> parent, List<NodeId> children, int answering) {
     List<NodeId> places = new ArrayList<>(orders.members());
     Collections.rotate(places, -places.indexOf(orders.leader()));
     places.subList(1, places.size()).sort(Comparator.comparing(node -> !owners.contains(node)));
-    int size = places.size();
-    int fanOut = fanOut(size);
-    int place = places.indexOf(self);
-    List<NodeId> children =
-        places.subList(
-            Math.min(size, place * fanOut + 1), Math.min(size, (place + 1) * fanOut + 1));
+    // The leader has every stage's waves to send, so it gets no more children than the depth needs.
+    SpanningTree tree = SpanningTree.narrowest(places, MOST_CHILDREN);
+    List<NodeId> children = List.copyOf(tree.children(self));
     return new WaveTree(
-        place > 0 && owners.contains(self)
-            ? Optional.of(places.get((place - 1) / fanOut))
-            : Optional.empty(),
-        List.copyOf(children),
+        tree.parent(self).filter(_ -> owners.contains(self)),
+        children,
         (int) children.stream().filter(owners::contains).count());
-  }
-
-  /**
-   * The fewest children that need no more levels than the most would. A wave is no slower for it,
-   * and the leader, which has every stage's waves to send, sends fewer packets.
-   */
-  private static int fanOut(int size) {
-    int fanOut = 2;
-    while (levels(size, fanOut) > levels(size, MOST_CHILDREN)) {
-      fanOut++;
-    }
-    return fanOut;
-  }
-
-  private static int levels(int size, int fanOut) {
-    int levels = 0;
-    for (int reached = 1; reached < size; reached = reached * fanOut + 1) {
-      levels++;
-    }
-    return levels;
   }
 }
