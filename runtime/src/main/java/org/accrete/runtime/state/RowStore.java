@@ -1,29 +1,23 @@
 package org.accrete.runtime.state;
 
-import java.nio.ByteBuffer;
 import java.util.List;
-import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Store;
 import org.accrete.core.table.KeyColumns;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Facts that never change, in order of arrival. So the pending ones are a suffix, and so are those
- * that the backup has not seen.
- */
-final class RowStore implements StoreState, FactSource {
-  private final List<Type> types;
+/** Facts that never change, in order of arrival. So the pending ones are a suffix too. */
+final class RowStore extends SuffixStore implements FactSource {
+
   private final ScratchBuffers scratch;
   private final Rows rows;
 
   private final @Nullable RowHashIndex index;
   private final SequentialPending cursor = new SequentialPending(this);
-  private final DirtySuffix unsaved;
 
   RowStore(List<Type> types, Store.Merge merge, ScratchBuffers scratch) {
-    this.types = types;
+    super(types, scratch);
     this.scratch = scratch;
     rows = new Rows(scratch.memory, types.size());
 
@@ -31,7 +25,6 @@ final class RowStore implements StoreState, FactSource {
         merge == Store.Merge.COLLECT
             ? null
             : new RowHashIndex(rows, KeyColumns.leading(types, types.size()), scratch);
-    unsaved = new DirtySuffix(rows, types, scratch);
   }
 
   @Override
@@ -65,27 +58,6 @@ final class RowStore implements StoreState, FactSource {
       rows.read(column, (int) from, count, columns[column]);
     }
     return count;
-  }
-
-  @Override
-  public void beginCheckpoint() {
-    unsaved.beginCheckpoint();
-  }
-
-  @Override
-  public boolean save(ByteSink out) {
-    return unsaved.save(out);
-  }
-
-  @Override
-  public void markAllDirty() {
-    unsaved.includeAll();
-  }
-
-  @Override
-  public void restore(ByteBuffer section) {
-    int count = section.getInt();
-    merge(scratch.unpack(section, types, count), count);
   }
 
   @Override

@@ -11,7 +11,7 @@ import org.accrete.core.plan.Store;
  * arrive twice, late or out of order.
  */
 public sealed interface StoreState extends Checkpointed, AutoCloseable
-    permits RowStore, UnionFindStore, AppendOnlyStore, BestValueStore, DerivedCounts {
+    permits SuffixStore, UnionFindStore, BestValueStore, DerivedCounts {
   /** An empty store. If it {@code fires}, it tracks which of its facts are pending. */
   static StoreState of(Store.Merge merge, List<Type> types, boolean fires, ScratchBuffers scratch) {
     return switch (merge) {

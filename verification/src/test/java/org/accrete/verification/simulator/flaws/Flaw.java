@@ -176,13 +176,13 @@ enum Flaw {
       test(
           "StoreStateTest",
           "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
-      edit("DirtySuffix", "start = Math.min(start, from);", "")),
+      edit("SuffixStore", "start = Math.min(start, from);", "")),
 
   CHECKPOINT_ENDS_AMONG_MOVED_ROWS(
       test(
           "StoreStateTest",
           "anAppendOnlyStoreThatReordersItsRowsDuringCheckpointsStillSavesEveryOne"),
-      edit("DirtySuffix", "checkpointEnd = to;", "")),
+      edit("SuffixStore", "checkpointEnd = to;", "")),
 
   NOTHING_IS_CHECKPOINTED(
       drill(Drill.ONE_CRASH),

@@ -1,30 +1,33 @@
 package org.accrete.runtime.state;
 
+import java.nio.ByteBuffer;
 import java.util.List;
 import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.RowList;
 
-/** The rows of a growing list that its checkpoint has not seen. They are always a suffix. */
-final class DirtySuffix {
-  private final RowList rows;
+/** A store that only appends rows, so those that its checkpoint has not seen are a suffix. */
+abstract sealed class SuffixStore implements StoreState permits RowStore, AppendOnlyStore {
   private final List<Type> types;
   private final ScratchBuffers scratch;
   private int start;
   private int checkpointEnd;
 
-  DirtySuffix(RowList rows, List<Type> types, ScratchBuffers scratch) {
-    this.rows = rows;
+  SuffixStore(List<Type> types, ScratchBuffers scratch) {
+
     this.types = types;
     this.scratch = scratch;
   }
 
-  void beginCheckpoint() {
-    checkpointEnd = rows.size();
+  @Override
+  public void beginCheckpoint() {
+    checkpointEnd = facts().size();
   }
 
-  /** Appends a count and that many rows, at most a vector. False if the checkpoint has no more. */
-  boolean save(ByteSink out) {
+  /** A section is a count and that many rows, at most a vector. */
+  @Override
+  public boolean save(ByteSink out) {
+    RowList rows = facts();
     int count = Math.min(scratch.vectorRows, checkpointEnd - start);
     if (count <= 0) {
       return false;
@@ -38,8 +41,15 @@ final class DirtySuffix {
     return true;
   }
 
-  void includeAll() {
+  @Override
+  public void markAllDirty() {
     start = 0;
+  }
+
+  @Override
+  public void restore(ByteBuffer section) {
+    int count = section.getInt();
+    merge(scratch.unpack(section, types, count), count);
   }
 
   /**
