@@ -9,7 +9,7 @@ public final class ClusterSize {
   public static final int MOST_DIRECTLY_LINKED = 48;
 
   private static final int MOST_IN_SMALL_CLUSTER = 8;
-  private static final int FEWEST_TO_BUSY_A_LEADER = 20;
+  private static final int FEWEST_IN_LARGE_CLUSTER = 20;
   private static final int FEWEST_ON_CROWDED_HOST = 16;
 
   private ClusterSize() {}
@@ -25,7 +25,12 @@ public final class ClusterSize {
 
   /** Whether a coordinator with one thread must be spared from stages, in case it leads. */
   public static boolean leadingTakesACore(int nodes) {
-    return nodes >= FEWEST_TO_BUSY_A_LEADER;
+    return nodes >= FEWEST_IN_LARGE_CLUSTER;
+  }
+
+  /** Whether each node has a link to every other, and a packet on each costs real time. */
+  public static boolean hasManyDirectLinks(int nodes) {
+    return nodes >= FEWEST_IN_LARGE_CLUSTER && nodes <= MOST_DIRECTLY_LINKED;
   }
 
   /** Whether so many nodes share a host's network that some of their links are always stalled. */

@@ -6,6 +6,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.runtime.output.SmallResultCollector;
 import org.accrete.runtime.output.StageOutput;
 import org.accrete.runtime.partition.Generation;
@@ -35,12 +36,6 @@ import org.jspecify.annotations.Nullable;
 final class StageCoordinator {
   private static final long SECOND_NANOS = 1_000_000_000L;
   private static final long STUCK_NANOS = 5 * SECOND_NANOS;
-
-  /** Among more links, some one is likelier to be waiting for TCP to send again. */
-  private static final int NODES_PER_STUCK = 250;
-
-  /** Usage comes back node by node, so a larger cluster is asked for it less often. */
-  private static final int NODES_PER_USAGE_GAP = 100;
 
   private final ClusterOrders orders;
   private final long epoch;
@@ -84,7 +79,7 @@ final class StageCoordinator {
     generationNanos = limits.generationNanos();
     checkpointPolicy = new CheckpointPolicy(orders, order.plan(), limits, nowNanos);
     this.usageGapNanos =
-        2 * generationNanos * Math.ceilDiv(orders.members().size(), NODES_PER_USAGE_GAP);
+        2 * generationNanos * ClusterSize.resendMultiplier(orders.members().size());
     this.decisions = decisions;
     this.collector = collector;
     this.metrics = metrics;
@@ -198,7 +193,7 @@ final class StageCoordinator {
       effort = report.workload().effort();
       effortNanos = nowNanos;
     } else if (nowNanos - effortNanos
-        > STUCK_NANOS * Math.ceilDiv(orders.members().size(), NODES_PER_STUCK)) {
+        > STUCK_NANOS * ClusterSize.timeoutMultiplier(orders.members().size())) {
       decisions.stuck(order.id(), epoch);
       effortNanos += SECOND_NANOS;
     }

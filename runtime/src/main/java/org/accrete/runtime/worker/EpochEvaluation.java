@@ -5,11 +5,11 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Function;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
-import org.accrete.core.routing.RoutingPolicy;
 import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
@@ -49,9 +49,6 @@ import org.jspecify.annotations.Nullable;
 final class EpochEvaluation implements AutoCloseable {
   /** A busy worker flushes after this many steps, so that a thin channel is not kept waiting. */
   private static final int STEPS_PER_FLUSH = 16;
-
-  /** Up to here, a packet to every node costs little beside that many steps. */
-  private static final int FEW_MEMBERS = 16;
 
   /** A generation that takes this many of the shortest to drain is overdue. */
   private static final int OVERDUE_GENERATIONS = 20;
@@ -168,7 +165,8 @@ final class EpochEvaluation implements AutoCloseable {
    * flush too, which bounds the wait. With relays, links gather small writes by themselves.
    */
   private static int stepsPerFlush(int members) {
-    boolean manyLinks = members > FEW_MEMBERS && members <= RoutingPolicy.DEFAULT.directNodes();
+
+    boolean manyLinks = ClusterSize.hasManyDirectLinks(members);
     return STEPS_PER_FLUSH * (manyLinks ? members / 2 : 1);
   }
 

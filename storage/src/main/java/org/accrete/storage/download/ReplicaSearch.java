@@ -4,6 +4,7 @@ import static org.accrete.storage.message.StorageIo.SECOND;
 
 import java.util.LinkedHashSet;
 import java.util.Set;
+import org.accrete.core.env.ClusterSize;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.table.Part;
 import org.accrete.storage.manifest.ManifestView;
@@ -21,10 +22,7 @@ final class ReplicaSearch {
   private static final long LONGEST_PAUSE_NANOS = 4 * SECOND;
 
   /** Asking everyone opens a link to every node, so replicas that are only slow get some time. */
-  private static final int ROUNDS_FOR_REPLICAS = 6;
-
-  /** A large cluster has more links to open, and bears a silent replica for longer. */
-  private static final int NODES_PER_EXTRA_ROUND = 150;
+  private static final int ROUNDS_FOR_REPLICAS = 5;
 
   private final StorageIo io;
   private final ManifestView view;
@@ -46,7 +44,8 @@ final class ReplicaSearch {
     if (rounds > 0 && !denied && io.nanos() - nextRoundNanos < 0) {
       return;
     }
-    int mostRounds = ROUNDS_FOR_REPLICAS + view.manifest().hosts().size() / NODES_PER_EXTRA_ROUND;
+    int mostRounds =
+        ROUNDS_FOR_REPLICAS + ClusterSize.resendMultiplier(view.manifest().hosts().size());
     askedAll =
         rounds > 0
             && (askedAll || awaited.isEmpty() || rounds >= mostRounds)
