@@ -1,6 +1,5 @@
 package org.accrete.control.membership;
 
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -18,30 +17,17 @@ import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.control.state.RunningStage;
-import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.env.NodeId;
-import org.accrete.runtime.port.StageProgress;
 
 /**
- * Keeps the placement whole and even.
- *
- * <p>Lost replicas are reassigned at once. Evening out is never urgent: the nodes that should hold
- * a partition first become its backups, and once they have its parts and checkpoints, the handovers
- * are made together, when that disturbs running stages least.
+ * Keeps the placement whole and even, as members, their disks and their speeds change. Lost
+ * replicas are reassigned at once, and the {@link HandoverScheduler} evens out the rest later.
  */
 public final class Rebalancer {
 
-  /** On a cluster that is never idle, handovers wait no longer than this. */
-  private static final long LONGEST_DELAY_MILLIS = 60_000;
-
   /** Members that have not changed for this long are not in the middle of starting. */
   private static final long STEADY_MILLIS = 5_000;
-
-  /**
-   * Each handover stalls and rewinds a long stage, so a run of faults must not cause a run of them.
-   */
-  private static final long HANDOVER_INTERVAL_MILLIS = 30_000;
 
   private final NodeSpeeds speeds = new NodeSpeeds();
   private final LeaderContext context;
@@ -49,16 +35,9 @@ public final class Rebalancer {
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final FullDiskExclusions fullDisks;
-  private List<ReplicaSet> target = List.of();
-  private List<ReplicaSet> moving = List.of();
-  private boolean targetsAreBackups;
-  private boolean worthAnEpoch;
-  private boolean awaitsSeal;
+  private final HandoverScheduler handovers;
   private boolean repartitioning;
   private long sizeCheckedAtMillis;
-  private long targetChosenAtMillis;
-  private long waitingSinceMillis;
-  private long nextHandoverMillis = Long.MIN_VALUE;
   private List<Member> placedFor = List.of();
 
   public Rebalancer(
@@ -68,6 +47,7 @@ public final class Rebalancer {
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
     fullDisks = new FullDiskExclusions(workingState, replicaTracker);
+    handovers = new HandoverScheduler(context, workingState, replicaTracker, fullDisks);
   }
 
   /**
@@ -95,8 +75,7 @@ public final class Rebalancer {
     int partitions =
         context.partitions() > 0 ? context.partitions() : Placement.partitionsFor(view.live());
     view.placement().stream().skip(partitions).forEach(workingState::remove);
-    moving = List.of();
-    commitPlacement(Placement.fresh(partitions, placedFor), true);
+    handovers.jumpTo(Placement.fresh(partitions, placedFor));
   }
 
   /** Does nothing unless the cluster is idle and has two copies of everything. */
@@ -116,7 +95,7 @@ public final class Rebalancer {
 
   private void followSize() {
     long now = workingState.millis();
-    if (now - Math.max(targetChosenAtMillis, sizeCheckedAtMillis) >= STEADY_MILLIS) {
+    if (now - Math.max(handovers.targetChosenAtMillis(), sizeCheckedAtMillis) >= STEADY_MILLIS) {
       sizeCheckedAtMillis = now;
       repartitioning = repartitioning && replicaTracker.underReplicated() > 0;
       List<Member> live = state.view().live();
@@ -143,7 +122,7 @@ public final class Rebalancer {
   }
 
   public int moving() {
-    return moving.size();
+    return handovers.moving();
   }
 
   public void drain(Caller caller, NodeId node, boolean draining) {
@@ -174,80 +153,7 @@ public final class Rebalancer {
   public void step() {
     followSize();
     adjustForSpeeds();
-    if (moving.isEmpty()) {
-      return;
-    }
-    if (!targetsAreBackups) {
-      if (state.count(SealedWork.class) == 0
-          || workingState.millis() - targetChosenAtMillis >= RunningStage.LONG_MILLIS) {
-        addTargetsAsBackups(state.view().placement());
-      }
-    } else if (state.all(RunningStage.class).stream().anyMatch(this::isLongAndSealing)) {
-      awaitsSeal = true;
-    } else if (awaitsSeal) {
-      // Those that said they were ready have yet to fetch the new tables.
-      awaitsSeal = false;
-      workingState.put(state.epoch().nextReportVersion());
-    } else {
-      addStandInBackups();
-      handOverIfDue();
-    }
-  }
-
-  /**
-   * All handovers share an epoch if they can. But faults may keep adding to them, so those that are
-   * ready do not wait long for the rest.
-   */
-  private void handOverIfDue() {
-    if (workingState.millis() < nextHandoverMillis && hasLongStage()) {
-      return;
-    }
-    long waitedMillis = workingState.millis() - waitingSinceMillis;
-
-    if (isGoodTime() && moving.stream().allMatch(this::isReady)) {
-      handOver(moving);
-    } else if (waitedMillis >= (worthAnEpoch ? RunningStage.LONG_MILLIS : LONGEST_DELAY_MILLIS)) {
-      List<ReplicaSet> ready = moving.stream().filter(this::isReady).toList();
-      if (2 * ready.size() >= moving.size()
-          || (!ready.isEmpty() && waitedMillis >= LONGEST_DELAY_MILLIS)) {
-        handOver(ready);
-      }
-    }
-  }
-
-  private void handOver(List<ReplicaSet> ready) {
-    List<ReplicaSet> now = state.view().placement();
-    boolean ownersChange =
-        ready.stream()
-            .anyMatch(
-                replicaSet -> !replicaSet.owner().equals(now.get(replicaSet.partition()).owner()));
-    workingState.logAfterCommit(ready.size() + " partitions moved, to even out the load");
-    List<ReplicaSet> next =
-        ready.stream().map(aim -> towards(aim, now.get(aim.partition()))).toList();
-    Set<ReplicaSet> moved = Set.copyOf(next);
-    moving = moving.stream().filter(replicaSet -> !moved.contains(replicaSet)).toList();
-    waitingSinceMillis = workingState.millis();
-    if (ownersChange) {
-      nextHandoverMillis = workingState.millis() + HANDOVER_INTERVAL_MILLIS;
-    }
-    commitPlacement(moving.isEmpty() ? target : next, ownersChange);
-  }
-
-  /**
-   * An owner has no recent checkpoint of its own partition, so it cannot go straight to being the
-   * backup of a long stage. A backup that has one stays the backup until the old owner has too.
-   */
-  private ReplicaSet towards(ReplicaSet aim, ReplicaSet now) {
-    if (!aim.backups().contains(now.owner()) || !hasLongStage()) {
-      return aim;
-    }
-    List<NodeId> holders = aim.holders();
-    now.backups().stream()
-        .filter(
-            node -> !holders.contains(node) && replicaTracker.couldTakeOver(node, aim.partition()))
-        .findFirst()
-        .ifPresent(backup -> holders.add(1, backup));
-    return ReplicaSet.of(aim.partition(), holders, aim.formerHolders());
+    handovers.step();
   }
 
   /**
@@ -260,25 +166,7 @@ public final class Rebalancer {
     List<Member> live = fullDisks.eligible();
     List<ReplicaSet> repaired =
         Placement.repaired(state.view().placement(), live, restarted, replicaTracker::hadAllParts);
-    target = Placement.balanced(repaired, live);
-    if (moving.isEmpty()) {
-      waitingSinceMillis = workingState.millis();
-    }
-    moving =
-        target.stream()
-            .filter(replicaSet ->
-                !replicaSet.holders().equals(repaired.get(replicaSet.partition()).holders()))
-            .toList();
-    worthAnEpoch =
-        Placement.isWorthAnEpoch(repaired, target, live)
-            || live.stream().anyMatch(Member::draining);
-    targetChosenAtMillis = workingState.millis();
-    targetsAreBackups = false;
-    if (atOnce) {
-      addTargetsAsBackups(repaired);
-    } else {
-      commitPlacement(repaired, false);
-    }
+    handovers.evenOut(repaired, live, atOnce);
   }
 
   /**
@@ -297,7 +185,7 @@ public final class Rebalancer {
   /** Moves partitions off nodes that have proved slow, unless other copying is under way. */
   private void adjustForSpeeds() {
     if (speeds.learn(state.all(RunningStage.class), context.progress(), state.view().live())
-        && moving.isEmpty()
+        && handovers.moving() == 0
         && replicaTracker.underReplicated() == 0) {
       speeds
           .worthActingOn(state.view())
@@ -314,89 +202,9 @@ public final class Rebalancer {
         .anyMatch(replicaSet -> replicaSet.holders().contains(node));
   }
 
-  /** Makes the nodes that partitions are moving to their backups. */
-  private void addTargetsAsBackups(List<ReplicaSet> placement) {
-    List<ReplicaSet> widened = new ArrayList<>();
-    for (ReplicaSet now : placement) {
-      Stream<NodeId> both =
-          Stream.concat(now.holders().stream(), target.get(now.partition()).holders().stream());
-      widened.add(ReplicaSet.of(now.partition(), both.distinct().toList(), now.formerHolders()));
-    }
-    targetsAreBackups = true;
-    commitPlacement(widened, false);
-  }
-
-  /**
-   * Where an owner is to become the backup during a long stage, a third node holds a checkpoint
-   * meanwhile. Without one the handover would wait for the stage to end.
-   */
-  private void addStandInBackups() {
-    ClusterView view = state.view();
-    for (ReplicaSet aim : hasLongStage() ? moving : List.<ReplicaSet>of()) {
-      ReplicaSet now = view.placement().get(aim.partition());
-      if (aim.backups().contains(now.owner()) && aim.holders().containsAll(now.holders())) {
-        List<NodeId> others =
-            fullDisks.eligible().stream()
-                .filter(member -> !member.draining())
-                .map(Member::id)
-                .filter(node ->
-                    view.hosts(Stream.concat(now.holders().stream(), Stream.of(node)))
-                        > view.hosts(now.holders().stream()))
-                .toList();
-        if (!others.isEmpty()) {
-          List<NodeId> holders = now.holders();
-          holders.add(others.get(aim.partition() % others.size()));
-          commitPlacement(
-              List.of(ReplicaSet.of(aim.partition(), holders, now.formerHolders())), false);
-        }
-      }
-    }
-  }
-
-  /** An owner and its only backup cannot change places in a long stage: see {@link #towards}. */
-  private boolean isReady(ReplicaSet aim) {
-    ReplicaSet now = state.view().placement().get(aim.partition());
-    boolean backupIsStale = towards(aim, now).backups().indexOf(now.owner()) == 0 && hasLongStage();
-    return !backupIsStale
-        && aim.holders().stream()
-            .allMatch(node -> replicaTracker.couldTakeOver(node, aim.partition()));
-  }
-
-  /** It can gain nothing from a handover, and would have to seal the moved partitions again. */
-  private boolean isLongAndSealing(RunningStage stage) {
-    return stage.isLong(workingState.millis())
-        && context
-            .progress()
-            .apply(stage.id())
-            .filter(seen -> seen.phase() == StageProgress.Phase.SEALING)
-            .isPresent();
-  }
-
-  private boolean hasLongStage() {
-    return state.all(RunningStage.class).stream()
-        .anyMatch(stage -> stage.isLong(workingState.millis()));
-  }
-
-  private boolean isGoodTime() {
-    long now = workingState.millis();
-    return state.count(RunningStage.class) == 0
-        || now - targetChosenAtMillis >= LONGEST_DELAY_MILLIS
-        || (worthAnEpoch
-            && (now - targetChosenAtMillis >= RunningStage.LONG_MILLIS || hasLongStage()));
-  }
-
   private boolean holdsNothing() {
     return state.count(TableParts.class) + state.count(RunningStage.class) == 0
         && state.all(LoadEntry.class).stream()
             .allMatch(load -> load.phase() == LoadEntry.Phase.COMMITTED);
-  }
-
-  private void commitPlacement(List<ReplicaSet> placement, boolean newEpoch) {
-    for (ReplicaSet replicaSet : placement) {
-      if (!state.find(ReplicaSet.class, replicaSet.partition()).equals(Optional.of(replicaSet))) {
-        workingState.put(replicaSet);
-      }
-    }
-    workingState.put(newEpoch ? state.epoch().next() : state.epoch().nextReportVersion());
   }
 }

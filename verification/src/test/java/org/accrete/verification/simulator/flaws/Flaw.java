@@ -127,7 +127,7 @@ enum Flaw {
 
   OWNER_AND_BACKUP_NEVER_SWAP(
       drill(Drill.INSTANT_RESTART),
-      edit("Rebalancer", "addStandInBackups(); handOverIfDue();", "handOverIfDue();")),
+      edit("HandoverScheduler", "addStandInBackups(); handOverIfDue();", "handOverIfDue();")),
 
   OLDER_ROWS_ARE_COMBINED(
       test("OutboxTest", "anOlderRowIsSentAlthoughItsNewerTwinHasBeen"),
@@ -232,11 +232,11 @@ enum Flaw {
 
   OLD_OWNER_IS_BACKUP_AT_ONCE(
       drill(Drill.CRASH_AFTER_HANDOVER),
-      edit("Rebalancer", "towards(aim, now.get(aim.partition()))", "aim")),
+      edit("HandoverScheduler", "towards(aim, now.get(aim.partition()))", "aim")),
 
   HANDOVERS_WAIT_FOR_EACH_OTHER(
       test("LeaderTermTest", "aHandoverThatIsReadyDoesNotWaitForOneThatNeverIs"),
-      edit("Rebalancer", "handOver(ready);", "")),
+      edit("HandoverScheduler", "handOver(ready);", "")),
 
   WALL_CLOCK_EXPIRES_SNAPSHOTS(
       drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS),
