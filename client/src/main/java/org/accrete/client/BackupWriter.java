@@ -8,8 +8,6 @@ import org.accrete.client.api.BackupApi;
 
 /** Has the nodes write one backup. What a lost node left unanswered is sent to another. */
 final class BackupWriter {
-  private static final int MOST_TASKS_AT_ONCE = 1024;
-  private static final int TASKS_PER_NODE = 2;
 
   private BackupWriter() {}
 
@@ -26,7 +24,7 @@ final class BackupWriter {
     AtomicLong rows = new AtomicLong();
     ParallelJobs.forEach(
         files.length,
-        Math.min(TASKS_PER_NODE * nodes, MOST_TASKS_AT_ONCE),
+        ParallelJobs.remoteTasks(nodes),
         job -> {
           BackupApi.Task task = new BackupApi.Task(target, plan.tasks().get(job));
           files[job] = connection.call(post("backups/tasks", task), BackupApi.DataFile.class, job);

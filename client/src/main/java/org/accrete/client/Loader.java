@@ -23,10 +23,6 @@ import org.accrete.workloads.GeneratorSpec;
  * are numbered and count once each, so what a lost node left unanswered is simply sent to another.
  */
 public final class Loader {
-  private static final int MOST_TASKS_AT_ONCE = 2048;
-
-  /** One makes rows while the other waits for two disks. */
-  private static final long TASKS_PER_WORKER = 2;
 
   private final ClusterConnection connection;
   private final String dataset;
@@ -113,7 +109,7 @@ public final class Loader {
     return finish(
         load,
         interleaving,
-        Math.clamp(TASKS_PER_WORKER * workers, 1, MOST_TASKS_AT_ONCE),
+        ParallelJobs.remoteTasks(workers),
         job ->
             store(
                 ApiRequest.post(load + "/tasks", source.tasks().get(job)),

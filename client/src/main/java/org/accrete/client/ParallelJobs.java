@@ -12,7 +12,14 @@ public final class ParallelJobs {
   private static final long HEAP_BYTES_PER_THREAD = 192L << 20;
   private static final int MOST_THREADS = 32;
 
+  private static final int MOST_REMOTE_TASKS = 2048;
+
   private ParallelJobs() {}
+
+  /** How many tasks to keep under way on so many remote workers: one computes while one waits. */
+  static int remoteTasks(int workers) {
+    return Math.clamp(2L * workers, 1, MOST_REMOTE_TASKS);
+  }
 
   /** Enough threads to keep the cores busy while some wait for the network, if the heap allows. */
   public static int threads() {

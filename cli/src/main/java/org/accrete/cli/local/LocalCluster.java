@@ -17,7 +17,9 @@ import org.accrete.server.security.Credentials;
 /** Creates, starts and stops the processes of a cluster on this machine. */
 public final class LocalCluster {
   private static final Duration TIME_TO_EXIT = Duration.ofSeconds(5);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
+
+  /** How often a command looks at processes of this machine that it waits for. */
+  public static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   private final ClusterFolder folder;
   private final boolean temporary;

@@ -18,7 +18,6 @@ import org.accrete.client.api.ErrorResponse;
 record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal terminal) {
   private static final Duration TIMEOUT_WITHOUT_PROGRESS = Duration.ofMinutes(2);
   private static final Duration POLL_TIMEOUT = Duration.ofSeconds(1);
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(50);
   private static final int LOG_LINES_SHOWN = 5;
 
   record Launched(LocalClusterConfig.Node node, Process process) {
@@ -56,7 +55,7 @@ record StartupWaiter(ClusterFolder folder, List<Launched> launched, Terminal ter
         notReadyBecause = notYet.getMessage();
       }
       terminal.progress("Starting: " + mostUp + " of " + launched.size() + " nodes are up");
-      LockSupport.parkNanos(POLL_INTERVAL.toNanos());
+      LockSupport.parkNanos(LocalCluster.POLL_INTERVAL.toNanos());
     }
     throw new CommandFailure(
         CommandFailure.UNAVAILABLE,

@@ -33,11 +33,10 @@ import org.accrete.control.state.TimelineEntry;
 public final class CatalogueGc {
   private static final long RESULT_MILLIS = Duration.ofDays(7).toMillis();
   private static final int MOST_RESULTS = 1000;
-  private static final long CHEAP_QUERY_MILLIS = 10_000;
   private static final long SURPLUS_RESULT_MILLIS = 60_000;
   private static final long SNAPSHOT_MILLIS = 120_000;
   private static final long RECEIPT_MILLIS = 30 * 60_000;
-  private static final int MOST_KEPT = 1000;
+  private static final int MOST_CACHED_INDEXES = 1000;
   private static final long BUSY_PERIOD_MILLIS = 250;
   private static final long IDLE_PERIOD_MILLIS = 10_000;
 
@@ -68,7 +67,7 @@ public final class CatalogueGc {
         cachedIndex -> !cachedIndex.sources().stream().allMatch(state::hasTable));
     state.all(CachedIndex.class).stream()
         .sorted(Comparator.comparingLong(CachedIndex::table).reversed())
-        .skip(MOST_KEPT)
+        .skip(MOST_CACHED_INDEXES)
         .forEach(workingState::remove);
     state.all(CachedIndex.class).forEach(cachedIndex -> wanted.add(cachedIndex.table()));
     state.all(TableParts.class).stream()
@@ -97,7 +96,8 @@ public final class CatalogueGc {
             .filter(outcome -> submission(outcome).caller().analyst().equals(analyst))
             .sorted(
                 Comparator.comparing(outcome ->
-                    outcome.atMillis() - submission(outcome).atMillis() >= CHEAP_QUERY_MILLIS))
+                    outcome.atMillis() - submission(outcome).atMillis()
+                        >= RunningStage.LONG_MILLIS))
             .toList();
     long freed = 0;
     for (int i = 0; i < candidates.size() && freed < bytes; i++) {
@@ -117,7 +117,7 @@ public final class CatalogueGc {
       long age = now - outcome.atMillis();
       long took = outcome.atMillis() - state.get(SubmissionEntry.class, outcome.query()).atMillis();
       if (age > RESULT_MILLIS
-          || (surplus > 0 && took < CHEAP_QUERY_MILLIS && age > SURPLUS_RESULT_MILLIS)) {
+          || (surplus > 0 && took < RunningStage.LONG_MILLIS && age > SURPLUS_RESULT_MILLIS)) {
         forget(outcome);
         surplus--;
       }

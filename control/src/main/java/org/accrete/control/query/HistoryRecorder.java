@@ -29,10 +29,9 @@ final class HistoryRecorder {
   /** Faults this close together, such as a leader's replacement and its eviction, are one. */
   private static final long SAME_FAULT_MILLIS = 2_000;
 
-  private static final int LONGEST_CAUSE = 200;
   private static final int MOST_RECOVERIES = 1_000;
 
-  private static final int LONGEST_NAME = 400;
+  private static final int LONGEST_TEXT = 400;
   private static final int MOST_COUNTS_PER_STAGE = 32;
 
   private final LeaderContext context;
@@ -54,7 +53,7 @@ final class HistoryRecorder {
     long epoch = state.epoch().number();
     QueryHistoryEntry.Recovery open = history.openRecovery().orElse(null);
     if (open != null && atMillis - open.atMillis() < SAME_FAULT_MILLIS) {
-      String causes = open.cause() + (open.cause().length() < LONGEST_CAUSE ? "; " + cause : "");
+      String causes = open.cause() + (open.cause().length() < LONGEST_TEXT ? "; " + cause : "");
       recoveries.set(
           recoveries.size() - 1,
           new QueryHistoryEntry.Recovery(
@@ -195,7 +194,7 @@ final class HistoryRecorder {
   }
 
   private static String shortened(String text) {
-    return text.length() <= LONGEST_NAME ? text : text.substring(0, LONGEST_NAME - 3) + "...";
+    return text.length() <= LONGEST_TEXT ? text : text.substring(0, LONGEST_TEXT - 3) + "...";
   }
 
   Timeline timeline(ActiveQuery run) {

@@ -17,8 +17,6 @@ import org.accrete.runtime.port.StageProgress;
  * time by being sliced than it had lost by itself.
  */
 record SkewPolicy(StageProgress progress, int workers, long ageMillis) {
-  /** Bounds a query's state and plans, and how often it can start a stage again. */
-  private static final int MOST_HUBS = 64;
 
   /** While we are at it, keys are sliced from one part in this many of the mean. */
   private static final int LESSER_HUB = 8;
@@ -42,7 +40,7 @@ record SkewPolicy(StageProgress progress, int workers, long ageMillis) {
     }
     return spreadable.stream()
         .filter(hub -> workByHash.getOrDefault(hub.hash(), 0L) >= mean / LESSER_HUB)
-        .limit(MOST_HUBS - sliced.size())
+        .limit(Hub.MOST_IN_QUERY - sliced.size())
         .toList();
   }
 }

@@ -7,6 +7,9 @@ import java.lang.foreign.MemorySegment;
  * and can be used wherever it is, so only speed depends on these calls. Safe for any thread.
  */
 public interface Pager {
+  /** Systems read no further ahead than about this, however much they are asked to. */
+  long READ_AHEAD_BYTES = 128 << 10;
+
   /** For memory that is never short. */
   Pager NONE =
       new Pager() {

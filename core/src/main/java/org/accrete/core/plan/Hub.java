@@ -12,6 +12,9 @@ import java.util.List;
  * @param joined rows that probes of the store found under it
  */
 public record Hub(String relation, List<Integer> key, long hash, long rows, long joined) {
+  /** Bounds a query's reports and plans, and how often it can start a stage again. */
+  public static final int MOST_IN_QUERY = 64;
+
   public long work() {
     return rows + joined;
   }

@@ -6,6 +6,9 @@ import org.accrete.core.columns.RowBlock;
 
 /** A piece of one file. It holds nothing open, and can be read any number of times. */
 public interface FileSplit {
+  /** A binary file is not cut into pieces of fewer rows. */
+  int FEWEST_ROWS = 8192;
+
   void read(Consumer<RowBlock> blocks);
 
   /** Reads the piece, unless its format says how long it is. */

@@ -15,7 +15,6 @@ import org.accrete.formats.common.FileSplit;
 
 /** Cuts an HDF5 file's datasets, which must be equally long, into ranges of rows. */
 public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset preset) {
-  private static final int FEWEST_ROWS = 8192;
   private static final int MOST_SPLITS = 1 << 20;
 
   /** The rows from one position up to another. */
@@ -34,7 +33,7 @@ public record Hdf5Splits(Path path, FileDirective directive, TreeFormatPreset pr
   public List<FileSplit> splits() {
     int blockRows = RowSource.blockRows(directive.schema().arity());
     long rows = using(paths -> countRows(paths.columns(), blockRows));
-    long splitRows = RowSource.splitSize(rows, FEWEST_ROWS, blockRows);
+    long splitRows = RowSource.splitSize(rows, FileSplit.FEWEST_ROWS, blockRows);
     List<FileSplit> splits = new ArrayList<>();
     for (long row = 0; row < rows; row += splitRows) {
       splits.add(new Range(this, row, Math.min(rows, row + splitRows)));

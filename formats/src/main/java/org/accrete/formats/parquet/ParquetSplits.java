@@ -27,7 +27,6 @@ import org.accrete.formats.common.ReaderGuard;
 
 /** Cuts a Parquet file into runs of row groups. Only the chosen columns are read. */
 public final class ParquetSplits {
-  private static final int FEWEST_ROWS = 8192;
 
   /** Splits are read side by side, so one need not spread over more threads. */
   private static final int DECODING_THREADS = 1;
@@ -68,7 +67,7 @@ public final class ParquetSplits {
       long blockRows =
           RowSource.splitSize(
               (long) (files * (double) file.getFileMetaData().numRows()),
-              FEWEST_ROWS,
+              FileSplit.FEWEST_ROWS,
               RowSource.blockRows(columns(file).size()));
       List<RowGroup> groups =
           file.getFileMetaData().rowGroups().stream()

@@ -18,9 +18,6 @@ public final class TextSplits {
   private static final long FEWEST_BYTES = 64 << 10;
   private static final long MOST_BYTES = 32 << 20;
 
-  /** Below this, parallel reading is not worth refusing a quoted line end in an unread field. */
-  private static final long SMALL_FILE_BYTES = 32 << 20;
-
   private final TextFile file;
   private final TextDialect dialect;
   private final FieldMapping mapping;
@@ -43,9 +40,10 @@ public final class TextSplits {
   }
 
   private List<FileSplit> splits() {
+    // In a small file, parallel reading is not worth refusing a quoted line end in an unread field.
     boolean recordsMaySpanLines =
         dialect.quoted()
-            && (mapping.schema().types().contains(Type.SYMBOL) || file.size() < SMALL_FILE_BYTES);
+            && (mapping.schema().types().contains(Type.SYMBOL) || file.size() < MOST_BYTES);
     if (file.gzipped() || recordsMaySpanLines) {
       return List.of(blocks -> read(firstRow, Long.MAX_VALUE, blocks));
     }

@@ -17,9 +17,6 @@ import org.accrete.core.memory.Pager;
 public final class WorkingSet implements Memory {
   private static final long STEP_BYTES = 4 << 20;
 
-  /** Systems read no further ahead than about this, however much they are asked to. */
-  private static final long READ_AHEAD_BYTES = 128 << 10;
-
   private final Memory memory;
   private final List<MemorySegment> tables = new ArrayList<>();
   private final SequencedSet<MemorySegment> inside = new LinkedHashSet<>();
@@ -109,8 +106,8 @@ public final class WorkingSet implements Memory {
     }
     MemorySegment table = tables.get(tablesRead);
     long end = Math.min(table.byteSize(), position + STEP_BYTES);
-    for (; table.isMapped() && position < end; position += READ_AHEAD_BYTES) {
-      table.asSlice(position, Math.min(READ_AHEAD_BYTES, end - position)).load();
+    for (; table.isMapped() && position < end; position += Pager.READ_AHEAD_BYTES) {
+      table.asSlice(position, Math.min(Pager.READ_AHEAD_BYTES, end - position)).load();
     }
     tablesRead += end == table.byteSize() ? 1 : 0;
     position = end == table.byteSize() ? 0 : end;

@@ -133,7 +133,6 @@ public record WaveReport(
       long pending,
       List<Hub> hubs) {
     public static final NodeUsage NONE = new NodeUsage(List.of(), 0, 0, 0, 0, 0, List.of());
-    private static final int MOST_HUBS = 32;
 
     long joined() {
       return pipelines.stream().mapToLong(PipelineStats::joined).sum();
@@ -149,7 +148,7 @@ public record WaveReport(
           pending + other.pending,
           Stream.concat(hubs.stream(), other.hubs.stream())
               .sorted(Comparator.comparingLong(Hub::work).reversed())
-              .limit(MOST_HUBS)
+              .limit(Hub.MOST_IN_QUERY)
               .toList());
     }
   }

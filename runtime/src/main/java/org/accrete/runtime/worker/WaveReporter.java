@@ -28,7 +28,7 @@ import org.accrete.runtime.progress.termination.WorkerActivity;
 /** Answers a wave for one {@link StageTask}. It only reads: {@link WaveHandler} has acted first. */
 final class WaveReporter {
   /** A key is reported if it has one part in this many of the worker's work. */
-  private static final int MOST_HUBS = 16;
+  private static final int HUB_WORK_DIVISOR = 16;
 
   private final WorkerContext context;
   private final Collection<OwnedPartition> partitions;
@@ -109,7 +109,7 @@ final class WaveReporter {
   }
 
   private List<Hub> hubs() {
-    long leastWork = counters.work() / MOST_HUBS;
+    long leastWork = counters.work() / HUB_WORK_DIVISOR;
     return partitions.stream().flatMap(owned -> owned.partition.hubs(leastWork)).toList();
   }
 

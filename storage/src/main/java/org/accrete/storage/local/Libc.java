@@ -10,6 +10,7 @@ import java.lang.foreign.MemoryLayout;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
 import java.nio.file.Path;
+import org.accrete.core.memory.Pager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,9 +31,6 @@ final class Libc {
   private static final int ADVISE_RANDOM = 1;
   private static final int ADVISE_NEEDED = 3;
   private static final int ADVISE_HUGE_PAGES = 14;
-
-  /** Systems read no further ahead than about this, however much they are asked to. */
-  private static final long READ_AHEAD_BYTES = 128 << 10;
 
   private static final int OPEN_READ_WRITE = 0x2;
   private static final int PUNCH_HOLE = 0x3;
@@ -112,9 +110,9 @@ final class Libc {
 
   /** Starts to read the file behind these addresses into the system's cache. */
   static void readAhead(long address, long bytes) {
-    for (long done = 0; done < bytes; done += READ_AHEAD_BYTES) {
+    for (long done = 0; done < bytes; done += Pager.READ_AHEAD_BYTES) {
       long from = address + done;
-      long length = Math.min(READ_AHEAD_BYTES, bytes - done);
+      long length = Math.min(Pager.READ_AHEAD_BYTES, bytes - done);
       call(() -> (int) MADVISE.invokeExact(from, length, ADVISE_NEEDED));
     }
   }

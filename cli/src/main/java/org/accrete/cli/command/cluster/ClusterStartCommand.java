@@ -2,8 +2,8 @@ package org.accrete.cli.command.cluster;
 
 import java.io.IOException;
 import java.nio.file.Path;
-import java.util.ArrayList;
 import java.util.List;
+import org.accrete.cli.command.NodeFolderOptions;
 import org.accrete.cli.command.NodeSizeOptions;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
@@ -50,17 +50,7 @@ final class ClusterStartCommand extends Subcommand {
       description = "Treat each K nodes as one machine, which may be lost as a whole. Default: 1.")
   private int nodesPerHost = 1;
 
-  @Option(
-      names = "--allow",
-      paramLabel = "FOLDER",
-      description = "Let `load --on-nodes` read here.")
-  private List<Path> allowed = new ArrayList<>();
-
-  @Option(
-      names = "--backups",
-      paramLabel = "FOLDER",
-      description = "Let `backup` write, and `restore` read, inside this shared folder.")
-  private @Nullable Path backups;
+  @Mixin private NodeFolderOptions folders;
 
   @Option(names = "--tls", description = "Encrypt all traffic, as a cluster of real machines does.")
   private boolean tls;
@@ -114,10 +104,10 @@ final class ClusterStartCommand extends Subcommand {
 
   private LocalClusterConfig.Settings settings(
       LocalClusterConfig.Settings usual, int perHost, boolean encrypted) {
-    List<String> folders =
-        allowed.isEmpty()
+    List<String> allowed =
+        folders.allowed().isEmpty()
             ? usual.allowedFolders()
-            : allowed.stream().map(each -> each.toAbsolutePath().toString()).toList();
+            : folders.allowed().stream().map(each -> each.toAbsolutePath().toString()).toList();
     return size.applyTo(
         new LocalClusterConfig.Settings(
             usual.threads(),
@@ -126,8 +116,11 @@ final class ClusterStartCommand extends Subcommand {
             perHost,
             usual.partitions(),
             encrypted,
-            folders,
-            backups == null ? usual.backupFolder() : backups.toAbsolutePath().toString(),
+            allowed,
+            folders
+                .backups()
+                .map(each -> each.toAbsolutePath().toString())
+                .orElse(usual.backupFolder()),
             usual.failureTimeoutMillis()));
   }
 }

@@ -3,10 +3,10 @@ package org.accrete.cli.command.cluster;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import org.accrete.cli.command.ClusterLocation;
+import org.accrete.cli.command.NodeFolderOptions;
 import org.accrete.cli.command.NodeSizeOptions;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.local.LocalClusterConfig;
@@ -84,17 +84,7 @@ public final class NodeCommand extends Subcommand {
       description = "Take no work until so many nodes have joined.")
   private int expectedNodes;
 
-  @Option(
-      names = "--allow",
-      paramLabel = "FOLDER",
-      description = "Let `load --on-nodes` read here.")
-  private List<Path> allowed = new ArrayList<>();
-
-  @Option(
-      names = "--backups",
-      paramLabel = "FOLDER",
-      description = "Let `backup` write, and `restore` read, inside this shared folder.")
-  private @Nullable Path backups;
+  @Mixin private NodeFolderOptions folders;
 
   @Option(names = "--tls", description = "Use TLS even on loopback.")
   private boolean tls;
@@ -160,8 +150,8 @@ public final class NodeCommand extends Subcommand {
         sized.partitions(),
         credentials != null ? credentials : usualCredentials(),
         encryption,
-        allowed,
-        Optional.ofNullable(backups),
+        folders.allowed(),
+        folders.backups(),
         Optional.of(Duration.ofMillis(sized.failureTimeoutMillis())).filter(Duration::isPositive));
   }
 

@@ -1,12 +1,12 @@
 package org.accrete.cli.command.query;
 
 import java.io.IOException;
-import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import org.accrete.cli.command.OptionConverters;
 import org.accrete.cli.command.Subcommand;
 import org.accrete.cli.files.ProgramFile;
+import org.accrete.cli.local.LocalCluster;
 import org.accrete.cli.local.LocalClusterConfig;
 import org.accrete.cli.local.MachineResources;
 import org.accrete.cli.local.TemporaryCluster;
@@ -40,7 +40,6 @@ public final class DemoCommand extends Subcommand {
   private static final int MOST_THREADS_EACH = 4;
   private static final long ROWS_PER_CORE = 1_500_000;
   private static final String DATASET = "universe";
-  private static final Duration POLL_INTERVAL = Duration.ofMillis(20);
 
   /** What {@code --json} prints. */
   record Outcome(boolean exact, String killed, QueryStatus query) {}
@@ -114,7 +113,7 @@ public final class DemoCommand extends Subcommand {
     QueryStatus status = client.status(query);
     while (!status.state().ended() && status.tuplesJoined() <= afterTuples) {
       watcher.accept(status);
-      Thread.sleep(POLL_INTERVAL);
+      Thread.sleep(LocalCluster.POLL_INTERVAL);
       status = client.status(query);
     }
     ProcessHandle.of(victim.pid()).ifPresent(ProcessHandle::destroyForcibly);
