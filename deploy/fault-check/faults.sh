@@ -3,18 +3,40 @@
 
 node_pid() { cat "$out/pid"; }
 
+# A node that exits by itself goes on record, and is started again as a service manager would.
+keep_node_running() {
+  local pid code
+  while true; do
+    run_node &
+    pid=$!
+    echo $pid >"$out/pid"
+    wait $pid
+    code=$?
+    [[ $(cat "$out/killed" 2>/dev/null) == "$pid" ]] && return
+    printf 'Exited {"at":%s,"node":"%s","code":%s}\n' "$(now | tr -d .)" "$self" $code >>"$out/events"
+    sleep 5
+  done
+}
+
 start_node() {
-  run_node >>"$out/node.log" 2>&1 </dev/null 3<&- &
-  echo $! >"$out/pid"
+  keep_node_running >>"$out/node.log" 2>&1 </dev/null 3<&- &
   disown
 }
 
 stop_node() {
+  # One that has just exited by itself is about to be started again.
+  until kill -0 "$(node_pid)" 2>/dev/null; do sleep 0.2; done
+  node_pid >"$out/killed"
   kill -KILL "$(node_pid)"
   while kill -0 "$(node_pid)" 2>/dev/null; do sleep 0.05; done
 }
 
-cluster_says() { timeout 10 "$accrete" cluster status --json 2>/dev/null | jq --exit-status "$1" >/dev/null; }
+# With curl, since the command takes seconds to start on a busy machine, and the leader may change.
+cluster_says() {
+  curl --silent --fail --max-time 3 --cacert "$ACCRETE_CREDENTIALS/cluster.pem" --connect-to "accrete:443:$self" \
+    --oauth2-bearer "$(<"$ACCRETE_CREDENTIALS/operator.token")" https://accrete/api/v1/cluster |
+    jq --exit-status --null-input "input | $1" >/dev/null 2>&1
+}
 
 # A disk is harmed only while the cluster says that it could do without that disk.
 has_every_copy() { cluster_says '.under_replicated == 0 and all(.nodes[]; .state == "up")'; }

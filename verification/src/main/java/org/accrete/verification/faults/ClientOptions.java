@@ -2,6 +2,8 @@ package org.accrete.verification.faults;
 
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.EnumSet;
+import java.util.Set;
 import org.accrete.cli.terminal.Units;
 import org.accrete.verification.faults.clients.ClientPool;
 import org.accrete.verification.faults.clients.TargetCluster;
@@ -21,6 +23,12 @@ final class ClientOptions {
   @Option(names = "--clients", description = "Analysts at once. Default: ${DEFAULT-VALUE}.")
   private int clients = 8;
 
+  @Option(
+      names = "--specialists",
+      split = ",",
+      description = "Further analysts. Default: all of ${COMPLETION-CANDIDATES}.")
+  private Set<ClientPool.Specialist> specialists = EnumSet.allOf(ClientPool.Specialist.class);
+
   @Option(names = "--rows", description = "In the largest data set. Default: ${DEFAULT-VALUE}.")
   private String rows = "1M";
 
@@ -30,7 +38,7 @@ final class ClientOptions {
   private String grace = "5m";
 
   ClientPool start(TargetCluster target, Recorder recorder) {
-    return new ClientPool(target, recorder, seed, clients, Units.parseCount(rows));
+    return new ClientPool(target, recorder, seed, clients, specialists, Units.parseCount(rows));
   }
 
   Duration grace() {

@@ -37,6 +37,7 @@ public final class FaultRun {
 
   static int run(String... arguments) {
     return new CommandLine(new FaultRun())
+        .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((problem, _, _) -> {
           System.err.println("error: " + problem);
           return 2;

@@ -7,8 +7,10 @@ import java.io.IOException;
 import java.io.PrintStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import org.accrete.cli.files.Folders;
 import org.accrete.cli.local.ClusterFolder;
@@ -23,6 +25,7 @@ import org.accrete.verification.faults.clients.ClientPool;
 import org.accrete.verification.faults.clients.TargetCluster;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.faults.local.LocalFaultInjector;
+import org.accrete.verification.faults.local.LocalFaultInjector.LocalFault;
 import org.accrete.verification.faults.local.MemoryMonitor;
 import org.accrete.verification.programs.SeededRandom;
 import picocli.CommandLine.Command;
@@ -37,7 +40,13 @@ final class LocalCommand implements Callable<Integer> {
   @Option(
       names = "--faults",
       description = "How many. Default: ${DEFAULT-VALUE}, one of each kind.")
-  private int faults = LocalFaultInjector.kinds();
+  private int faults = LocalFault.values().length;
+
+  @Option(
+      names = "--kinds",
+      split = ",",
+      description = "Of fault. Default: all of ${COMPLETION-CANDIDATES}.")
+  private Set<LocalFault> kinds = EnumSet.allOf(LocalFault.class);
 
   @Option(names = "--nodes", description = "Default: ${DEFAULT-VALUE}.")
   private int nodes = 6;
@@ -69,6 +78,7 @@ final class LocalCommand implements Callable<Integer> {
       LocalFaultInjector injector =
           new LocalFaultInjector(
               cluster,
+              kinds,
               temporary.scratch(),
               new SeededRandom(~options.seed),
               terminal,

@@ -14,8 +14,16 @@ final class Timetable {
   /** Stands for whichever node leads when the fault is due. */
   static final String LEADER = "leader";
 
+  /** These are skipped while a copy of anything is missing, so they wait a little longer. */
+  private static final Set<String> HARM_DATA =
+      Set.of("empty_disk", "old_disk", "corrupt_disk", "rot");
+
+  private static final long MILLIS_TO_MAKE_COPIES = 15_000;
+
   private enum Target {
     ANY,
+    /** Always the same node, which keeps the disk that is taken away and gets it back later. */
+    SAME,
     LEADER,
     ALL
   }
@@ -33,8 +41,8 @@ final class Timetable {
           new Entry("pause", Fault.Kind.CRASH, Target.ANY, 2, 12),
           new Entry("pause", Fault.Kind.CRASH, Target.ANY, 65, 75),
           new Entry("pause", Fault.Kind.CRASH, Target.LEADER, 2, 75),
-          new Entry("empty_disk", Fault.Kind.CRASH, Target.ANY, 1, 10),
-          new Entry("old_disk", Fault.Kind.CRASH, Target.ANY, 1, 10),
+          new Entry("empty_disk", Fault.Kind.CRASH, Target.SAME, 1, 10),
+          new Entry("old_disk", Fault.Kind.CRASH, Target.SAME, 1, 10),
           new Entry("corrupt_disk", Fault.Kind.CRASH, Target.ANY, 1, 10),
           new Entry("rot", Fault.Kind.CRASH, Target.ANY, 5, 20),
           new Entry("full_disk", Fault.Kind.FULL_DISK, Target.ANY, 5, 20),
@@ -57,6 +65,7 @@ final class Timetable {
         ENTRIES.stream().filter(entry -> !leftOut.contains(entry.what())).toList();
     List<Fault> faults = new ArrayList<>();
     List<Entry> due = new ArrayList<>();
+    String keepsAnOldDisk = random.pick(nodes);
     for (long begun = start;
         begun < end;
         begun = faults.getLast().ended() + random.between(500, 12_000)) {
@@ -64,10 +73,12 @@ final class Timetable {
         due.addAll(random.shuffled(entries));
       }
       Entry entry = due.removeLast();
+      begun += HARM_DATA.contains(entry.what()) ? MILLIS_TO_MAKE_COPIES : 0;
       List<String> shuffled = random.shuffled(nodes);
       String victim =
           switch (entry.target()) {
             case ANY -> shuffled.getFirst();
+            case SAME -> keepsAnOldDisk;
             case LEADER -> LEADER;
             case ALL -> "all";
           };

@@ -79,6 +79,12 @@ final class Verdict {
     out.println("readings: " + tally(history.all(Read.class).map(Verdict::outcome)));
     out.println(
         "seconds that a crash added to a query: " + spread(RecoveryTimes.compared(history)));
+    out.println(
+        "recoveries that followed no fault: "
+            + tally(
+                history.recoveries().stream()
+                    .filter(timed -> history.faults().stream().noneMatch(timed::mayFollow))
+                    .map(timed -> timed.recovery().cause())));
     out.println("lost_seconds: " + spread(RecoveryTimes.reported(history)));
     out.println("seconds from a crash to a new answer: " + spread(RecoveryTimes.felt(history)));
     out.println("seconds seen recovering: " + spread(RecoveryTimes.watched(history)));

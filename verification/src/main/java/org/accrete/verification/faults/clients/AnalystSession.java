@@ -105,6 +105,11 @@ final class AnalystSession {
     delete(dataset, client -> client.drop(dataset));
   }
 
+  /** They are only a cache, so this must change no answer, even of a query that is running. */
+  void dropViews(String dataset) {
+    delete("views of " + dataset, client -> client.dropViews(dataset, "all"));
+  }
+
   void delete(String subject, Consumer<Client> request) {
     recorder.write(new Dropping(Recorder.now(), subject));
     attempt(

@@ -4,7 +4,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -15,10 +17,7 @@ import org.accrete.verification.faults.history.Event.Finished;
 import org.accrete.verification.faults.history.Recorder;
 import org.accrete.verification.programs.SeededRandom;
 
-/**
- * Several analysts with mixed work, two with heavy work, a hostile one, two that change their data,
- * and a thread that polls the status.
- */
+/** Several analysts with mixed work, some specialists, and a thread that polls the status. */
 public final class ClientPool {
   private static final Duration BETWEEN_POLLS = Duration.ofMillis(400);
   private static final List<String> POLLED = List.of("cluster", "datasets", "cluster", "queries");
@@ -34,12 +33,28 @@ public final class ClientPool {
   private final Set<String> unfinished = ConcurrentHashMap.newKeySet();
   private final Thread poller;
 
+  /** An analyst that does only one kind of work. */
+  public enum Specialist {
+    LONG,
+    HEAVY,
+    HOSTILE,
+    APPENDING,
+    REPLACING,
+    OVERSIZED
+  }
+
   private interface Job {
     void workAt(AnalystSession session) throws IOException, InterruptedException;
   }
 
   /** Starts them. The seed decides their work; the timing of a real cluster does the rest. */
-  public ClientPool(TargetCluster target, Recorder recorder, long seed, int size, long mostRows) {
+  public ClientPool(
+      TargetCluster target,
+      Recorder recorder,
+      long seed,
+      int size,
+      Set<Specialist> specialists,
+      long mostRows) {
     this.target = target;
     this.recorder = recorder;
     this.random = new SeededRandom(seed);
@@ -49,17 +64,10 @@ public final class ClientPool {
       startAnalyst(
           "s" + seed + "a" + number, session -> new MixedAnalyst(session, mostRows).work(closing));
     }
-    startAnalyst(
-        "s" + seed + "long",
-        session -> new HeavyAnalyst(session, mostRows).runLongQueries(closing));
-    startAnalyst(
-        "s" + seed + "heavy",
-        session -> new HeavyAnalyst(session, mostRows).runStressQueries(closing));
-    startAnalyst("s" + seed + "hostile", session -> new HostileAnalyst(session).work(closing));
-    startAnalyst(
-        "s" + seed + "appending", session -> new AppendingAnalyst(session, mostRows).work(closing));
-    startAnalyst(
-        "s" + seed + "replacing", session -> new ReplacingAnalyst(session, mostRows).work(closing));
+    for (Specialist specialist : EnumSet.copyOf(specialists)) {
+      startAnalyst(
+          "s" + seed + specialist.name().toLowerCase(Locale.ROOT), job(specialist, mostRows));
+    }
     poller = Thread.ofPlatform().daemon().start(this::pollStatus);
   }
 
@@ -103,6 +111,17 @@ public final class ClientPool {
     for (Thread repeat : repeats) {
       repeat.join(Duration.ofMillis(deadline - Recorder.now()));
     }
+  }
+
+  private Job job(Specialist specialist, long mostRows) {
+    return switch (specialist) {
+      case LONG -> session -> new HeavyAnalyst(session, mostRows).runLongQueries(closing);
+      case HEAVY -> session -> new HeavyAnalyst(session, mostRows).runStressQueries(closing);
+      case HOSTILE -> session -> new HostileAnalyst(session).work(closing);
+      case APPENDING -> session -> new AppendingAnalyst(session, mostRows).work(closing);
+      case REPLACING -> session -> new ReplacingAnalyst(session, mostRows).work(closing);
+      case OVERSIZED -> session -> new HeavyAnalyst(session, mostRows).runOversizedQueries(closing);
+    };
   }
 
   private void startAnalyst(String name, Job job) {

@@ -1,6 +1,7 @@
 package org.accrete.verification.faults.clients;
 
 import java.io.IOException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,6 +50,16 @@ final class HeavyAnalyst {
     Optional.ofNullable(first).ifPresent(SubmittedQuery::awaitAndFetch);
   }
 
+  /** Every shape comes once before any comes again. */
+  void runOversizedQueries(AtomicBoolean closing) throws InterruptedException {
+    List<OversizedQueries.Shape> shapes =
+        session.random.shuffled(List.of(OversizedQueries.Shape.values()));
+    for (int turn = 0; !closing.get(); turn++) {
+      ask(OversizedQueries.draw(shapes.get(turn % shapes.size()), session.random, 3 * mostRows));
+    }
+    Optional.ofNullable(first).ifPresent(SubmittedQuery::awaitAndFetch);
+  }
+
   /** The same shortest paths, with each edge tried many times at ever greater lengths. */
   private CheckedQuery withRepeatedWork(CheckedQuery paths) {
     String text =
@@ -72,6 +83,10 @@ final class HeavyAnalyst {
       return;
     }
     SubmittedQuery query = submitted.get();
+    String dataset = checked.dataset();
+    if (dataset != null && session.random.chance(0.3)) {
+      session.dropViews(dataset);
+    }
     if (session.random.chance(0.5)) {
       query.watch();
     }

@@ -86,6 +86,9 @@ public sealed interface Event {
    */
   record MemoryMeasured(long at, String node, long bytes, long allowed) implements Event {}
 
+  /** A node's process ended, and whatever makes the faults had not ended it. */
+  record Exited(long at, String node, int code) implements Event {}
+
   /** The run is over. Clients that had not finished their work by then are named. */
   record Finished(long at, List<String> unfinished) implements Event {}
 }

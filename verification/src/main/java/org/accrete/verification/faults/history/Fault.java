@@ -64,6 +64,11 @@ public record Fault(long begun, long ended, Kind kind, List<String> nodes, Strin
     return kind == Kind.ADDITION || kind == Kind.DRAIN;
   }
 
+  /** A node must live through a pause, and through whatever is neither a crash nor an outage. */
+  public boolean endsProcesses() {
+    return (kind == Kind.CRASH || kind == Kind.OUTAGE) && !what.startsWith("pause");
+  }
+
   /** Whether it lasted long enough for a node to be evicted or a write to be given up. */
   public boolean isNoticeable() {
     return ended - begun >= NOTICEABLE_MILLIS;

@@ -24,6 +24,7 @@ public final class History {
   private final List<Event> events;
   private final List<Fault> faults;
   private final List<QueryHistory> queries;
+  private final List<TimedRecovery> recoveries;
 
   public History(List<Event> events, List<Fault> faults) {
     this.events = events;
@@ -39,6 +40,7 @@ public final class History {
                     statuses.getOrDefault(asked.name(), List.of()),
                     reads.getOrDefault(asked.name(), List.of())))
             .toList();
+    this.recoveries = queries.stream().flatMap(TimedRecovery::of).toList();
   }
 
   public <T extends Event> Stream<T> all(Class<T> type) {
@@ -51,6 +53,10 @@ public final class History {
 
   public List<QueryHistory> queries() {
     return queries;
+  }
+
+  public List<TimedRecovery> recoveries() {
+    return recoveries;
   }
 
   public Optional<QueryHistory> query(String name) {

@@ -7,6 +7,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
@@ -31,7 +32,8 @@ import org.accrete.verification.programs.SeededRandom;
 public final class LocalFaultInjector {
   private static final Duration TIME_TO_REPAIR = Duration.ofMinutes(3);
 
-  private enum LocalFault {
+  /** What can be done to a cluster on one machine. */
+  public enum LocalFault {
     KILL,
     KILL_LEADER,
     KILL_HOST,
@@ -58,16 +60,19 @@ public final class LocalFaultInjector {
   private final Terminal terminal;
   private final AtomicBoolean keepClientsAway;
   private final List<String> founders;
+  private final List<LocalFault> kinds;
   private final List<LocalFault> planned = new ArrayList<>();
 
   public LocalFaultInjector(
       LocalCluster cluster,
+      Set<LocalFault> kinds,
       Path scratch,
       SeededRandom random,
       Terminal terminal,
       AtomicBoolean keepClientsAway)
       throws IOException {
     this.cluster = cluster;
+    this.kinds = kinds.stream().sorted().toList();
     this.client = cluster.folder().connect(TIME_TO_REPAIR);
     this.backup = scratch.resolve("backup");
     this.random = random;
@@ -80,26 +85,27 @@ public final class LocalFaultInjector {
             .toList();
   }
 
-  public static int kinds() {
-    return LocalFault.values().length;
-  }
-
   /** Every kind of fault comes once before any comes again. */
   public Fault injectNext() throws IOException, InterruptedException {
     if (planned.isEmpty()) {
-      planned.addAll(random.shuffled(List.of(LocalFault.values())));
+      planned.addAll(random.shuffled(kinds));
     }
     LocalFault localFault = planned.removeLast();
     Thread.sleep(random.between(500, 3000));
-    List<ClusterStatus.Member> victims =
-        victims(
-            localFault, await(planned.size() % 2 == 0 ? ClientPool::isWhole : ClientPool::isSafe));
+    List<ClusterStatus.Member> nodes =
+        await(planned.size() % 2 == 0 ? ClientPool::isWhole : ClientPool::isSafe);
+    List<ClusterStatus.Member> victims = victims(localFault, nodes);
     if (localFault == LocalFault.OLD_DISK) {
       backUp(victims);
       await(ClientPool::isSafe);
     }
     long begun = Recorder.now();
+    nodes.forEach(LocalFaultInjector::requireAlive);
     inject(localFault, victims);
+    // The start would hide that one of the others had exited.
+    nodes.stream()
+        .filter(node -> !victims.contains(node))
+        .forEach(LocalFaultInjector::requireAlive);
     cluster.start(terminal);
     boolean oneHost = victims.stream().map(ClusterStatus.Member::host).distinct().count() == 1;
     return new Fault(
@@ -215,8 +221,12 @@ public final class LocalFaultInjector {
   private void rot(ClusterStatus.Member victim) throws IOException, InterruptedException {
     DiskFaults.rot(Path.of(victim.dataDir(), "store", "parts"), random.fork());
     Thread.sleep(random.between(4_000, 8_000));
-    if (ProcessHandle.of(victim.pid()).filter(ProcessHandle::isAlive).isEmpty()) {
-      throw new IllegalStateException(victim.id() + " died when its files rotted");
+    requireAlive(victim);
+  }
+
+  private static void requireAlive(ClusterStatus.Member node) {
+    if (ProcessHandle.of(node.pid()).filter(ProcessHandle::isAlive).isEmpty()) {
+      throw new IllegalStateException(node.id() + " exited by itself");
     }
   }
 

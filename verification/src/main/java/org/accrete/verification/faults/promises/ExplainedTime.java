@@ -2,15 +2,31 @@ package org.accrete.verification.faults.promises;
 
 import java.util.Comparator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
+import org.accrete.verification.faults.history.TimedRecovery;
 
-/** How much of a delay the faults of that time can explain, in milliseconds. */
+/**
+ * How much of a delay the faults of that time can explain, in milliseconds. If each were granted a
+ * minute, faults that come every few seconds would explain any delay at all. So a recovery is
+ * granted only what the cluster itself owned up to.
+ */
 final class ExplainedTime {
   /** What one recovery may cost. */
   static final long MINUTE = 60_000;
 
   private ExplainedTime() {}
+
+  /** By all the crashes but the dearest, whose cost is what is being judged. */
+  static long byFurtherCrashes(History history, List<Fault> crashes) {
+    LongSummaryStatistics costs =
+        crashes.stream()
+            .mapToLong(crash -> crash.ended() - crash.begun() + admitted(history, crash))
+            .map(millis -> Math.min(MINUTE, millis))
+            .summaryStatistics();
+    return costs.getSum() - costs.getMax();
+  }
 
   /**
    * By the faults other than crashes: the time for which any was in force, and a recovery from each
@@ -24,19 +40,30 @@ final class ExplainedTime {
             .toList();
     long explained = 0;
     long countedUntil = from;
+    long outageUntil = Long.MIN_VALUE;
     for (Fault fault : faults) {
       long until = Math.max(countedUntil, Math.min(to, fault.ended()));
-      explained += until - Math.max(countedUntil, fault.begun()) + aftermath(fault, workBegun);
+      explained += until - Math.max(countedUntil, fault.begun());
       countedUntil = until;
+      if (fault.kind() == Fault.Kind.OUTAGE) {
+        // Each machine may have written its own line for the same outage.
+        if (fault.begun() > outageUntil) {
+          explained += MINUTE + Math.max(0, fault.begun() - workBegun);
+        }
+        outageUntil = Math.max(outageUntil, fault.ended());
+      } else if (fault.kind() != Fault.Kind.NUISANCE && fault.isNoticeable()) {
+        explained += Math.min(MINUTE, admitted(history, fault));
+      }
     }
     return explained;
   }
 
-  private static long aftermath(Fault fault, long workBegun) {
-    return switch (fault.kind()) {
-      case OUTAGE -> MINUTE + Math.max(0, fault.begun() - workBegun);
-      case PARTITION, FULL_DISK -> fault.isNoticeable() ? MINUTE : 0;
-      default -> 0;
-    };
+  /** The most that any query says that it lost in a recovery from this fault. */
+  private static long admitted(History history, Fault fault) {
+    return history.recoveries().stream()
+        .filter(recovery -> recovery.mayFollow(fault))
+        .mapToLong(TimedRecovery::lostMillis)
+        .max()
+        .orElse(0);
   }
 }

@@ -7,10 +7,15 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.client.api.ClusterStatus;
+import org.accrete.verification.faults.history.Event.Exited;
+import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.TimedReply;
 
-/** No query, and no other node's fault, ends a node's process: a new one follows a fault there. */
+/**
+ * No query, and no other node's fault, ends a node's process. No exit is on record, and each new
+ * process follows a fault that ended the one before.
+ */
 final class NodesDieOnlyWhenKilled implements Promise {
   @Override
   public Stream<String> breaches(History history) {
@@ -33,12 +38,14 @@ final class NodesDieOnlyWhenKilled implements Promise {
         }
       }
     });
-    return breaches.stream();
+    return Stream.concat(
+        history.all(Exited.class).map(exit -> "a node's process ended by itself: " + exit),
+        breaches.stream());
   }
 
   private static boolean wasHit(History history, String node, long from, long to) {
     return history.faults().stream()
-        .filter(fault -> !fault.isUpkeep())
+        .filter(Fault::endsProcesses)
         .anyMatch(fault -> fault.hit(node) && fault.overlaps(from, to));
   }
 }

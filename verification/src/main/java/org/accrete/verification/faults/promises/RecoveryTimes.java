@@ -10,6 +10,7 @@ import org.accrete.verification.faults.history.Event.Exchange;
 import org.accrete.verification.faults.history.Fault;
 import org.accrete.verification.faults.history.History;
 import org.accrete.verification.faults.history.QueryHistory;
+import org.accrete.verification.faults.history.TimedRecovery;
 import org.accrete.verification.faults.history.TimedReply;
 
 /** What faults cost, measured in four ways. Only {@link #reported} takes the cluster's word. */
@@ -36,7 +37,7 @@ public final class RecoveryTimes {
 
   /** The {@code lost_seconds} of every recovery. */
   public static Stream<Cost> reported(History history) {
-    return history.queries().stream().flatMap(query -> reported(history, query));
+    return history.recoveries().stream().map(recovery -> reported(history, recovery));
   }
 
   /** From each crash until some query that was submitted after it was complete. */
@@ -54,15 +55,16 @@ public final class RecoveryTimes {
   private static Optional<Cost> compared(
       History history, QueryHistory query, List<QueryHistory> undisturbed) {
     List<Fault> faults = faultsOf(history, query);
-    long crashes = faults.stream().filter(fault -> fault.kind() == Fault.Kind.CRASH).count();
-    if (crashes == 0) {
+    List<Fault> crashes =
+        faults.stream().filter(fault -> fault.kind() == Fault.Kind.CRASH).toList();
+    if (crashes.isEmpty()) {
       return Optional.empty();
     }
     long started = query.started();
     long beforeFaults = faults.stream().mapToLong(Fault::begun).min().orElseThrow() - started;
     long needed = Math.max(beforeFaults, faultFreeMillis(query, undisturbed));
     long explained =
-        (crashes - 1) * ExplainedTime.MINUTE
+        ExplainedTime.byFurtherCrashes(history, crashes)
             + ExplainedTime.byOtherKinds(history, started, ended(query), started);
     return Optional.of(
         new Cost(
@@ -119,22 +121,12 @@ public final class RecoveryTimes {
     return costs.stream();
   }
 
-  private static Stream<Cost> reported(History history, QueryHistory query) {
-    return query.ending().stream()
-        .flatMap(ending -> ending.value().recoveries().stream())
-        .map(recovery -> reported(history, query, recovery));
-  }
-
-  private static Cost reported(History history, QueryHistory query, QueryStatus.Recovery recovery) {
-    // The submission took effect between the asking and the first status.
-    long offset = Math.round(recovery.atSeconds() * 1000);
-    long from = query.asked().at() + offset;
-    long latest = query.statuses().getFirst().answered() + offset;
-    long to = latest + Math.round(recovery.lostSeconds() * 1000);
+  private static Cost reported(History history, TimedRecovery timed) {
+    long to = timed.latest() + timed.lostMillis();
     return new Cost(
-        recovery.lostSeconds(),
-        ExplainedTime.byOtherKinds(history, from, to, query.started()) / 1e3,
-        query.name() + ": " + recovery.cause());
+        timed.recovery().lostSeconds(),
+        ExplainedTime.byOtherKinds(history, timed.earliest(), to, timed.query().started()) / 1e3,
+        timed.query().name() + ": " + timed.recovery().cause());
   }
 
   private static Cost felt(History history, Fault crash) {

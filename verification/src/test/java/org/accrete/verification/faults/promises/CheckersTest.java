@@ -119,6 +119,7 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
           new Forgery(FinishesOnceFaultsStop.class, "'unfinished':[]", "'unfinished':['vera']"),
           new Forgery(MachinesComeAndGo.class, "held=0", "held=1"),
           new Forgery(MachinesComeAndGo.class, "pid=8 copies=0", "pid=8 partitions=0"),
+          added(NodesDieOnlyWhenKilled.class, "Exited {'at':2900,'node':'b:1','code':70}"),
           new Forgery(MemoryIsBounded.class, "'bytes':512", "'bytes':513"),
           new Forgery(RedundancyReturns.class, "pid=8 copies=0", "pid=8 copies=1"),
           new Forgery(RedundancyReturns.class, "8 copies=0 state=up", "8 copies=0 state=down"),
@@ -193,21 +194,33 @@ Asked {'at':8000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
 
   @Test
   void aSecondFaultExcusesOnlyWhatItExplainsAndIsCounted() throws IOException {
+    String admitsTenSeconds =
+        """
+        Asked {'at':19000,'name':'o.dl','analyst':'vera','expected':{'outputs':{}}}
+        19100 POST queries {status id=3 name=o.dl state=running}
+        35000 GET queries/3 {status id=3 name=o.dl state=complete lost=10}
+        """;
     Map<String, Integer> explained =
         Map.of(
-            "20 50 nuisance c:1 delay",
-            30,
-            "20 50 partition c:1 cut",
-            90,
-            "20 21 crash c:1 kill",
-            60);
+            "20 50 nuisance c:1 delay", 30,
+            "20 50 partition c:1 cut", 40,
+            "40 50 partition c:1 cut that cost no recovery", 10,
+            "20 21 crash c:1 kill\n20.5 22 crash d:1 kill", 3 + 11,
+            "20 30 outage c:1 kill\n20.1 30 outage d:1 kill", 10 + 60 + 19);
     for (Map.Entry<String, Integer> second : explained.entrySet()) {
       String faults = CRASH + "\n" + second.getKey();
-      History justInTime = history(endingAt(62 + second.getValue()), faults);
-      History late = history(endingAt(64 + second.getValue()), faults);
+      History justInTime = history(endingAt(62 + second.getValue()) + admitsTenSeconds, faults);
+      History late = history(endingAt(64 + second.getValue()) + admitsTenSeconds, faults);
       assertEquals(1, slowEnds(new CrashesCostUnderAMinute().excuses(justInTime)), faults);
       assertEquals(0, slowEnds(new CrashesCostUnderAMinute().breaches(justInTime)), faults);
       assertEquals(1, slowEnds(new CrashesCostUnderAMinute().breaches(late)), faults);
+    }
+  }
+
+  @Test
+  void onlyAFaultThatEndsAProcessExplainsANewOne() throws IOException {
+    for (String fault : List.of("crash b:1 pause", "partition b:1 cut", "full-disk b:1 filled")) {
+      assertEquals(Set.of(NodesDieOnlyWhenKilled.class), broken(HONEST, "3 4 " + fault), fault);
     }
   }
 
