@@ -16,6 +16,11 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private static final int PENDING = Integer.MAX_VALUE;
   private static final int FIRING = PENDING - 1;
 
+  static final String ORDER = System.getProperty("accrete.variant.order", "value");
+  static final boolean AGE = ORDER.equals("age"),
+      FIFO = ORDER.equals("fifo"),
+      WORST = ORDER.equals("worst");
+  long tick;
   private final KeyedFacts facts;
   private final @Nullable LongUnaryOperator ranking;
   private final DirtyBitmap dirty;
@@ -63,7 +68,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** The fact has a better value than this one, though perhaps of the same rank. */
   void superseded(int fact, long oldValue) {
     boolean wasPending = stamps.getInt(fact) == PENDING;
-    long oldRank = rankOf(oldValue);
+    long oldRank = AGE || FIFO ? rank(fact) : rankOf(oldValue);
     supersededLately += !wasPending && oldRank <= horizon ? 1 : 0;
     if (!wasPending || oldRank != rank(fact)) {
       improved(fact);
@@ -95,10 +100,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       stamps.setInt(fact, PENDING);
       pending++;
       firing -= stamp == FIRING ? 1 : 0;
-    } else if (ranking == null) {
+    } else if (ranking == null || AGE || FIFO) {
       return;
     }
-    queue.add(rank(fact), fact);
+    queue.add(FIFO ? ++tick : rank(fact), fact);
     if (queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
@@ -220,16 +225,16 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   }
 
   private long rank(int fact) {
-    return rankOf(facts.value(fact));
+    return AGE ? fact : FIFO ? 0 : rankOf(facts.value(fact));
   }
 
   private long rankOf(long value) {
-    return ranking == null ? 0 : ranking.applyAsLong(value);
+    return ranking == null ? 0 : WORST ? ~ranking.applyAsLong(value) : ranking.applyAsLong(value);
   }
 
   /** Values only improve, so of a pending fact's entries exactly one has its present rank. */
   private boolean isStale(int fact, long rank) {
-    return rank(fact) != rank;
+    return !FIFO && rank(fact) != rank;
   }
 
   @Override
