@@ -29,8 +29,7 @@ final class DeltaSteppingWindow {
   private static final int MOST_CAREFUL_MEMBERS = 32;
 
   /** Lengths must be negative if the frontier has moved back this much more often than on. */
-  private static final int MOST_RETREATS =
-      Boolean.getBoolean("accrete.variant.window") ? 1 << 30 : 8;
+  private static final int MOST_RETREATS = 8;
 
   /** A move of the horizon takes this many waves to show. */
   private static final int EAGER_WAVES = 4;

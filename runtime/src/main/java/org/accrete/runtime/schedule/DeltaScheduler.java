@@ -111,8 +111,7 @@ public final class DeltaScheduler {
             HubDetector.of(fragmentedPlan.plan(), firingSource, types, vectorRows)
                 .map(detector -> new HotKeyDebouncer(detector, partitions.size(), clock))
                 .orElse(null);
-        if (Boolean.getBoolean("accrete.variant.window")
-            || AdditiveRecursion.feeds(fragmentedPlan.plan(), fromStore.store())) {
+        if (AdditiveRecursion.feeds(fragmentedPlan.plan(), fromStore.store())) {
           partitions.forEach(
               partition -> windowedQueues.add((FiringQueue) partition.firingSources().get(number)));
         }

@@ -16,11 +16,6 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   private static final int PENDING = Integer.MAX_VALUE;
   private static final int FIRING = PENDING - 1;
 
-  static final String ORDER = System.getProperty("accrete.variant.order", "value");
-  static final boolean AGE = ORDER.equals("age"),
-      FIFO = ORDER.equals("fifo"),
-      WORST = ORDER.equals("worst");
-  long tick;
   private final KeyedFacts facts;
   private final @Nullable LongUnaryOperator ranking;
   private final DirtyBitmap dirty;
@@ -68,7 +63,7 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** The fact has a better value than this one, though perhaps of the same rank. */
   void superseded(int fact, long oldValue) {
     boolean wasPending = stamps.getInt(fact) == PENDING;
-    long oldRank = AGE || FIFO ? rank(fact) : rankOf(oldValue);
+    long oldRank = rankOf(oldValue);
     supersededLately += !wasPending && oldRank <= horizon ? 1 : 0;
     if (!wasPending || oldRank != rank(fact)) {
       improved(fact);
@@ -100,10 +95,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       stamps.setInt(fact, PENDING);
       pending++;
       firing -= stamp == FIRING ? 1 : 0;
-    } else if (ranking == null || AGE || FIFO) {
+    } else if (ranking == null) {
       return;
     }
-    queue.add(FIFO ? ++tick : rank(fact), fact);
+    queue.add(rank(fact), fact);
     if (queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
@@ -225,16 +220,16 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   }
 
   private long rank(int fact) {
-    return AGE ? fact : FIFO ? 0 : rankOf(facts.value(fact));
+    return rankOf(facts.value(fact));
   }
 
   private long rankOf(long value) {
-    return ranking == null ? 0 : WORST ? ~ranking.applyAsLong(value) : ranking.applyAsLong(value);
+    return ranking == null ? 0 : ranking.applyAsLong(value);
   }
 
   /** Values only improve, so of a pending fact's entries exactly one has its present rank. */
   private boolean isStale(int fact, long rank) {
-    return !FIFO && rank(fact) != rank;
+    return rank(fact) != rank;
   }
 
   @Override
