@@ -75,9 +75,34 @@ What went wrong on the way:
   may only grow by half. That costs a power-law graph of 64 million edges about 0.03 s in 0.95. Clusters of more than 32
   nodes, whose waves are slower, start with no horizon and get one if they see waste; that case was not measured.
 
-It applies only where lengths are added. Labels that are handed on unchanged would be spread one window after another,
+At first it applied only where lengths are added. Labels that are handed on unchanged would be spread one window after another,
 each through the graph's whole depth. It is dropped if the front keeps moving back, as with negative lengths, and does not
 narrow for a mere trickle of waste, which is cheaper than waiting.
+
+## When the best fact is the wrong one to fire
+
+**Problem.** We ran other `min` and `max` recursions over graphs of 2 million edges. Longest paths through 300 layers joined each edge 100
+times, and widest paths over a grid 49 times. A longest path's best value is the one that has run furthest ahead, so every correction
+went through the whole graph alone. Widths had no horizon, because they are not sums.
+
+Joins for each edge, on 3 nodes of 2 threads, one run each. The machine was too busy for the seconds to mean much. A dash was stopped after 6 s.
+
+| order | horizon | longest, strict layers | longest, a tenth skip layers | height of merger trees | widest, grid | least label, trees |
+| --- | --- | --- | --- | --- | --- | --- |
+| best first (before) | no | 100 | 111 | 3.0 | 49 | 4.1 |
+| best first | yes | - | - | - | **1.1** | 2.5, in three times as long |
+| worst first | yes | - | - | - | - | - |
+| as they became pending | no | 45 | 51 | 3.4 | 50 | 5.9 |
+| oldest key first | no | **24 to 31** | **24 to 35** | **2.9** | 51 | 5.3 |
+| oldest key first | yes | 2.2 | 2.9 | - | - | - |
+
+Now every recursion that computes its values starts with a horizon. If its front keeps moving back, the values must be improving along the way, and it
+fires the oldest key first. No sign or operator is examined, so negative lengths under `min` get the same. Labels that are handed on unchanged are as before.
+
+**The aim of twice the fewest joins is missed for longest paths.** Oldest first with a horizon comes close on layers, but took no less time there, and on trees
+its window shrank to nothing, since their waste is not of a kind that waiting cures. Without one, workers waste joins mostly when they have nothing better to
+do. The exact cure is to count each key's predecessors and fire it when all have arrived. That needs a pass to find what is reachable and one to count,
+so three joins an edge, which would triple the cost of the trees that analysts have. It was not built. The variants were switches in a working copy, and were not committed.
 
 ## Between queries
 

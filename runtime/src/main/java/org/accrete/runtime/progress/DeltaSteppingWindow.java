@@ -3,9 +3,12 @@ package org.accrete.runtime.progress;
 import org.accrete.runtime.state.FrontierStats;
 
 /**
- * Keeps a stage that adds up lengths from running far ahead of its best unfinished fact. Facts fire
- * only within a window above that, which narrows while many of them are superseded and widens while
- * few are. It is so wide on most large inputs that it holds nobody back.
+ * Keeps a stage whose values worsen at each step from running far ahead of its best unfinished
+ * fact. Facts fire only within a window above that, which narrows while many of them are superseded
+ * and widens while few are. It is so wide on most large inputs that it holds nobody back.
+ *
+ * <p>If values improve at each step instead, as the lengths of longest paths do, the best fact is
+ * the one furthest ahead. The window is then given up, and facts fire by age.
  *
  * <p>Invariant: when nothing has fired since the last wave, the best pending fact is within the
  * horizon. Facts beyond it merely stay pending, so termination and recovery need not know of it.
@@ -28,7 +31,7 @@ final class DeltaSteppingWindow {
   /** The waves of a larger cluster are too slow for a careful start. */
   private static final int MOST_CAREFUL_MEMBERS = 32;
 
-  /** Lengths must be negative if the frontier has moved back this much more often than on. */
+  /** Values must be improving if the frontier has moved back this much more often than on. */
   private static final int MOST_RETREATS = 8;
 
   /** A move of the horizon takes this many waves to show. */
@@ -76,6 +79,10 @@ final class DeltaSteppingWindow {
     return horizon;
   }
 
+  boolean ordersByAge() {
+    return retreats > MOST_RETREATS;
+  }
+
   /** Whether workers are waiting for the next wave, or soon will be. */
   boolean binds() {
     return eagerWaves > 0;
@@ -88,7 +95,11 @@ final class DeltaSteppingWindow {
     superseded = superseded / 2 + (double) frontier.superseded();
     lastNanos = nowNanos;
     eagerWaves = Math.max(0, eagerWaves - 1);
-    if (frontier.least() == Long.MAX_VALUE && !frontier.held()) {
+    if (frontier.byAge() || ordersByAge()) {
+      retreats = MOST_RETREATS + 1;
+      horizon = Long.MAX_VALUE;
+      return;
+    } else if (frontier.least() == Long.MAX_VALUE && !frontier.held()) {
       return;
     }
     double used = distance(frontier.least(), frontier.furthest());
@@ -96,11 +107,9 @@ final class DeltaSteppingWindow {
     if (moves && (frontier.held() || used > width / 4)) {
       eagerWaves = EAGER_WAVES;
     }
-    if (retreats <= MOST_RETREATS) {
-      int step = frontier.least() < least ? 1 : frontier.least() > least ? -1 : 0;
-      retreats = Math.max(-MOST_RETREATS, retreats + step);
-    }
-    width = retreats > MOST_RETREATS ? BOUNDLESS : adjusted(frontier, used, nowNanos);
+    retreats =
+        Math.max(-MOST_RETREATS, retreats + Integer.signum(Long.compare(least, frontier.least())));
+    width = adjusted(frontier, used, nowNanos);
     peakFired = Math.max(0.9 * peakFired, (double) frontier.fired());
     least = frontier.least();
     long reach = least + (long) width;

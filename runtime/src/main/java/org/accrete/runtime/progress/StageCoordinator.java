@@ -132,6 +132,7 @@ final class StageCoordinator {
         checkpointed,
         checkpointPolicy.checkpoints(),
         window.horizon(),
+        window.ordersByAge(),
         snapshot,
         gather,
         metrics.usageForNextLeader(orders));

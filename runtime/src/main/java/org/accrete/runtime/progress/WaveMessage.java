@@ -32,6 +32,7 @@ public sealed interface WaveMessage {
    *     {@link CheckpointPolicy}
    * @param horizon the highest rank that may fire, in the stores that have a {@link
    *     DeltaSteppingWindow}
+   * @param ordersByAge whether those stores must give up firing their best facts first
    * @param snapshot the {@code firstTable} of the snapshot being taken, or {@link #NO_SNAPSHOT}
    * @param usageForNextLeader now and then, what nobody would report to the next leader if this one
    *     were lost
@@ -44,6 +45,7 @@ public sealed interface WaveMessage {
       int checkpointed,
       boolean wantsCheckpoints,
       long horizon,
+      boolean ordersByAge,
       long snapshot,
       Gather gather,
       Map<NodeId, WaveReport.NodeUsage> usageForNextLeader)

@@ -9,7 +9,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Source;
 import org.accrete.runtime.exchange.Outbox;
-import org.accrete.runtime.operator.AdditiveRecursion;
+import org.accrete.runtime.operator.ComputedValues;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.operator.HubDetector;
 import org.accrete.runtime.operator.OperatorChain;
@@ -111,7 +111,7 @@ public final class DeltaScheduler {
             HubDetector.of(fragmentedPlan.plan(), firingSource, types, vectorRows)
                 .map(detector -> new HotKeyDebouncer(detector, partitions.size(), clock))
                 .orElse(null);
-        if (AdditiveRecursion.feeds(fragmentedPlan.plan(), fromStore.store())) {
+        if (ComputedValues.feed(fragmentedPlan.plan(), fromStore.store())) {
           partitions.forEach(
               partition -> windowedQueues.add((FiringQueue) partition.firingSources().get(number)));
         }
@@ -139,6 +139,11 @@ public final class DeltaScheduler {
     return windowedQueues.stream()
         .map(each -> each.setHorizon(horizon))
         .reduce(FrontierStats.NONE, FrontierStats::plus);
+  }
+
+  /** See {@link FiringQueue#orderByAge}. */
+  public void orderByAge() {
+    windowedQueues.forEach(FiringQueue::orderByAge);
   }
 
   /** Facts fired in this epoch. */

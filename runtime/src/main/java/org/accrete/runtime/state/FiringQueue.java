@@ -30,6 +30,8 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   /** No fact was fired later. After a restore it is unknown. */
   private int latest;
 
+  private boolean byAge;
+  private long denseArrivals;
   private long horizon = Long.MAX_VALUE;
   private long nearest = Long.MAX_VALUE;
   private long furthest = Long.MIN_VALUE;
@@ -62,6 +64,10 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
 
   /** The fact has a better value than this one, though perhaps of the same rank. */
   void superseded(int fact, long oldValue) {
+    if (byAge) {
+      improved(fact);
+      return;
+    }
     boolean wasPending = stamps.getInt(fact) == PENDING;
     long oldRank = rankOf(oldValue);
     supersededLately += !wasPending && oldRank <= horizon ? 1 : 0;
@@ -70,12 +76,25 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
     }
   }
 
+  /**
+   * From now on, the facts whose keys came first fire first. That is roughly the order in which
+   * they depend on each other, so a correction catches up with the values that it overtakes.
+   */
+  public void orderByAge() {
+    byAge = true;
+    horizon = Long.MAX_VALUE;
+  }
+
   /** From now on, only facts up to this rank are due. Says what happened since the last call. */
   public FrontierStats setHorizon(long newHorizon) {
+    if (byAge) {
+      return FrontierStats.BY_AGE;
+    }
     horizon = newHorizon;
     long least = Math.min(nearest, pending == 0 ? Long.MAX_VALUE : queue.leastRank());
     FrontierStats frontier =
-        new FrontierStats(least, furthest, firedLately, supersededLately, pending > 0 && !isDue());
+        new FrontierStats(
+            least, furthest, firedLately, supersededLately, pending > 0 && !isDue(), false);
     nearest = Long.MAX_VALUE;
     furthest = Long.MIN_VALUE;
     firedLately = 0;
@@ -95,11 +114,11 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
       stamps.setInt(fact, PENDING);
       pending++;
       firing -= stamp == FIRING ? 1 : 0;
-    } else if (ranking == null) {
+    } else if (ranking == null || byAge) {
       return;
     }
     queue.add(rank(fact), fact);
-    if (queue.size() > 4 * pending + scratch.vectorRows) {
+    if (!byAge && queue.size() > 4 * pending + scratch.vectorRows) {
       queue.removeStale(this::isStale);
     }
   }
@@ -220,16 +239,20 @@ public final class FiringQueue implements PendingFacts, AutoCloseable {
   }
 
   private long rank(int fact) {
-    return rankOf(facts.value(fact));
+    if (!byAge) {
+      return rankOf(facts.value(fact));
+    }
+    // Facts are numbered as they come, except dense ones, which just queue behind the others.
+    return facts.isDense(fact) ? facts.numbers() + denseArrivals++ : fact;
   }
 
   private long rankOf(long value) {
     return ranking == null ? 0 : ranking.applyAsLong(value);
   }
 
-  /** Values only improve, so of a pending fact's entries exactly one has its present rank. */
+  /** Values only improve, so of a pending fact's entries by value exactly one has its rank. */
   private boolean isStale(int fact, long rank) {
-    return rank(fact) != rank;
+    return byAge ? stamps.getInt(fact) != PENDING : rank(fact) != rank;
   }
 
   @Override

@@ -179,7 +179,7 @@ final class KeyedFacts implements AutoCloseable {
     return dense == null ? rows : new AllFacts(rows, dense);
   }
 
-  private boolean isDense(int fact) {
+  boolean isDense(int fact) {
     return Integer.compareUnsigned(fact - denseStart, denseCount) < 0;
   }
 

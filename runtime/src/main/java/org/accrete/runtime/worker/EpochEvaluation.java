@@ -330,6 +330,9 @@ final class EpochEvaluation implements AutoCloseable {
     if (deltaScheduler.pending() == 0) {
       replay.finish();
     }
+    if (wave.ordersByAge()) {
+      deltaScheduler.orderByAge();
+    }
     frontier = setHorizon(wave.horizon());
   }
 

@@ -29,16 +29,17 @@ class DeltaSteppingWindowTest {
   @Test
   void aFrontThatKeepsFallingIsLetGo() {
     for (int wave = 0; wave < 20; wave++) {
-      observe(new FrontierStats(-100L * wave, 0, 10_000, 10_000, true));
+      observe(new FrontierStats(-100L * wave, 0, 10_000, 10_000, true, false));
     }
     assertEquals(Long.MAX_VALUE, horizon.horizon());
+    assertTrue(horizon.ordersByAge());
   }
 
   @Test
   void theBestPendingFactIsAlwaysWithinReach() {
     for (long rank :
         new long[] {Long.MIN_VALUE, -5, 1L << 62, Long.MAX_VALUE - 1, Long.MAX_VALUE}) {
-      observe(new FrontierStats(rank, Long.MIN_VALUE, 0, 10_000, true));
+      observe(new FrontierStats(rank, Long.MIN_VALUE, 0, 10_000, true, false));
       assertTrue(horizon.horizon() >= rank);
     }
   }
@@ -48,20 +49,20 @@ class DeltaSteppingWindowTest {
     observe(FrontierStats.NONE);
     assertFalse(horizon.binds());
     for (int wave = 0; wave < 10; wave++) {
-      observe(new FrontierStats(7, Long.MIN_VALUE, 0, 0, true));
+      observe(new FrontierStats(7, Long.MIN_VALUE, 0, 0, true, false));
     }
     assertFalse(horizon.binds());
   }
 
   /** Every wave finds the last window fired. Returns the final window. */
   private long sweep(int waves, LongUnaryOperator wasteByWidth) {
-    observe(new FrontierStats(least, Long.MIN_VALUE, 0, 0, true));
+    observe(new FrontierStats(least, Long.MIN_VALUE, 0, 0, true, false));
     for (int wave = 0; wave < waves && horizon.horizon() < Integer.MAX_VALUE; wave++) {
       long width = horizon.horizon() - least + 1;
       least += width;
       observe(
           new FrontierStats(
-              least, least, width * FACTS_PER_RANK, wasteByWidth.applyAsLong(width), true));
+              least, least, width * FACTS_PER_RANK, wasteByWidth.applyAsLong(width), true, false));
     }
     return horizon.horizon() - least;
   }

@@ -91,8 +91,29 @@ class StoreStateTest {
     assertEquals(7, firingQueue.count());
     merge(store, 2, 19);
     merge(store, 9, 80);
-    assertEquals(new FrontierStats(0, 20, 3, 1, true), firingQueue.setHorizon(15));
-    assertEquals(new FrontierStats(19, Long.MIN_VALUE, 0, 0, false), firingQueue.setHorizon(19));
+    assertEquals(new FrontierStats(0, 20, 3, 1, true, false), firingQueue.setHorizon(15));
+    assertEquals(
+        new FrontierStats(19, Long.MIN_VALUE, 0, 0, false, false), firingQueue.setHorizon(19));
+  }
+
+  @Test
+  void factsThatFireByAgeFireOnceEachAndOldestFirst() {
+    StoreState store = store(Merge.MAX);
+    FiringQueue firingQueue = (FiringQueue) store.pending();
+    merge(store, 0, 1);
+    merge(store, 0, 2);
+    firingQueue.setHorizon(Long.MIN_VALUE);
+    firingQueue.orderByAge();
+    assertEquals(Map.of(0L, 2L), fire(store, VECTOR, 1));
+    for (long key = 1; key < 500; key++) {
+      merge(store, key, key);
+    }
+    merge(store, 0, 3);
+    merge(store, 0, 4);
+    Map<Long, Long> first = fire(store, 40, 2);
+    assertEquals(4, first.get(0L));
+    assertTrue(first.keySet().stream().allMatch(key -> key < 40), first::toString);
+    assertEquals(500 - first.size(), firingQueue.count());
   }
 
   @Test
