@@ -25,10 +25,14 @@ import org.accrete.core.table.Part;
  * node were like the fullest, since that one stops a query.
  *
  * @param workingBytes the disk that data sets, answers and snapshots leave for everything else
+ * @param memoryBytes the memory that stages can fill before they spill
  * @param refusal why some disk has just refused a write
  */
 record ClusterSpace(
     int nodes, long freeBytes, long workingBytes, long memoryBytes, Optional<String> refusal) {
+  /** The rest of a node's memory is its heap and its buffers. */
+  private static final double MEMORY_FOR_STAGES = 2.0 / 3;
+
 
   static ClusterSpace measure(Catalogue state, ReplicaTracker tracker, List<Member> eligible) {
     List<Member> staying = eligible.stream().filter(member -> !member.draining()).toList();
@@ -50,11 +54,12 @@ record ClusterSpace(
     long transientBytes =
         least.usedBytes() == 0 ? 0 : Math.max(0, least.usedBytes() - lastingBytes(state, node));
     int nodes = Math.max(1, staying.size());
+    long memoryBytes = staying.stream().mapToLong(member -> member.identity().memoryBytes()).sum();
     return new ClusterSpace(
         nodes,
         nodes * least.freeBytes(),
         nodes * (least.freeBytes() + transientBytes),
-        staying.stream().mapToLong(member -> member.identity().memoryBytes()).sum(),
+        (long) (MEMORY_FOR_STAGES * memoryBytes),
         least.refusal().map(why -> "on node " + node + ", " + why));
   }
 

@@ -5,6 +5,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.accrete.control.leadership.LeaderContext;
 import org.accrete.control.leadership.ReplicaTracker;
@@ -137,11 +138,12 @@ final class SpaceManager {
     long wanted = refused ? Long.MAX_VALUE : space.workingBytes() / HEADROOM_DIVISOR - free;
     long freed = wanted > 0 ? cache.evict(wanted, isShort, runs) : 0;
     List<ActiveQuery> large = largeOnesOldestFirst();
+    List<ActiveQuery> rivals = isShort ? large : rivalsForMemory(space);
     if (freed > 0) {
       released(free + freed);
-    } else if (large.size() > 1 && (isShort || isMemoryShort(large, space))) {
-      released(free + large.getLast().space.heldBytes);
-      requeueYoungest(large, isShort ? "disk" : "memory");
+    } else if (rivals.size() > 1) {
+      released(free + rivals.getLast().space.heldBytes);
+      requeueYoungest(rivals, isShort ? "disk" : "memory");
     } else if (refused && now - roomAtMillis >= graceMillis()) {
       return culprit(large, space).map(run -> verdict(run, space, refusal.orElseThrow()));
     }
@@ -197,23 +199,30 @@ final class SpaceManager {
         failure.epoch() == state.epoch().number() && stage.equals(Optional.of(failure.stage())));
   }
 
-  /** Those that are waiting count as the youngest, if they hold tables. */
   private List<ActiveQuery> largeOnesOldestFirst() {
     long most = runs.stream().mapToLong(run -> run.space.heldBytes).max().orElse(0);
+    return oldestFirst(query -> query.heldBytes > most / LARGE_DIVISOR);
+  }
+
+  /**
+   * The queries with much state, if that exceeds the memory. Stages that spill side by side take
+   * far longer than one after the other.
+   */
+  private List<ActiveQuery> rivalsForMemory(ClusterSpace space) {
+    long all = runs.stream().mapToLong(run -> run.space.stateBytes).sum();
+    return all > space.memoryBytes()
+        ? oldestFirst(query -> query.stateBytes > space.memoryBytes() / LARGE_DIVISOR)
+        : List.of();
+  }
+
+  /** Those that are waiting count as the youngest. */
+  private List<ActiveQuery> oldestFirst(Predicate<QuerySpace> condition) {
     return runs.stream()
-        .filter(run -> run.space.heldBytes > most / LARGE_DIVISOR)
+        .filter(run -> condition.test(run.space))
         .sorted(
             Comparator.comparingLong(
                 run -> run.space.running ? run.space.runningSinceMillis : Long.MAX_VALUE))
         .toList();
-  }
-
-  /** Stages that spill side by side take far longer than one after the other. */
-  private static boolean isMemoryShort(List<ActiveQuery> large, ClusterSpace space) {
-    long youngest = large.getLast().space.stateBytes;
-    long all = large.stream().mapToLong(run -> run.space.stateBytes).sum();
-    long significant = space.memoryBytes() / LARGE_DIVISOR;
-    return all > space.memoryBytes() && youngest > significant && all - youngest > significant;
   }
 
   private void requeueYoungest(List<ActiveQuery> large, String shortage) {
