@@ -548,6 +548,8 @@ components:
             stages_done: *integer
             facts: *integer
             pending: *integer
+            sealing: {type: boolean, description: "The stage has derived all its facts, and is storing them"}
+            seconds_left: {type: [number, "null"], description: "Until the stage begins to seal, or then until it has sealed, at its recent pace"}
             memory_bytes: *integer
             rules: &rules {type: array, items: {type: object, properties: {rule: *string, joined: *integer}}}
             nodes:

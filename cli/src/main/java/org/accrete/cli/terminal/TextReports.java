@@ -158,8 +158,7 @@ public final class TextReports {
         : line
             + Units.count(stage.facts())
             + " facts, "
-            + Units.count(stage.pending())
-            + " pending in "
+            + (stage.sealing() ? "storing " : Units.count(stage.pending()) + " pending in ")
             + stage.stage()
             + (stage.secondsLeft() == null
                 ? ""

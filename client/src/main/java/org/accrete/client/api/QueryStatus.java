@@ -60,13 +60,16 @@ public record QueryStatus(
   /**
    * The running stage, as the last wave saw it.
    *
-   * @param secondsLeft until it has read its input; null for a recursion, which has no known end
+   * @param sealing whether it has derived all its facts, and is storing them
+   * @param secondsLeft until it begins to seal, or then until it has sealed; null if that cannot be
+   *     told, as in a deep recursion
    */
   public record Running(
       String stage,
       int stagesDone,
       long facts,
       long pending,
+      boolean sealing,
       @Nullable Double secondsLeft,
       long memoryBytes,
       List<RuleLoad> rules,

@@ -60,6 +60,7 @@ abstract class QueryScenario {
                 phase,
                 phase == StageProgress.Phase.RECOVERING ? -1 : 0,
                 0,
+                0,
                 effort,
                 0,
                 0,

@@ -3,6 +3,7 @@ package org.accrete.control.query;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.accrete.control.state.RunningStage;
 import org.accrete.core.plan.StagePlan;
@@ -31,17 +32,47 @@ final class RemainingTimeEstimatorTest {
     assertEquals(Optional.of(2.0), timeLeft.secondsOf(stage));
   }
 
+  @Test
+  void aQuickFirstPipelineIsSoonForgotten() {
+    timeLeft.observe(stage, progress(1, 100_000), 0);
+    for (int second = 1; second <= 20; second++) {
+      timeLeft.observe(stage, progress(1, 1000 - 10 * second), 1000 * second);
+    }
+    assertEquals(Optional.of(80.0), timeLeft.secondsOf(stage));
+  }
+
+  @Test
+  void aDeepRecursionHasAnEstimateOnlyWhileItSeals() {
+    RunningStage deep = stage(1, StagePlan.Recovery.CHECKPOINT);
+    timeLeft.observe(deep, progress(1, 1000), 0);
+    timeLeft.observe(deep, progress(1, 500), 5_000);
+    assertEquals(Optional.empty(), timeLeft.secondsOf(deep));
+    timeLeft.observe(deep, progress(1, StageProgress.Phase.SEALING, 0, 24), 10_000);
+    timeLeft.observe(deep, progress(1, StageProgress.Phase.SEALING, 0, 18), 15_000);
+    assertEquals(Optional.of(15.0), timeLeft.secondsOf(deep));
+  }
+
   private static RunningStage stage(long id) {
-    StagePlan plan = new StagePlan("scan", List.of(), List.of(), List.of());
+    return stage(id, StagePlan.Recovery.RECOMPUTE);
+  }
+
+  private static RunningStage stage(long id, StagePlan.Recovery recovery) {
+    StagePlan plan = new StagePlan("scan", List.of(), List.of(), List.of(), recovery, Map.of());
     return new RunningStage(1, id, "ada", plan, 0, 0, List.of(), Optional.empty());
   }
 
   private static StageProgress progress(long epoch, long pending) {
+    return progress(epoch, StageProgress.Phase.RUNNING, pending, 24);
+  }
+
+  private static StageProgress progress(
+      long epoch, StageProgress.Phase phase, long pending, int unsealed) {
     return new StageProgress(
         epoch,
-        StageProgress.Phase.RUNNING,
+        phase,
         epoch,
         pending,
+        unsealed,
         0,
         0,
         0,

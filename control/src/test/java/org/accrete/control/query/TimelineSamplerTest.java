@@ -64,6 +64,7 @@ class TimelineSamplerTest {
         0,
         0,
         0,
+        0,
         List.of(),
         List.of(facts),
         List.of(new StageProgress.NodeLoad(NODE, 0, 0, busyNanos, 0)),

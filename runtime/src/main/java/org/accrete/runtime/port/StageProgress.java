@@ -9,6 +9,7 @@ import org.accrete.core.plan.Hub;
  * have since been lost, as far as this leader heard of it.
  *
  * @param redoneEpoch nothing that was lost up to this epoch is still to be fired again
+ * @param unsealed the partitions whose tables are not yet durable
  * @param effort rows that passed through any step, joined or not, as the workers budget them
  * @param pipelines in the order of the plan
  * @param rowsByStore facts that each store holds
@@ -19,6 +20,7 @@ public record StageProgress(
     Phase phase,
     long redoneEpoch,
     long pending,
+    int unsealed,
     long effort,
     long bytesSent,
     long memoryBytes,

@@ -54,6 +54,7 @@ final class StageMetrics {
             ? Long.MIN_VALUE
             : Math.min(epoch, workload.redoneEpoch()),
         workload.pending(),
+        report.counts().answered() - report.counts().sealed(),
         workload.effort(),
         total.bytesSent(),
         workload.memoryBytes(),

@@ -74,6 +74,7 @@ final class QueryResponses {
         stages.size() - 1,
         stage.rowsByRelation().stream().mapToLong(Count::count).sum(),
         progress.pending(),
+        progress.phase() == StageProgress.Phase.SEALING,
         secondsLeft.orElse(null),
         progress.memoryBytes(),
         rules(stage),
