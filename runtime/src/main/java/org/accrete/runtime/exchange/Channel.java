@@ -13,9 +13,21 @@ import org.accrete.runtime.state.ValueRanking;
  * @param merge how rows combine where they arrive, and so how a sender may thin them out
  * @param level 0 for a store; otherwise how many exchanges, this one too, lie before the last store
  * @param hubsOnly every row is also joined where it is, so only a hub's is sent, and only elsewhere
+ * @param isLastHop a row leads to nothing outside the partition where it arrives, unless it fires
+ *     there. So a partition that has kept its state never needs the row again.
  */
 public record Channel(
-    List<Type> types, Route route, Store.Merge merge, int level, boolean hubsOnly) {
+    List<Type> types,
+    Route route,
+    Store.Merge merge,
+    int level,
+    boolean hubsOnly,
+    boolean isLastHop) {
+  /** The channel of a store. */
+  public Channel(List<Type> types, Route route, Store.Merge merge) {
+    this(types, route, merge, 0, false, true);
+  }
+
   public boolean improves() {
     return merge == Store.Merge.MIN || merge == Store.Merge.MAX;
   }
@@ -28,6 +40,6 @@ public record Channel(
   }
 
   Channel onLevel(int other) {
-    return new Channel(types, route, merge, other, hubsOnly);
+    return new Channel(types, route, merge, other, hubsOnly, isLastHop);
   }
 }

@@ -78,7 +78,7 @@ public final class Outbox implements AutoCloseable {
 
   /**
    * Says whether the rows to come are already in the stores of all partitions but those that this
-   * epoch's rewind found behind. Rows for an exchange still go everywhere: they lead further.
+   * epoch's rewind found behind. Rows that would lead further still go everywhere.
    */
   public void restrictToRestored(boolean toThoseBehind) {
     onlyForRestored = toThoseBehind;
@@ -125,7 +125,7 @@ public final class Outbox implements AutoCloseable {
         senders[channel].sendViaRelays(relays.byPartition());
       }
     }
-    boolean restricted = onlyForRestored && channels.get(channel).level() == 0;
+    boolean restricted = onlyForRestored && channels.get(channel).isLastHop();
     // A restricted row must not be remembered as sent: a join with a newer fact may have made it.
     boolean combinable = cause >= generation && !restricted;
     senders[channel].send(

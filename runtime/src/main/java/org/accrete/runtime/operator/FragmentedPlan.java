@@ -46,7 +46,7 @@ public final class FragmentedPlan {
   public FragmentedPlan(StagePlan plan) {
     this.plan = plan;
     for (Store store : plan.stores()) {
-      channels.add(new Channel(store.types(), store.route(), store.merge(), 0, false));
+      channels.add(new Channel(store.types(), store.route(), store.merge()));
     }
     for (int number = 0; number < plan.pipelines().size(); number++) {
       Pipeline pipeline = withAntiSeekForEachLayer(plan.pipelines().get(number));
@@ -115,12 +115,10 @@ public final class FragmentedPlan {
     return firingSources;
   }
 
-  /** Whether each row goes from the input straight to a store, as in an index build. */
+  /** Whether each row goes from the input straight to its last partition, as in an index build. */
   public boolean isOnePass() {
-    return plan.pipelines().stream()
-        .allMatch(pipeline ->
-            !recurs(pipeline.source())
-                && pipeline.steps().stream().noneMatch(Step.Exchange.class::isInstance));
+    return channels.stream().allMatch(Channel::isLastHop)
+        && plan.pipelines().stream().noneMatch(pipeline -> recurs(pipeline.source()));
   }
 
   /**
@@ -266,9 +264,16 @@ public final class FragmentedPlan {
               renumber(((Step.Exchange) steps.get(at)).route(), carried),
               Store.Merge.COLLECT,
               ++level,
-              hubsOnly
-                  && steps.subList(0, at).stream().noneMatch(Step.Exchange.class::isInstance)));
+              hubsOnly && steps.subList(0, at).stream().noneMatch(Step.Exchange.class::isInstance),
+              fragment.steps().stream().allMatch(this::staysInPartition)));
     }
+  }
+
+  /** A join with a store does not count, since its result depends on when the row came. */
+  private boolean staysInPartition(Step step) {
+    return step instanceof Step.Emit emit
+        ? plan.stores().get(emit.store()).route() instanceof Route.Anywhere
+        : !(step instanceof Step.Exchange || step instanceof Step.ProbeStore);
   }
 
   /**
@@ -289,9 +294,7 @@ public final class FragmentedPlan {
         new Channel(
             carried.stream().map(whole.pipeline().registers()::get).toList(),
             new Route.Anywhere(),
-            Store.Merge.COLLECT,
-            0,
-            false));
+            Store.Merge.COLLECT));
     PlanFragment rest = whole.from(step, inOrder(carried));
     // Entered before the materialization points further on, whose rows must fire first.
     fragmentsByMaterializationPoint.put(channel, rest);

@@ -16,9 +16,7 @@ import org.junit.jupiter.api.Test;
 /** Which rows a worker may drop because it has sent the same before. */
 class OutboxTest {
   private static final List<Channel> CHANNELS =
-      List.of(
-          new Channel(
-              List.of(Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.SET, 0, false));
+      List.of(new Channel(List.of(Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.SET));
 
   private final Inbox inbox = new Inbox(CHANNELS, () -> {});
 

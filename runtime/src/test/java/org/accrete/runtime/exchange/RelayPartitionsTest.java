@@ -44,6 +44,6 @@ class RelayPartitionsTest {
 
   private static Channel channel(Store.Merge merge) {
     Type number = Type.NUMBER;
-    return new Channel(List.of(number, number), new Route.Hashed(List.of(0)), merge, 0, false);
+    return new Channel(List.of(number, number), new Route.Hashed(List.of(0)), merge);
   }
 }

@@ -30,11 +30,7 @@ class SenderCombinerTest {
     SymbolDictionary symbols = new SymbolDictionary();
     Channel channel =
         new Channel(
-            List.of(Type.NUMBER, Type.SYMBOL),
-            new Route.Hashed(List.of(0)),
-            Store.Merge.MAX,
-            0,
-            false);
+            List.of(Type.NUMBER, Type.SYMBOL), new Route.Hashed(List.of(0)), Store.Merge.MAX);
     try (SenderCombiner combiner =
         new SenderCombiner(channel, symbols, RuntimeLimits.standard(), new NativeMemory())) {
       List<String> sent =
@@ -49,11 +45,7 @@ class SenderCombinerTest {
   private static int sentWith(int cacheBytes) {
     Channel channel =
         new Channel(
-            List.of(Type.NUMBER, Type.NUMBER),
-            new Route.Hashed(List.of(0)),
-            Store.Merge.MIN,
-            0,
-            false);
+            List.of(Type.NUMBER, Type.NUMBER), new Route.Hashed(List.of(0)), Store.Merge.MIN);
     RuntimeLimits standard = RuntimeLimits.standard();
     RuntimeLimits limits =
         new RuntimeLimits(

@@ -89,6 +89,21 @@ final class SamplePlans {
                 emit(Z))));
   }
 
+  /** The same, but each result stays in the partition that made it. */
+  static StagePlan twoHopsInPlace(Table source, Table edge) {
+    StagePlan plan = twoHops(source, edge);
+    Store store = plan.stores().getFirst();
+    Store inPlace =
+        new Store(
+            store.name(),
+            store.types(),
+            store.merge(),
+            new Route.Anywhere(),
+            List.of(),
+            store.seal());
+    return new StagePlan(plan.title(), plan.inputs(), List.of(inPlace), plan.pipelines());
+  }
+
   /** An index build: {@code reversed(y, x) :- edge(x, y, _).} */
   static StagePlan reversed(Table edge) {
     return new StagePlan(

@@ -132,6 +132,7 @@ final class TranscriptCommands {
           case "lookup" -> SamplePlans.reach(source, edge, true);
           case "distance" -> SamplePlans.distance(source, edge);
           case "two-hops" -> SamplePlans.twoHops(source, edge);
+          case "two-hops-in-place" -> SamplePlans.twoHopsInPlace(source, edge);
           case "reversed" -> SamplePlans.reversed(edge);
           case "parents" -> SamplePlans.parents(edge);
           default -> throw new IllegalArgumentException("there is no stage " + arguments);

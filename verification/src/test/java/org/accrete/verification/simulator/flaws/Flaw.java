@@ -271,6 +271,10 @@ enum Flaw {
       transcript("crash-narrows-what-is-sent-again"),
       edit("Outbox", "restricted ? behind : everyPartition", "everyPartition")),
 
+  LAST_EXCHANGE_GOES_TO_EVERY_PARTITION(
+      transcript("crash-narrows-the-last-exchange"),
+      edit("Outbox", "channels.get(channel).isLastHop()", "channels.get(channel).level() == 0")),
+
   EARLY_FRAMES_ARE_DROPPED(
       transcript("epoch-keeps-early-frames"), edit("Engine", "earlyFrames.add(frame);", "")),
 
