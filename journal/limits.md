@@ -65,6 +65,32 @@ One leader exited without a word during a run with 99,000 facts as text, and did
 thirds of the heap. A full heap could then end a node silently, which it no longer can. But a second copy of our script
 was killing nodes by process ids that may have been reused, so we do not know.
 
+## One budget for the heap
+
+On real machines, nodes of `--memory 448M` ran out of their 128 MiB. We had guessed at the send queues. Four local nodes, one with
+a disk slowed to 20 operations a second, reproduced it within a minute, and the heap dump showed otherwise: 42 MiB of symbols, one
+page of JSON as 17 MiB of strings, and a block being loaded. The queues were nearly empty. The symbols really took 56 MiB, since only
+three pages of 256 KiB and a header fit in one of the collector's regions.
+
+So the caps did not merely add up to too much: the largest users had none. We then tried relatives, for 25 to 45 s each, and read the dump of each that failed.
+
+| hostile work | what filled the heap | now |
+| --- | --- | --- |
+| 10 MB of JSON with 2.5 million strings | 85 MiB of strings | a limit on tokens |
+| blocks of 64 MB, of 3 million symbols, of one 50 MB symbol, of 8 million columns | the decoded block | room is reserved from the block's header, before its body is read |
+| 99,000 facts, again and again | about ten copies on the leader | limits follow the smallest node, and the catalogue counts against the budget |
+| loads of 150 relations, and hundreds of indexes | samples of up to 768 KiB for each table | samples shrink, and both have a share of the catalogue |
+| 100 outputs in one stage | 64 MiB of send buffers | they are shorter when there are many, and charged to the stage |
+| 21 heavy recursions, with slow disks and pauses | 95 MiB of batches in inboxes | many stages share three credit windows (`SharedCredit`) |
+
+Fixed parts that add up would have been simpler, but our own client's largest block needs half of a small heap. A stage cannot wait
+for room in the middle of an operator, so stages have a guaranteed quarter. A request waits only while it holds nothing, which rules out deadlock.
+
+The first version let 100 connections that neither sent nor read hold all the room: others fetched 20 pages in 40 s. With slow
+clients cut off when someone waits, it was 2,147.
+
+Shrinking every stage's window by the number of stages would have let 30 idle queries slow the main job. Sharing by what is really in flight does not.
+
 ## Programs in the log
 
 Storing programs and facts as tables would take them out of the coordinators' memory altogether, at the price of two

@@ -1,5 +1,6 @@
 package org.accrete.control;
 
+import org.accrete.core.memory.HeapBudget;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -59,7 +60,7 @@ public final class Node implements Network.Receiver {
   private final CommittedState committedState;
   private final Storage storage;
   private final Router router;
-  private final Engine engine;
+  private final HeapBudget heap; private final Engine engine;
   private final PeerMonitor peerMonitor;
   private final TreeNode treeNode;
   private final StateDispatcher dispatcher;
@@ -113,12 +114,11 @@ public final class Node implements Network.Receiver {
             memory,
             settings.tuning().storage());
     router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
-    engine =
-        new Engine(
+    heap = new HeapBudget(settings.tuning().limits().heapBytes());
+engine = new Engine(
             self.id(),
             self.workers(),
-            settings.tuning().limits(),
-            scheduler,
+            settings.tuning().limits(), heap, scheduler,
             router,
             memory,
             storage,
@@ -148,7 +148,7 @@ public final class Node implements Network.Receiver {
         new Gateway(
             leaderClient,
             new BlockUploader(leaderClient, scheduler, memory, storage),
-            new DistinctRowCounter(leaderClient, scheduler, memory, storage),
+            new DistinctRowCounter(leaderClient, scheduler, memory, heap, storage),
             storage,
             dispatcher::manifest,
             dispatcher::policy,
@@ -186,8 +186,9 @@ public final class Node implements Network.Receiver {
   }
 
   public Router router() {
-    return router;
-  }
+    return router; }
+
+public HeapBudget heap() { return heap; }
 
   /** Tells the listener of each peer whose process ceases to be a member. */
   public void onDeparture(Consumer<NodeId> listener) {
@@ -325,9 +326,11 @@ public final class Node implements Network.Receiver {
             dispatcher.epoch().leader(), treeNode.sharedState().state().view().live().size());
       }
       followRole();
-      leaderClient.step();
-      return done;
-    }
+      leaderClient.step(); heap.setCatalogueBytes(catalogueBytes()); return done; }
+
+/** A leader also has its working state, and the compiled form of every query. */
+private long catalogueBytes() {
+return treeNode.sharedState().state().heapBytes() + committedState.heapBytes() * (lifecycle.leader().isPresent() ? 3 : 1); }
 
     @Override
     public long maxSleepNanos() {

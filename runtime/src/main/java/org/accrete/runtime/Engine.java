@@ -71,6 +71,7 @@ public final class Engine implements Network.Receiver {
       NodeId self,
       int workerCount,
       RuntimeLimits limits,
+      HeapBudget heapBudget,
       Scheduler scheduler,
       Network network,
       Memory memory,
@@ -79,7 +80,7 @@ public final class Engine implements Network.Receiver {
       StageDecisions decisions) {
     this.self = self;
     this.scheduler = scheduler;
-    heapBudget = new HeapBudget(limits.symbolBytes());
+    this.heapBudget = heapBudget;
     WorkerContext context =
         new WorkerContext(
             self,
@@ -117,6 +118,7 @@ public final class Engine implements Network.Receiver {
     checkpointReceiver =
         new CheckpointReceiver(
             self,
+            heapBudget,
             checkpoints,
             (to, reply) ->
                 network.send(

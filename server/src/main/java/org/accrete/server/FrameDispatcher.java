@@ -37,7 +37,7 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
   public void linkBroken(NodeId peer) {
     node.linkBroken(peer);
     requests.unreachable(peer);
-    consensus.unreachable(peer);
+    consensus.linkBroken(peer);
   }
 
   @Override
@@ -61,5 +61,6 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
   @Override
   public void peerRefused(NodeId peer) {
     node.peerRefused(peer);
+    consensus.unreachable(peer);
   }
 }

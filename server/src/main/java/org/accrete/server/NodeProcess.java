@@ -116,12 +116,13 @@ public final class NodeProcess implements AutoCloseable {
     Supplier<Optional<String>> obstacle =
         () -> transport.obstacle().or(nodeRuntime.node()::obstacle).or(consensus::obstacle);
     publish(nodeRuntime, port.tokens(), port.url(self), allowed, obstacle);
-    HttpServer http = own(new HttpServer(api.join(), Runtime.getRuntime().maxMemory() / 8));
+    HttpServer http = own(new HttpServer(api.join()));
     FrameDispatcher dispatcher =
         new FrameDispatcher(
             nodeRuntime.node(), nodeRuntime.threads(), nodeRuntime.reader().rpc(), consensus);
     nodeRuntime.node().onDeparture(transport::disconnect);
-    own(transport).listen(port.address(), dispatcher, dispatcher, http::accept);
+    own(transport)
+        .listen(port.address(), dispatcher, dispatcher, nodeRuntime.node().heap(), http::accept);
     consensus.start(nodeRuntime.node().stateMachine());
     nodeRuntime.threads().startAgents();
     LOG.info(
@@ -157,6 +158,7 @@ public final class NodeProcess implements AutoCloseable {
             url,
             settings.threads(),
             nodeRuntime.memory(),
+            nodeRuntime.node().heap(),
             settings.expectedNodes(),
             allowed,
             obstacle,

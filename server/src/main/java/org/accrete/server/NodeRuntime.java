@@ -67,7 +67,11 @@ record NodeRuntime(
         Executors.newFixedThreadPool(
             2 * settings.threads(), Thread.ofPlatform().name("reader-", 0).daemon().factory());
     return new NodeRuntime(
-        node, threads, memory, new PartRowReader(node.service(), self, network, readers), readers);
+        node,
+        threads,
+        memory,
+        new PartRowReader(node.service(), node.heap(), self, network, readers),
+        readers);
   }
 
   @Override

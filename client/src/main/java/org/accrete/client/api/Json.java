@@ -1,5 +1,7 @@
 package org.accrete.client.api;
 
+import com.fasterxml.jackson.core.StreamReadConstraints;
+import com.fasterxml.jackson.core.JsonFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
@@ -14,16 +16,28 @@ import java.io.UncheckedIOException;
 
 /** Records to JSON and back: fields in snake case, enumerations in lower case. */
 public final class Json {
-  private static final ObjectMapper MAPPER =
-      JsonMapper.builder()
+  /** A short token takes many times its length once it is parsed. */
+  private static final int MOST_REQUEST_TOKENS = 250_000;
+
+  private static final ObjectMapper MAPPER = mapper(StreamReadConstraints.defaults());
+
+  /** A class of its own, so that clients never make it. */
+  private static final class Requests {
+    static final ObjectMapper MAPPER =
+        mapper(StreamReadConstraints.builder().maxTokenCount(MOST_REQUEST_TOKENS).build());
+  }
+
+  private Json() {}
+
+  private static ObjectMapper mapper(StreamReadConstraints constraints) {
+    return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
           .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
           .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
           .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
           .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
           .annotationIntrospector(new RequiredFieldIntrospector())
           .build();
-
-  private Json() {}
+  }
 
   public static byte[] encode(Object value) {
     try {
@@ -39,8 +53,15 @@ public final class Json {
 
   /** Reads untrusted bytes; throws {@link IllegalArgumentException} if they have another shape. */
   public static <T> T decode(Class<T> type, byte[] json) {
-    try {
-      T value = MAPPER.readValue(json, type);
+    return decode(MAPPER, type, json);
+  }
+
+  /** As {@link #decode}, and also refuses a text of very many values. */
+  public static <T> T decodeRequest(Class<T> type, byte[] json) {
+    return decode(Requests.MAPPER, type, json);
+  }
+
+  private static <T> T decode(ObjectMapper mapper, Class<T> type, byte[] json) { try { T value = mapper.readValue(json, type);
       if (value == null) {
         throw new IllegalArgumentException("expected a JSON object, not null");
       }

@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import org.accrete.control.state.TableDescription;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -35,8 +36,7 @@ import org.accrete.core.table.Part;
  * lost lives on for as long as a running query uses it.
  */
 public final class DatasetManager {
-  /** In all data sets together, a relation counting once more for every 16 columns. */
-  private static final int MOST_RELATIONS = 15_000;
+  
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
@@ -44,11 +44,13 @@ public final class DatasetManager {
   private static final long MOST_COUNTED_VALUES = 16 << 20;
 
   private final WorkingState workingState;
-  private final Catalogue state;
+  private final Catalogue state; private final DatasetBudget budget;
 
   public DatasetManager(WorkingState workingState) {
     this.workingState = workingState;
-    this.state = workingState.state();
+    this.state = workingState.state(); budget = new DatasetBudget(workingState); }
+
+DatasetBudget budget() { return budget;
   }
 
   public DatasetEntry named(String name) {
@@ -62,7 +64,7 @@ public final class DatasetManager {
       throw Refusal.badRequest(
           "'" + name + "' cannot name a data set; use up to 128 letters, digits, '_', '.' and '-'");
     }
-    checkRoom(caller, name, relations);
+    
     if (!append && state.find(DatasetEntry.class, name).isEmpty()) {
       return;
     }
@@ -82,7 +84,7 @@ public final class DatasetManager {
   /** Refuses unless the caller could save a query's outputs in this data set. */
   public void checkSave(Caller caller, String name, List<RelationSchema> outputs, boolean replace) {
     checkAddition(caller, name, List.of(), false);
-    checkRoom(caller, name, outputs);
+    budget.checkRoom(caller.analyst());
     if (outputs.isEmpty()) {
       throw Refusal.badRequest("the program has no .output, so there is nothing to save");
     }
@@ -163,7 +165,7 @@ public final class DatasetManager {
           .filter(kept -> !kept.survivesAppends())
           .forEach(workingState::remove);
       List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
-      byName.put(schema.relation(), new DatasetEntry.StoredRelation(old.schema(), more));
+      chargeFor(dataset.owner(), tables.get(i), more); byName.put(schema.relation(), new DatasetEntry.StoredRelation(old.schema(), more));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
     workingState.put(new DatasetEntry(name, dataset.owner(), List.copyOf(byName.values())));
@@ -185,8 +187,7 @@ public final class DatasetManager {
       if (relation.isPresent() && dataset.relations().size() > 1) {
         workingState.put(without(dataset, List.of(relation.get())));
       } else {
-        workingState.remove(dataset);
-      }
+        workingState.remove(dataset); } budget.recountSoon();
       workingState.put(new RequestReceipt(request, 0, workingState.millis()));
     }
   }
@@ -283,24 +284,14 @@ public final class DatasetManager {
     return tables.stream().flatMap(table -> state.parts(table).stream()).mapToLong(measure).sum();
   }
 
-  private void checkRoom(Caller caller, String name, List<RelationSchema> added) {
-    Optional<DatasetEntry> target = state.find(DatasetEntry.class, name);
-    if (added.stream()
-        .allMatch(schema -> target.flatMap(found -> found.find(schema.relation())).isPresent())) {
-      return;
+  private void chargeFor(String analyst, long added, List<Long> relation) {
+    Table table = state.table(added);
+    long rows = relation.stream().mapToLong(each -> state.table(each).statistics().rows()).sum();
+    Table thinned = table.withSampleOf(budget.sampleBytes(analyst, table.statistics().rows(), rows));
+    if (thinned.statistics().sample().size() < table.statistics().sample().size()) {
+      workingState.put(new TableDescription(thinned));
     }
-    long own = 0;
-    long total = 0;
-    for (DatasetEntry dataset : state.all(DatasetEntry.class)) {
-      long size =
-          dataset.relations().stream().mapToLong(each -> 1 + each.schema().arity() / 16).sum();
-      own += dataset.owner().equals(caller.analyst()) ? size : 0;
-      total += size;
-    }
-    if (!FairShare.allows(own, total, MOST_RELATIONS)) {
-      throw Refusal.failed(
-          "data sets hold %d relations, %d of them yours; drop some".formatted(total, own));
-    }
+    budget.charge(analyst, state.tableBytes(added));
   }
 
   /** The data set without these relations, whose cached indexes are dropped here. */

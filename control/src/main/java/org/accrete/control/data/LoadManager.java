@@ -1,5 +1,6 @@
 package org.accrete.control.data;
 
+import org.accrete.core.table.Statistics;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
@@ -85,7 +86,7 @@ public final class LoadManager {
       return new LeaderReply.Begun(earlier.get().id());
     }
     datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
-    List<LoadEntry> open =
+    datasets.budget().checkRoom(caller.analyst()); List<LoadEntry> open =
         state.all(LoadEntry.class).stream()
             .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
             .toList();
@@ -116,15 +117,31 @@ public final class LoadManager {
                   relations.stream().map(DatasetManager::declaration).toList()));
     }
     long table = load.id() + index;
-    return has(load, table, request.block())
-        ? new LeaderReply.Done()
-        : loadingTable(table).slot(request, gateway, state.view());
+    if (has(load, table, request.block())) { return new LeaderReply.Done(); }
+datasets.budget().checkRoom(load.caller().analyst());
+return loadingTable(table).slot(request, gateway, state.view());
   }
 
-  public void record(LeaderRequest.RecordBlock request) {
+  /** A block with a large sample waits for room in the log. */
+  public DeferredReply record(LeaderRequest.RecordBlock request) {
+    return () -> {
+      if (!workingState.tryReserveLog(request.block().heapBytes())) {
+        return Optional.empty();
+      }
+      recordNow(request);
+      return Optional.of(new LeaderReply.Done());
+    };
+  }
+
+  private void recordNow(LeaderRequest.RecordBlock request) {
     Part part = request.block().part();
-    if (!has(find(request.load()), part.table(), part.ordinal())) {
-      workingState.put(loadingTable(part.table()).add(request.block()));
+    LoadEntry load = find(request.load());
+    if (!has(load, part.table(), part.ordinal())) {
+      String analyst = load.caller().analyst();
+Statistics thinned = request.block().statistics().withSampleOf(datasets.budget().sampleBytes(analyst));
+LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
+      workingState.put(block);
+      datasets.budget().charge(analyst, block.heapBytes());
       // A holder that has restarted since may have come back without the block.
       if (!state.view().isWherePlaced(part, request.holders())
           || state.view().holdersVersion(state.view().partitionOf(part))
@@ -135,11 +152,8 @@ public final class LoadManager {
   }
 
   public DeferredReply commit(Caller caller, long id, long blocks) {
-    LoadEntry load = owned(caller, id);
-    if (load.phase() == LoadEntry.Phase.OPEN) {
-      close(load, blocks);
-    }
-    DeferredReply safe = () -> acknowledge(find(id));
+    owned(caller, id);
+    DeferredReply safe = () -> isClosed(find(id), blocks) ? acknowledge(find(id)) : Optional.empty();
     return safe.within(workingState, TIMEOUT_MILLIS, () -> whyUnsafe(find(id)));
   }
 
@@ -181,7 +195,9 @@ public final class LoadManager {
         .forEach(this::discard);
   }
 
-  private void close(LoadEntry load, long expected) {
+  /** Closes the load if it is open and there is room in the log. */
+  private boolean isClosed(LoadEntry load, long expected) {
+    if (load.phase() != LoadEntry.Phase.OPEN) { return true; }
     long stored =
         load.tables().stream().mapToLong(table -> loadingTable(table).parts().size()).sum();
     if (stored != expected) {
@@ -189,16 +205,23 @@ public final class LoadManager {
           "load %d has %d blocks, not %d; send the rest, or abort it"
               .formatted(load.id(), stored, expected));
     }
-    for (long table : load.tables()) {
-      LoadingTable loadingTable = loadingTable(table);
-      List<Type> types = load.request().relations().get((int) (table - load.id())).types();
-      workingState.putTable(
-          new Table(table, types, new Route.Anywhere(), List.of(), loadingTable.statistics()),
-          loadingTable.parts());
+    List<Table> tables = load.tables().stream().map(table -> describe(load, table)).toList();
+    if (!workingState.tryReserveLog(tables.stream().mapToLong(table -> table.statistics().heapBytes()).sum())) {
+      return false;
     }
+    tables.forEach(table -> workingState.putTable(table, loadingTable(table.id()).parts()));
     forgetBlocks(load);
     workingState.put(load.in(LoadEntry.Phase.CLOSING));
     workingState.put(state.epoch().nextReportVersion());
+    return true;
+  }
+
+  /** All the tables of a load enter the log together, so their samples share what a stage's do. */
+  private Table describe(LoadEntry load, long table) {
+    List<RelationSchema> relations = load.request().relations();
+    List<Type> types = relations.get((int) (table - load.id())).types();
+    return new Table(table, types, new Route.Anywhere(), List.of(), loadingTable(table).statistics())
+        .withSampleOf(Statistics.STAGE_SAMPLE_BYTES / relations.size());
   }
 
   private Optional<LeaderReply> acknowledge(LoadEntry load) {
@@ -251,7 +274,7 @@ public final class LoadManager {
     workingState.remove(load);
   }
 
-  private void forgetBlocks(LoadEntry load) {
+  private void forgetBlocks(LoadEntry load) { datasets.budget().recountSoon();
     for (long table : load.tables()) {
       loadingTables.remove(table);
       state.all(LoadedBlock.class, table).forEach(workingState::remove);

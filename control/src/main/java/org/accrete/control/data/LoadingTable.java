@@ -51,17 +51,19 @@ final class LoadingTable {
     return statistics;
   }
 
-  /** Returns the block less the sampled rows that did not get into the table's sample. */
+  /** Returns the block less the sampled rows and the sketches that told nothing new. */
   LoadedBlock add(LoadedBlock block) {
     Part part = block.part();
     parts.put(part.ordinal(), part);
     assign(part.ordinal(), part.partition(), part.rows());
     int offered = statistics.sample().size() + block.statistics().sample().size();
-    statistics = statistics.plus(block.statistics());
+    List<byte[]> before = statistics.sketches(); statistics = statistics.plus(block.statistics());
     if (statistics.sample().size() < offered) {
       highestTicket = statistics.sample().getLast().ticket();
     }
-    return new LoadedBlock(part, block.statistics().upTo(highestTicket));
+    Statistics own = block.statistics().upTo(highestTicket);
+boolean sketchesRose = !Arrays.deepEquals(before.toArray(), statistics.sketches().toArray());
+return new LoadedBlock(part, sketchesRose ? own : new Statistics(own.rows(), own.digest(), List.of(), own.sample(), own.bounds()));
   }
 
   LeaderReply.BlockPlacement slot(

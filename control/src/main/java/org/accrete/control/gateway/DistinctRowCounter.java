@@ -1,5 +1,6 @@
 package org.accrete.control.gateway;
 
+import org.accrete.core.memory.HeapBudget;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -34,16 +35,16 @@ public final class DistinctRowCounter {
   private final LeaderClient leaderClient;
   private final Scheduler scheduler;
   private final Memory memory;
-  private final Storage storage;
+  private final HeapBudget heap; private final Storage storage;
   private final Map<List<Part>, CompletableFuture<Long>> counts = new HashMap<>();
   private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
 
   public DistinctRowCounter(
-      LeaderClient leaderClient, Scheduler scheduler, Memory memory, Storage storage) {
+      LeaderClient leaderClient, Scheduler scheduler, Memory memory, HeapBudget heap, Storage storage) {
     this.leaderClient = leaderClient;
     this.scheduler = scheduler;
     this.memory = memory;
-    this.storage = storage;
+    this.heap = heap; this.storage = storage;
   }
 
   /** All data sets, with exact counts for the relations that can be counted in a few seconds. */
@@ -85,7 +86,8 @@ public final class DistinctRowCounter {
   private CompletableFuture<Long> readAndCount(DatasetStatus.Relation relation) {
     List<Type> types = relation.schema().types();
     Rows rows = new Rows(memory, types.size());
-    SymbolDictionary symbols = new SymbolDictionary();
+    HeapBudget.Lease room = heap.lease();
+SymbolDictionary symbols = new SymbolDictionary(room::grow);
     CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
     for (Part part : relation.uncounted()) {
       read =
@@ -93,7 +95,7 @@ public final class DistinctRowCounter {
               .thenAcceptAsync(lease -> append(part, lease, symbols, rows), scheduler::compute);
     }
     return read.thenApplyAsync(_ -> distinct(rows, types), scheduler::compute)
-        .whenComplete((_, _) -> rows.close());
+        .whenComplete((_, _) -> { rows.close(); room.close(); });
   }
 
   private void append(Part part, PartLease lease, SymbolDictionary symbols, Rows rows) {

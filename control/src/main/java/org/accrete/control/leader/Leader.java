@@ -153,7 +153,7 @@ public final class Leader {
         yield loads.begin(r.caller(), r.load());
       }
       case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
-      case LeaderRequest.RecordBlock r -> done(() -> loads.record(r));
+      case LeaderRequest.RecordBlock r -> loads.record(r);
       case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
       case LeaderRequest.ListDatasets _ ->

@@ -43,6 +43,13 @@ public final class WorkingState {
   private static final long READ_PATIENCE_NANOS = 20_000_000;
   private static final long SLOW_COMMIT_MILLIS = 2_000;
 
+  /** What may be on its way into the log at once, unless it is one thing. */
+  private static final long UNCOMMITTED_BYTES = 2 << 20;
+
+  /** Anything smaller never waits for larger things. */
+  public static final long SMALL_BYTES = 16 << 10;
+
+
   /** One trip to a quorum, which settles the first so many of the waiting actions. */
   private record QuorumRound(boolean commits, long began, CatalogueEdits shared, int actions) {}
 
@@ -60,7 +67,7 @@ public final class WorkingState {
   private final Queue<Runnable> waiting = new ArrayDeque<>();
   private long version;
   private long published = ControlMessage.Update.ANY;
-  private long editCount;
+  private long editCount; private long uncommittedBytes;
   private @Nullable QuorumRound round;
   private boolean failed;
 
@@ -152,6 +159,18 @@ public final class WorkingState {
    */
   public void afterCommit(Runnable action) {
     waiting.add(action);
+  }
+
+  /** Whether so many bytes may enter the log now. If so, they count until the next commit. */
+  public boolean tryReserveLog(long bytes) {
+    if (bytes < SMALL_BYTES) {
+      return true;
+    } else if (uncommittedBytes > 0 && uncommittedBytes + bytes > UNCOMMITTED_BYTES) {
+      return false;
+    }
+    uncommittedBytes += bytes;
+    afterCommit(() -> uncommittedBytes -= bytes);
+    return true;
   }
 
   /** Writes a line in the operator's log, once what it tells of is committed. */

@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import java.util.function.LongUnaryOperator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -66,8 +67,7 @@ final class IndexCache {
     }
     for (String name : StageLifecycle.keptNames(plan)) {
       run.space.pins.built.add(name);
-      usedAtMillis.put(name, workingState.millis());
-    }
+      usedAtMillis.put(name, workingState.millis()); }
   }
 
   /**
@@ -76,6 +76,19 @@ final class IndexCache {
    * @param urgent whether running queries lose what they have read before
    */
   long evict(long wantedBytes, boolean urgent, Collection<ActiveQuery> runs) {
+    return evict(wantedBytes, table -> ClusterSpace.bytesOf(state, List.of(table)), "on the disks", urgent, runs);
+  }
+
+  /** Each has a sample on the coordinators' heaps, however little it takes on the disks. */
+  void evictForCatalogue(Collection<ActiveQuery> runs) {
+    long heldBytes = state.all(CachedIndex.class).stream().mapToLong(index -> state.tableBytes(index.table())).sum();
+    long excessBytes = heldBytes - state.view().catalogueBytes() / 4;
+    if (excessBytes > 0) {
+      evict(excessBytes, state::tableBytes, "in the catalogue", false, runs);
+    }
+  }
+
+  private long evict(long wantedBytes, LongUnaryOperator bytesOfTable, String where, boolean urgent, Collection<ActiveQuery> runs) {
     Set<Long> inUse = new HashSet<>();
     state.all(RunningStage.class).forEach(stage -> inUse.addAll(stage.inputs()));
     List<CachedIndex> candidates = new ArrayList<>(state.all(CachedIndex.class));
@@ -85,14 +98,14 @@ final class IndexCache {
     long freed = 0;
     for (CachedIndex index : candidates) {
       if (freed < wantedBytes && !inUse.contains(index.table()) && !isPinned(index, urgent, runs)) {
-        long bytes = ClusterSpace.bytesOf(state, List.of(index.table()));
+        long bytes = bytesOfTable.applyAsLong(index.table());
         freed += bytes;
         runs.stream()
             .filter(run -> run.space.pins.read.contains(index.name()))
             .forEach(run -> run.space.pins.evicted.add(index.name()));
         workingState.remove(index);
         workingState.logAfterCommit(
-            "evicted %s (%d MiB) to make room on the disks".formatted(index.name(), bytes >> 20));
+            "evicted %s (%d MiB) to make room %s".formatted(index.name(), bytes >> 20, where));
       }
     }
     return freed;

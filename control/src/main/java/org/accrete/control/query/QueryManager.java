@@ -61,7 +61,7 @@ public final class QueryManager {
     historyRecorder = new HistoryRecorder(context, workingState);
     stages = new StageLifecycle(workingState, historyRecorder);
     QueryFinisher finisher = new QueryFinisher(workingState, datasets, stages, historyRecorder);
-    budget = new SubmissionBudget(workingState, context.self().memoryBytes());
+    budget = new SubmissionBudget(workingState);
     queryScheduler =
         new QueryScheduler(
             context,

@@ -291,7 +291,7 @@ final class QueryScheduler {
           ("the plan of %s takes %d MiB, and the limit is %d; load its facts into a data set, or"
                   + " split its rules")
               .formatted(next.stage().title(), bytes >> 20, MOST_PLAN_BYTES >> 20));
-    } else if (!SubmissionBudget.hasRoomForStage(run.analyst(), bytes, runs.values())) {
+    } else if (!budget.hasRoomForStage(run.analyst(), bytes, runs.values())) {
       run.waitReason = "other queries with large plans or many facts are running";
     } else if (builder.isPresent()) {
       run.admitted = false;
@@ -301,7 +301,7 @@ final class QueryScheduler {
       run.admitted = false;
     } else if (!QueryAdmission.admit(run, next.stage(), runs.values(), workingState.millis())) {
       run.waitReason = "the cluster is running as many queries of this size as it can";
-    } else if (budget.tryReserveLog(bytes)) {
+    } else if (workingState.tryReserveLog(bytes)) {
       run.waitReason = "";
       run.pendingPlan = null;
       run.stageBytes = bytes;

@@ -102,6 +102,7 @@ final class SpaceManager {
 
   void stageStarts(ActiveQuery run, StagePlan plan) {
     cache.use(run, plan);
+if (!StageLifecycle.keptNames(plan).isEmpty()) { cache.evictForCatalogue(runs); }
     if (!run.space.running) {
       run.space.running = true;
       run.space.runningSinceMillis = workingState.millis();

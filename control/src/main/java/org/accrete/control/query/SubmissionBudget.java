@@ -1,5 +1,6 @@
 package org.accrete.control.query;
 
+import org.accrete.control.api.QueryRequest;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -13,15 +14,11 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
 
 /**
- * Bounds the bytes that queries put on the coordinators' heaps and into the log, and shares them
+ * Bounds the bytes that queries put on the coordinators' heaps, and shares them
  * between analysts. A request that does not fit is told to try again, and a stage waits.
  */
 final class SubmissionBudget {
-  /** What may be on its way into the log at once, unless it is one submission or one stage. */
-  private static final long UNCOMMITTED_BYTES = 2 << 20;
-
-  /** Anything smaller never waits for larger things to be committed. */
-  private static final long SMALL_BYTES = 16 << 10;
+  
 
   /** Every node is sent all running stages, in one frame. */
   private static final long RUNNING_STAGE_BYTES = 24 << 20;
@@ -29,14 +26,14 @@ final class SubmissionBudget {
   private static final long BYTES_PER_COLUMN = 64;
 
   private final WorkingState workingState;
-  private final long capacityBytes;
+  
   private final Map<String, Long> bytesByAnalyst = new HashMap<>();
-  private long uncommittedBytes;
+  
   private long endedBytes;
 
-  SubmissionBudget(WorkingState workingState, long memoryBytes) {
+  SubmissionBudget(WorkingState workingState) {
     this.workingState = workingState;
-    capacityBytes = Math.clamp(memoryBytes / 25, 48L << 20, 512L << 20);
+    
   }
 
   /** Counts again what each analyst's queries hold, ended or not, and their loads and receipts. */
@@ -68,7 +65,7 @@ final class SubmissionBudget {
    * Has the analyst who holds most free whatever is kept of ended queries beyond half the capacity.
    */
   void reclaim(ObjLongConsumer<String> free) {
-    long excess = endedBytes - capacityBytes / 2;
+    long excess = endedBytes - capacityBytes() / 2;
     if (excess > 0) {
       bytesByAnalyst.keySet().stream()
           .sorted()
@@ -83,7 +80,7 @@ final class SubmissionBudget {
 
   /** Refuses a submission or a load unless its analyst may hold more. */
   void checkRoom(String analyst) {
-    if (!FairShare.allows(held(analyst), total(), capacityBytes)) {
+    if (!FairShare.allows(held(analyst), total(), capacityBytes())) {
       throw Refusal.unavailable(
           ("your recent requests, with their programs and facts, take %d MiB on the coordinators;"
                   + " wait a minute, drop some queries, or load the facts into a data set")
@@ -92,26 +89,27 @@ final class SubmissionBudget {
   }
 
   /** Whether a stage with a plan of this size may run beside the others. */
-  static boolean hasRoomForStage(String analyst, long planBytes, Collection<ActiveQuery> queries) {
+  boolean hasRoomForStage(String analyst, long planBytes, Collection<ActiveQuery> queries) {
     long own = 0;
     long total = planBytes;
     for (ActiveQuery query : queries) {
       own += query.analyst().equals(analyst) ? query.stageBytes : 0;
       total += query.stageBytes;
     }
-    return planBytes < SMALL_BYTES || FairShare.allows(own, total, RUNNING_STAGE_BYTES);
+    return planBytes < WorkingState.SMALL_BYTES || FairShare.allows(own, total, Math.min(RUNNING_STAGE_BYTES, capacityBytes() / 2)); }
+
+  /** Refuses a request that the coordinators could not copy as often as they must, about ten times. */
+  void checkSize(QueryRequest request) {
+    long mostBytes = capacityBytes() / 6;
+    if (request.bytes() > mostBytes) {
+      throw Refusal.badRequest(
+          "on nodes of this --memory, a query's program and facts may take %d MiB; load larger relations into a data set"
+              .formatted(mostBytes >> 20));
+    }
   }
 
-  /** Whether so many bytes may enter the log now. If so, they count until the next commit. */
-  boolean tryReserveLog(long bytes) {
-    if (bytes < SMALL_BYTES) {
-      return true;
-    } else if (uncommittedBytes > 0 && uncommittedBytes + bytes > UNCOMMITTED_BYTES) {
-      return false;
-    }
-    uncommittedBytes += bytes;
-    workingState.afterCommit(() -> uncommittedBytes -= bytes);
-    return true;
+  private long capacityBytes() {
+    return workingState.state().view().catalogueBytes();
   }
 
   private long held(String analyst) {

@@ -22,10 +22,9 @@ import org.accrete.core.query.FairShare;
 final class SubmissionIntake {
   private static final int MOST_UNFINISHED = 1_000;
 
-  /** Requests that are being compiled or explained. Each holds its program and facts. */
-  private static final long COMPILING_BYTES = 12 << 20;
+  
 
-  /** What the smallest of those counts as, which bounds their number. */
+  /** What the smallest request that is being compiled or explained counts as, which bounds their number. */
   private static final long LEAST_REQUEST_BYTES = 16 << 10;
 
   /** Nobody can cancel an explanation, so it gets less time than a query's plan. */
@@ -58,7 +57,7 @@ final class SubmissionIntake {
         compiled ->
             () -> {
               checkRoom(caller.analyst());
-              if (!budget.tryReserveLog(request.bytes())) {
+              if (!workingState.tryReserveLog(request.bytes())) {
                 return Optional.empty();
               }
               LeaderReply reply = accept.apply(compiled);
@@ -103,9 +102,10 @@ final class SubmissionIntake {
   /** Compiles, and then goes on with {@code next}. The request counts until it has its reply. */
   private DeferredReply whileCompiling(
       Caller caller, QueryRequest request, Function<CompiledQuery, DeferredReply> next) {
-    String analyst = caller.analyst();
+    budget.checkSize(request); String analyst = caller.analyst();
     long total = compilingByAnalyst.values().stream().mapToLong(Long::longValue).sum();
-    if (!FairShare.allows(compilingByAnalyst.getOrDefault(analyst, 0L), total, COMPILING_BYTES)) {
+    long capacityBytes = workingState.state().view().catalogueBytes() / 4;
+if (!FairShare.allows(compilingByAnalyst.getOrDefault(analyst, 0L), total, capacityBytes)) {
       throw Refusal.unavailable("the leader is still compiling earlier requests; try again");
     }
     long bytes = Math.max(request.bytes(), LEAST_REQUEST_BYTES);

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public final class Catalogue {
   private final Map<EntryKind, NavigableMap<EntryKey, CatalogueEntry>> byKind =
       new EnumMap<>(EntryKind.class);
-  private @Nullable ClusterView view;
+  private @Nullable ClusterView view; private long heapBytes;
 
   public void apply(CatalogueEdits edits) {
     edits.removals().forEach(this::remove);
@@ -24,12 +24,14 @@ public final class Catalogue {
 
   public void put(CatalogueEntry entry) {
     EntryKey key = entry.key();
-    changing(key).put(key, entry);
+    CatalogueEntry old = changing(key).put(key, entry); heapBytes += entry.heapBytes() - (old == null ? 0 : old.heapBytes());
   }
 
   public void remove(EntryKey key) {
-    changing(key).remove(key);
-  }
+    CatalogueEntry old = changing(key).remove(key); heapBytes -= old == null ? 0 : old.heapBytes(); }
+
+/** Roughly what all its entries take on the heap. */
+public long heapBytes() { return heapBytes; }
 
   public CatalogueEdits everything() {
     return new CatalogueEdits(
@@ -90,10 +92,19 @@ public final class Catalogue {
     return find(PolicyEntry.class, 0).map(PolicyEntry::policy).orElse(ClusterPolicy.DEFAULT);
   }
 
-  /** Roughly what is kept of a query on the heap, apart from its tables. */
+  /** Roughly what is kept of a query on the heap, with its answers. */
   public long recordBytes(long query) {
-    return get(SubmissionEntry.class, query).request().bytes()
-        + get(QueryHistoryEntry.class, query).heapBytes();
+    return get(SubmissionEntry.class, query).heapBytes()
+        + get(QueryHistoryEntry.class, query).heapBytes()
+        + find(QueryOutcome.class, query).stream()
+            .flatMap(outcome -> outcome.answers().values().stream())
+            .mapToLong(table -> get(TableParts.class, table).heapBytes())
+            .sum();
+  }
+
+  /** Roughly what a table's entries take on a coordinator's heap. */
+  public long tableBytes(long table) {
+    return get(TableParts.class, table).heapBytes() + get(TableDescription.class, table).heapBytes();
   }
 
   public boolean hasTable(long table) {

@@ -31,4 +31,7 @@ public sealed interface CatalogueEntry
 
   /** Putting an entry replaces the one with the same key. */
   EntryKey key();
+
+  /** Roughly what it takes on the heap. Entries that a user cannot make large count as nothing. */
+  default long heapBytes() { return 0; }
 }

@@ -86,6 +86,15 @@ public final class ClusterView {
         .sum();
   }
 
+  /**
+   * What queries may keep in the catalogue, beside which data sets may keep half as much, and kept indexes a quarter. It follows the smallest node,
+   * since any may become a coordinator.
+   */
+  public long catalogueBytes() {
+    long memoryBytes = live.stream().mapToLong(member -> member.identity().memoryBytes()).min().orElse(0);
+    return Math.clamp(memoryBytes / 20, 16L << 20, 512L << 20);
+  }
+
   /** On how many hosts a part must be. */
   public int copies() {
     return epoch.redundant() ? 2 : 1;

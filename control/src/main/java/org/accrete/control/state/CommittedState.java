@@ -68,7 +68,9 @@ public final class CommittedState implements Consensus.StateMachine {
     return this.version == version && this.author == author;
   }
 
-  /** How long ago the last change was applied here. */
+  public synchronized long heapBytes() { return catalogue.heapBytes(); }
+
+/** How long ago the last change was applied here. */
   public synchronized long idleNanos() {
     return clock.nanos() - changedAt;
   }

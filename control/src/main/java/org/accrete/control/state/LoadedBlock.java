@@ -8,6 +8,10 @@ import org.accrete.core.wire.Tag;
 @Tag(8)
 public record LoadedBlock(@Tag(1) Part part, @Tag(2) Statistics statistics)
     implements CatalogueEntry {
+  @Override public long heapBytes() {
+    return TableParts.HEAP_BYTES_EACH + statistics.heapBytes();
+  }
+
   @Override
   public EntryKey key() {
     return new EntryKey(EntryKind.BLOCK, part.table(), Integer.toString(part.ordinal()));

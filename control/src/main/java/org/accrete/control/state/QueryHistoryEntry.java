@@ -65,8 +65,7 @@ public record QueryHistoryEntry(
         profile.plus(busyNanos, costs));
   }
 
-  /** Roughly what it takes on the heap. */
-  public long heapBytes() {
+  @Override public long heapBytes() {
     long items = (long) profile.rules().size() + recoveries.size();
     for (QueryReport.Stage stage : stages) {
       items += 1L + stage.joinedByRule().size() + stage.rowsByRelation().size();

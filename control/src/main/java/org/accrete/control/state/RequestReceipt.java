@@ -20,8 +20,7 @@ public record RequestReceipt(@Tag(1) String request, @Tag(2) long id, @Tag(3) lo
     return request.split(" ", 3)[1];
   }
 
-  /** Roughly what it takes on the heap, with its key. */
-  public long heapBytes() {
+  @Override public long heapBytes() {
     return 150L + request.length();
   }
 

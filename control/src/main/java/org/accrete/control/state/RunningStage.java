@@ -1,5 +1,6 @@
 package org.accrete.control.state;
 
+import org.accrete.core.plan.Source;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -39,6 +40,8 @@ public record RunningStage(
   /** A stage that has run for this long will probably go on, and is costly to start again. */
   public static final long LONG_MILLIS = 10_000;
 
+private static final int BYTES_PER_STEP = 200;
+
   public boolean isLong(long nowMillis) {
     return nowMillis - startedAtMillis >= LONG_MILLIS;
   }
@@ -77,8 +80,9 @@ public record RunningStage(
         .mapToLong(store -> id + store);
   }
 
-  @Override
-  public EntryKey key() {
+  @Override public long heapBytes() { return plan.pipelines().stream().mapToLong(pipeline -> BYTES_PER_STEP * (1L + pipeline.steps().size()) + (pipeline.source() instanceof Source.Literal literal ? literal.block().length : 0)).sum(); }
+
+@Override public EntryKey key() {
     return EntryKey.of(EntryKind.STAGE, query);
   }
 }

@@ -35,8 +35,9 @@ public record SubmissionEntry(
         query, caller, request.withoutFacts(), atMillis, wallMillis, Map.of(), outputs);
   }
 
-  @Override
-  public EntryKey key() {
+  @Override public long heapBytes() { return request.bytes(); }
+
+@Override public EntryKey key() {
     return EntryKey.of(EntryKind.SUBMISSION, query);
   }
 }

@@ -1,5 +1,6 @@
 package org.accrete.control.tree;
 
+import org.accrete.control.state.CatalogueEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -18,10 +19,13 @@ import org.accrete.control.state.Catalogue;
 public final class SharedStateCopy {
   private static final int UPDATES_KEPT = 64;
 
+/** An update may hold the facts of a stage that has long ended. */
+private static final long KEPT_BYTES = 4 << 20;
+
   private final NavigableMap<Long, ControlMessage.Update> early = new TreeMap<>();
   private final Deque<ControlMessage.Update> recent = new ArrayDeque<>();
   private Catalogue state = new Catalogue();
-  private long version;
+  private long recentBytes; private long version;
   private HistoryPosition position;
 
   /** Starts empty, on a folder that is at this position. */
@@ -55,7 +59,7 @@ public final class SharedStateCopy {
         return applied;
       }
       state = new Catalogue();
-      recent.clear();
+      recent.clear(); recentBytes = 0;
       apply(update, applied);
     } else {
       early.put(update.from(), update);
@@ -65,15 +69,13 @@ public final class SharedStateCopy {
         next != null && next.term() == position.term();
         next = early.remove(version)) {
       apply(next, applied);
-      recent.addLast(next);
+      recent.addLast(next); recentBytes += heapBytes(next);
     }
     early.headMap(version).clear();
     while (early.size() > UPDATES_KEPT) {
       early.pollLastEntry();
     }
-    while (recent.size() > UPDATES_KEPT) {
-      recent.removeFirst();
-    }
+    while (recent.size() > UPDATES_KEPT || recentBytes > KEPT_BYTES) { recentBytes -= heapBytes(recent.removeFirst()); }
     return applied;
   }
 
@@ -88,7 +90,9 @@ public final class SharedStateCopy {
         : missed;
   }
 
-  private void apply(ControlMessage.Update update, List<ControlMessage.Update> applied) {
+  private static long heapBytes(ControlMessage.Update update) { return update.edits().puts().stream().mapToLong(CatalogueEntry::heapBytes).sum(); }
+
+private void apply(ControlMessage.Update update, List<ControlMessage.Update> applied) {
     state.apply(update.edits());
     version = update.to();
     position = state.history().at(version);

@@ -198,7 +198,9 @@ final class LeaderFixture implements Consensus {
     putBlock(load, block, BlockOrigin.UNKNOWN, rows);
   }
 
-  void putBlock(long load, int block, BlockOrigin origin, long rows) {
+  void putBlock(long load, int block, BlockOrigin origin, long rows) { putBlock(load, block, origin, Statistics.counted(rows)); }
+
+void putBlock(long load, int block, BlockOrigin origin, Statistics statistics) { long rows = statistics.rows();
     LeaderRequest place =
         new LeaderRequest.PlaceBlock(ADA, load, "edge", block, origin, EDGE.types(), rows);
     if (ask(place, LeaderReply.class) instanceof LeaderReply.BlockPlacement placement) {
@@ -212,7 +214,7 @@ final class LeaderFixture implements Consensus {
       ask(
           new LeaderRequest.RecordBlock(
               load,
-              new LoadedBlock(part, Statistics.counted(rows)),
+              new LoadedBlock(part, statistics),
               holders,
               placement.holdersVersion()),
           LeaderReply.Done.class);

@@ -1,5 +1,7 @@
 package org.accrete.control.leader;
 
+import java.util.Collections;
+import java.util.ArrayList;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -191,6 +193,40 @@ class LoadingTest {
     cluster.pass(1_000);
     assertEquals(1, datasets().size());
     assertFalse(cluster.state().hasTable(table));
+  }
+
+  @Test
+  void anAppendKeepsASampleInProportionToItsRows() {
+    List<Statistics.Sampled> sample =
+        LongStream.range(0, 4096).mapToObj(i -> new Statistics.Sampled(i, new long[] {i, i})).toList();
+    Statistics statistics = new Statistics(1 << 20, 0, List.of(), sample);
+    List<Integer> kept = new ArrayList<>();
+
+    for (int append = 0; append < 40; append++) {
+      long load = cluster.beginLoad("sky", append > 0);
+      cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, statistics);
+      commit(load, 1);
+      kept.add(cluster.state().table(load).statistics().sample().size());
+    }
+
+    assertEquals(4096, kept.getFirst());
+    assertTrue(kept.getLast() >= 4096 / 40 && kept.getLast() < 4096 / 4, kept.toString());
+  }
+
+  @Test
+  void blocksBeyondAnAnalystsShareOfTheCatalogueAreRefusedUntilSomeAreDropped() {
+    long load = cluster.beginLoad("sky", false);
+    // As much as 100,000 ordinary blocks take.
+    Statistics wide = new Statistics(1, 0, Collections.nCopies(70_000, new byte[1]), List.of());
+    cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, wide);
+    LeaderRequest next =
+        new LeaderRequest.PlaceBlock(ADA, load, "edge", 1, BlockOrigin.UNKNOWN, LeaderFixture.EDGE.types(), 1);
+
+    assertTrue(cluster.refusal(next).message().contains("your share"));
+    LoadRequest another = new LoadRequest("his", "other", List.of(LeaderFixture.EDGE), false);
+    cluster.ask(new LeaderRequest.BeginLoad(BOB, another), LeaderReply.Begun.class);
+    cluster.ask(new LeaderRequest.AbortLoad(ADA, load), LeaderReply.Done.class);
+    cluster.load("sky", 1);
   }
 
   private DatasetStatus commit(long load, long blocks) {

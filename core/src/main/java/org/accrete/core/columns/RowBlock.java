@@ -22,6 +22,17 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
   /** The most values that an encoded block may hold, which bounds what decoding allocates. */
   public static final int MAX_VALUES = 1 << 23;
 
+  private static final int MAX_COLUMNS = 1 << 16;
+
+  /** The most bytes in one symbol, whether it is loaded or made by a rule. */
+  public static final int MAX_SYMBOL_BYTES = 1 << 20;
+
+  /** The row and column counts. */
+  public static final int HEADER_BYTES = 2 * Integer.BYTES;
+
+  /** A column's array, its type and its statistics. */
+  private static final int HEAP_PER_COLUMN = 512;
+
   /** The bytes of all its symbols, each counted as often as it occurs. */
   public long textBytes() {
     long bytes = 0;
@@ -42,16 +53,33 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
 
   /** How many values an encoded block says that it holds, a row of no columns counting as one. */
   public static long valuesIn(byte[] bytes) {
-    if (bytes.length < 2 * Integer.BYTES) {
+    if (bytes.length < HEADER_BYTES) {
       return 0;
     }
     ByteBuffer in = ColumnCodec.reader(bytes);
     return (long) Math.max(0, in.getInt()) * Math.max(1, in.getInt());
   }
 
-  /** As {@link #decode}, and also refuses NaN, which no relation may hold. */
+  /** About what a block that begins with these bytes takes once it is decoded, symbols apart. */
+  public static long heapBytes(byte[] header) {
+    int arity = header.length < HEADER_BYTES ? 0 : ColumnCodec.reader(header).getInt(Integer.BYTES);
+    return Math.min(valuesIn(header), MAX_VALUES) * Long.BYTES
+        + (long) Math.max(0, arity) * HEAP_PER_COLUMN;
+  }
+
+  /** Throws {@link IllegalArgumentException} if a symbol is too long to be stored. */
+  public RowBlock requireShortSymbols() {
+    if (symbols.longest() > MAX_SYMBOL_BYTES) {
+      throw new IllegalArgumentException(
+          "a symbol has %d bytes, and may have at most %d; shorten it, or leave its column out"
+              .formatted(symbols.longest(), MAX_SYMBOL_BYTES));
+    }
+    return this;
+  }
+
+  /** As {@link #decode}, and also refuses what no relation may hold: NaN, or a very long symbol. */
   public static RowBlock decodeInput(byte[] bytes, SymbolDictionary symbols) {
-    RowBlock block = decode(bytes, symbols);
+    RowBlock block = decode(bytes, symbols).requireShortSymbols();
     if (block.textBytes() > bytes.length) {
       throw new IllegalArgumentException("a block must write out every symbol");
     }
@@ -73,7 +101,11 @@ public record RowBlock(List<Type> types, long[][] columns, int rows, SymbolDicti
       ByteBuffer in = ColumnCodec.reader(bytes);
       int rows = in.getInt();
       int arity = in.getInt();
-      if (rows < 0 || rows > MAX_ROWS || arity < 0 || (rows + 1L) * arity > MAX_VALUES + arity) {
+      if (rows < 0
+          || rows > MAX_ROWS
+          || arity < 0
+          || arity > MAX_COLUMNS
+          || (rows + 1L) * arity > MAX_VALUES + arity) {
         throw new IllegalArgumentException(
             "a block cannot have " + rows + " rows of " + arity + " columns");
       }

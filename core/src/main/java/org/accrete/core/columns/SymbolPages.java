@@ -18,7 +18,11 @@ final class SymbolPages {
   /** An address is a page's number and then an offset of this many bits. */
   private static final int OFFSET_BITS = 18;
 
-  private static final int PAGE_BYTES = 1 << OFFSET_BITS;
+  private static final int OFFSET_MASK = (1 << OFFSET_BITS) - 1;
+
+  /** Just under a power of two, so that pages and their headers fill the collector's regions. */
+  private static final int PAGE_BYTES = OFFSET_MASK - 63;
+
   private static final int MOST_PAGES = 1 << (Integer.SIZE - OFFSET_BITS);
 
   /** The first page is never added to, so no string's address is 0. */
@@ -52,7 +56,7 @@ final class SymbolPages {
   }
 
   static int start(int address) {
-    return (address & (PAGE_BYTES - 1)) + Integer.BYTES;
+    return (address & OFFSET_MASK) + Integer.BYTES;
   }
 
   int end(int address) {
@@ -69,7 +73,8 @@ final class SymbolPages {
       throw new MemoryExhausted("its symbols take more than 4 GiB on one node");
     }
     int pageBytes = Math.max(needed, Math.clamp(2 * heapBytes, 256, PAGE_BYTES));
-    beforeGrowth.accept(pageBytes);
+    // The collector gives a large array whole regions, which can double its cost.
+    beforeGrowth.accept(pageBytes > PAGE_BYTES ? 2L * pageBytes : pageBytes);
     byte[][] grown = last + 1 < pages.length ? pages : Arrays.copyOf(pages, pages.length * 2);
     grown[last + 1] = new byte[pageBytes];
     pages = grown;

@@ -17,4 +17,9 @@ public record Table(
     @Tag(2) List<Type> types,
     @Tag(3) Route route,
     @Tag(4) List<Integer> key,
-    @Tag(5) Statistics statistics) {}
+    @Tag(5) Statistics statistics) {
+  /** With a sample of at most so many bytes. */
+  public Table withSampleOf(long bytes) {
+    return new Table(id, types, route, key, statistics.withSampleOf(bytes));
+  }
+}

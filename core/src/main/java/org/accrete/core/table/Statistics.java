@@ -30,7 +30,7 @@ public record Statistics(
   public static final int SAMPLE_ROWS = 4096;
 
   /** Samples enter the coordinators' log, so a wide table's has fewer rows. */
-  static final int SAMPLE_BYTES = 768 << 10;
+  public static final int SAMPLE_BYTES = 768 << 10;
 
   /**
    * What the samples of all the tables of one stage may take. They travel and are logged together.
@@ -82,16 +82,20 @@ public record Statistics(
     return new Statistics(rows, 0, List.of(), List.of());
   }
 
+  /** Roughly what they take on the heap. */
+  public long heapBytes() {
+    return (long) sketches.size() * (BYTES_PER_SAMPLED_ROW + (1 << SKETCH_BITS))
+        + (long) bounds.size() * BYTES_PER_SAMPLED_ROW
+        + (sample.isEmpty() ? 0 : sample.size() * bytesPerSampledRow());
+  }
+
+  private long bytesPerSampledRow() {
+    return BYTES_PER_SAMPLED_ROW + (long) Long.BYTES * sample.getFirst().values().length;
+  }
+
   /** With only as many sampled rows as take so many bytes, but at least one. */
   public Statistics withSampleOf(long bytes) {
-    long most =
-        sample.isEmpty()
-            ? 0
-            : Math.max(
-                1,
-                bytes
-                    / (BYTES_PER_SAMPLED_ROW
-                        + (long) Long.BYTES * sample.getFirst().values().length));
+    long most = sample.isEmpty() ? 0 : Math.max(1, bytes / bytesPerSampledRow());
     if (sample.size() <= most) {
       return this;
     }

@@ -1,7 +1,9 @@
 package org.accrete.core.memory;
 
 import static org.junit.jupiter.api.Assertions.assertEquals;
+import static org.junit.jupiter.api.Assertions.assertFalse;
 import static org.junit.jupiter.api.Assertions.assertThrows;
+import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.util.List;
 import java.util.stream.Stream;
@@ -11,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class HeapBudgetTest {
   @Test
   void theAnalystWhoHoldsMostLosesAStageAndTheOthersGoOn() {
-    HeapBudget budget = new HeapBudget(1000);
+    HeapBudget budget = new HeapBudget(2000);
     HeapBudget.Account modest = budget.open("ada");
     List<HeapBudget.Account> greedy = Stream.generate(() -> budget.open("eve")).limit(3).toList();
     budget.retain(Stream.concat(Stream.of(modest), greedy.stream()).toList());
@@ -25,6 +27,41 @@ class HeapBudgetTest {
     budget.retain(List.of(modest));
     modest.charge(590);
     assertThrows(LimitExceeded.class, () -> modest.charge(1));
+  }
+
+  @Test
+  void stagesKeepAQuarterAndMessagesGetThroughWhateverRequestsHold() {
+    HeapBudget budget = new HeapBudget(1600);
+    HeapBudget.Account stage = budget.open("ada");
+    budget.retain(List.of(stage));
+
+    assertFalse(budget.lease().tryResize(1201));
+    assertTrue(budget.lease().tryResize(1200));
+    stage.charge(400);
+    assertTrue(budget.mayQueue(true));
+    budget.addQueued(100);
+    assertFalse(budget.mayQueue(true));
+    assertTrue(budget.mayQueue(false));
+    budget.addQueued(100);
+    assertFalse(budget.mayQueue(false));
+    stage.check();
+    assertThrows(LimitExceeded.class, () -> stage.charge(1));
+  }
+
+  @Test
+  void aLeaseGetsOnlyWhatStagesMessagesAndALargeCatalogueLeave() {
+    HeapBudget budget = new HeapBudget(1600);
+    HeapBudget.Account stage = budget.open("ada");
+    budget.retain(List.of(stage));
+    stage.charge(800);
+    budget.addQueued(200);
+    budget.setCatalogueBytes(300);
+
+    try (HeapBudget.Lease lease = budget.lease()) {
+      lease.grow(500);
+      assertThrows(LimitExceeded.class, () -> lease.grow(1));
+    }
+    assertTrue(budget.lease().tryResize(500));
   }
 
   @Test

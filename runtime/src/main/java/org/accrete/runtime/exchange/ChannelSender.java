@@ -1,6 +1,7 @@
 package org.accrete.runtime.exchange;
 
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.accrete.core.columns.SelectionVectors;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.plan.Route;
@@ -22,6 +23,10 @@ final class ChannelSender implements AutoCloseable {
   /** Between those, a batch is about this fraction of a vector. */
   private static final int BATCHES_PER_VECTOR = 4;
 
+  /** The working arrays of a sender, its partitioner and its combiners, in buffered rows. */
+  private static final int VECTORS_OF_SCRATCH = 4;
+
+  private final LongConsumer beforeGrowth;
   private final int number;
   private final Channel channel;
   private final FrameWriter frameWriter;
@@ -47,8 +52,12 @@ final class ChannelSender implements AutoCloseable {
       Channel channel,
       FrameWriter frameWriter,
       int partitions,
+      long mostRows,
       RuntimeLimits limits,
-      Memory memory) {
+      Memory memory,
+      LongConsumer beforeGrowth) {
+    beforeGrowth.accept(VECTORS_OF_SCRATCH * limits.vectorRows() * bytesPerRow(channel));
+    this.beforeGrowth = beforeGrowth;
     this.number = number;
     this.channel = channel;
     this.frameWriter = frameWriter;
@@ -64,12 +73,17 @@ final class ChannelSender implements AutoCloseable {
             .ranking()
             .map(each -> new AdjacentRowCombiner(each, channel.types().size(), vectorRows))
             .orElse(null);
-    capacity =
-        vectorRows * Math.clamp(partitions / BATCHES_PER_VECTOR, LEAST_VECTORS, MOST_VECTORS);
+    int vectors = Math.clamp(partitions / BATCHES_PER_VECTOR, LEAST_VECTORS, MOST_VECTORS);
+    capacity = Math.clamp(mostRows, vectorRows, vectorRows * vectors);
     buffer = new long[channel.types().size()][0];
     ends = new int[partitions];
     chosen = new int[vectorRows];
     targets = new int[vectorRows];
+  }
+
+  /** A buffered row's values, its partition and its place in the order. */
+  static long bytesPerRow(Channel channel) {
+    return (channel.types().size() + 1L) * Long.BYTES;
   }
 
   /**
@@ -168,6 +182,7 @@ final class ChannelSender implements AutoCloseable {
     }
     if (size + count > partitions.length) {
       int rows = Math.min(capacity, 4 * (size + count));
+      beforeGrowth.accept((rows - partitions.length) * bytesPerRow(channel));
       Arrays.setAll(buffer, column -> Arrays.copyOf(buffer[column], rows));
       partitions = Arrays.copyOf(partitions, rows);
       order = new int[rows];

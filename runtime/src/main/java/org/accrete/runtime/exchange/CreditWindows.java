@@ -1,8 +1,9 @@
 package org.accrete.runtime.exchange;
 
 import java.util.Arrays;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.function.ObjIntConsumer;
 import org.accrete.core.routing.RoutingPolicy;
 
 /**
@@ -11,6 +12,9 @@ import org.accrete.core.routing.RoutingPolicy;
  * <p>This cannot deadlock, although rules are cyclic. Each level has windows of its own. A batch of
  * level 0 is merged without sending anything, so that credit always returns; a batch of a higher
  * level needs credit only of lower ones.
+ *
+ * <p>While the {@link SharedCredit} is spent, a window narrows but never closes, so no stage waits
+ * for another. Receivers then hold no credit back, since that could exceed a narrowed window.
  */
 final class CreditWindows {
   /**
@@ -19,16 +23,22 @@ final class CreditWindows {
    */
   private static final int RELAYED_CREDITS = 4;
 
-  private record CreditKey(int member, int worker, int level) {}
+  private static final int NARROWED_DIVISOR = 8;
+
+  /** A worker of a member, and one of its windows. */
+  record CreditKey(int member, int worker, int level) {}
+
+  private final SharedCredit shared;
 
   private final int creditBytes;
   private final int[] windows;
   private final int returnBytes;
   private final long[][] spent;
   private final int[] exhausted;
-  private final Map<CreditKey, int[]> owed = new HashMap<>();
+  private final Map<CreditKey, int[]> owed = new LinkedHashMap<>();
 
-  CreditWindows(int creditBytes, int members, int levels, int workers) {
+  CreditWindows(int creditBytes, int members, int levels, int workers, SharedCredit shared) {
+    this.shared = shared;
     this.creditBytes = creditBytes;
     int credits = members > RoutingPolicy.DEFAULT.directNodes() ? RELAYED_CREDITS : 1;
     int windowBytes = creditBytes / (Math.max(members, 4) / credits);
@@ -49,13 +59,46 @@ final class CreditWindows {
   }
 
   boolean available(int level) {
-    return exhausted[level] == 0;
+    return exhausted[level] == 0 && !(shared.isContended() && exceedsNarrowedWindow(level));
+  }
+
+  private boolean exceedsNarrowedWindow(int level) {
+    for (int member = 0; member < windows.length; member++) {
+      if (spent[level][member] > windows[member] / NARROWED_DIVISOR
+          && shared.isSpent(member, windows[member])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Hands over the credit that is being held back, if its owners may be waiting for it. */
+  void settle(ObjIntConsumer<CreditKey> repay) {
+    if (shared.isContended()) {
+      owed.forEach((key, debt) -> {
+        if (debt[0] > 0) {
+          repay.accept(key, debt[0]);
+        }
+      });
+      owed.clear();
+    }
+  }
+
+  /** The stage or the epoch has ended, and no more credit will return. */
+  void close() {
+    for (long[] ofLevel : spent) {
+      for (int member = 0; member < ofLevel.length; member++) {
+        shared.spend(member, -ofLevel[member]);
+      }
+      Arrays.fill(ofLevel, 0);
+    }
   }
 
   /** Counts bytes sent; a negative number is credit returned. */
   void spend(int member, int level, int bytes) {
     long before = spent[level][member];
     spent[level][member] += bytes;
+    shared.spend(member, bytes);
     exhausted[level] +=
         (before + bytes > windows[member] ? 1 : 0) - (before > windows[member] ? 1 : 0);
   }

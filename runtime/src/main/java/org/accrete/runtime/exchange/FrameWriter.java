@@ -78,6 +78,8 @@ final class FrameWriter {
 
   /** Posts every frame that is started, and says how many there were. */
   int flush() {
+    credits.settle((key, bytes) ->
+        FrameCodec.writeCredit(frameFor(key.member()), key.worker(), key.level(), bytes));
     int posted = started.cardinality();
     for (int member = started.nextSetBit(0); member >= 0; member = started.nextSetBit(member)) {
       post(member);

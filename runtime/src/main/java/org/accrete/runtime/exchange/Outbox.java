@@ -2,6 +2,7 @@ package org.accrete.runtime.exchange;
 
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.Memory;
@@ -14,6 +15,9 @@ import org.accrete.runtime.progress.termination.BatchCounter;
  * received. A new epoch gets a new one: nothing buffered, counted or remembered here outlives it.
  */
 public final class Outbox implements AutoCloseable {
+  /** A stage of very many channels has shorter buffers, which take this fraction of the heap. */
+  private static final int BUFFERS_PER_HEAP = 32;
+
   /**
    * The channels of the stage, and then a copy of each that leads to the {@link RelayPartitions}.
    */
@@ -25,6 +29,8 @@ public final class Outbox implements AutoCloseable {
   private final int partitions;
   private final RuntimeLimits limits;
   private final Memory memory;
+  private final LongConsumer beforeGrowth;
+  private final long mostBufferedRows;
   private final BatchCounter batchCounter = new BatchCounter();
   private final CreditWindows credits;
   private final FrameWriter frameWriter;
@@ -34,13 +40,17 @@ public final class Outbox implements AutoCloseable {
   private boolean onlyForRestored;
   private int generation;
 
+  /** {@code beforeGrowth} hears roughly how much heap each buffer is about to take. */
   public Outbox(
       List<Channel> channels,
       RoutingTable routes,
       Rewind rewind,
       RuntimeLimits limits,
       Memory memory,
-      SymbolDictionary symbols) {
+      SymbolDictionary symbols,
+      SharedCredit sharedCredit,
+      LongConsumer beforeGrowth) {
+    this.beforeGrowth = beforeGrowth;
 
     this.partitions = routes.owners().length;
     this.limits = limits;
@@ -49,13 +59,16 @@ public final class Outbox implements AutoCloseable {
     this.channels =
         Stream.concat(channels.stream(), channels.stream().map(each -> each.onLevel(relayLevel)))
             .toList();
+    long rowBytes = channels.stream().mapToLong(ChannelSender::bytesPerRow).sum();
+    mostBufferedRows = limits.heapBytes() / BUFFERS_PER_HEAP / Math.max(1, rowBytes);
     relays = new RelayPartitions(routes);
     firstHopChannel = new int[channels.size()];
     Arrays.setAll(
         firstHopChannel,
         number -> relays.merge(channels.get(number)) ? number + firstHopChannel.length : number);
     credits =
-        new CreditWindows(limits.creditBytes(), routes.members(), relayLevel + 1, routes.workers());
+        new CreditWindows(
+            limits.creditBytes(), routes.members(), relayLevel + 1, routes.workers(), sharedCredit);
     if (Arrays.stream(firstHopChannel).anyMatch(number -> number >= firstHopChannel.length)) {
       credits.widen(routes.neighbours());
     }
@@ -117,7 +130,14 @@ public final class Outbox implements AutoCloseable {
     if (senders[channel] == null) {
       senders[channel] =
           new ChannelSender(
-              channel, channels.get(channel), frameWriter, partitions, limits, memory);
+              channel,
+              channels.get(channel),
+              frameWriter,
+              partitions,
+              mostBufferedRows,
+              limits,
+              memory,
+              beforeGrowth);
       if (firstHopChannel[channel % firstHopChannel.length] >= firstHopChannel.length) {
         senders[channel].alwaysCombine();
       }
@@ -178,6 +198,7 @@ public final class Outbox implements AutoCloseable {
 
   @Override
   public void close() {
+    credits.close();
     for (ChannelSender sender : senders) {
       if (sender != null) {
         sender.close();

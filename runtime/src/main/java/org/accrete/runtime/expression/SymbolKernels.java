@@ -5,6 +5,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
+import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.memory.LimitExceeded;
 import org.accrete.core.plan.EvaluationError;
@@ -14,7 +15,6 @@ import org.accrete.core.plan.MatchPatterns;
 /** The operators on symbols, which are strings of bytes. */
 final class SymbolKernels {
   /** A recursion can double a symbol at each step, and would fill any heap within forty. */
-  private static final int LONGEST_SYMBOL_BYTES = 1 << 20;
 
   /** A match cannot be suspended, and takes up to 20 ns for each byte and state. */
   private static final long MOST_MATCH_STEPS = 1 << 24;
@@ -34,7 +34,7 @@ final class SymbolKernels {
   long concatenate(long left, long right, int row, RowErrors errors) {
     byte[] start = symbols.bytes(left);
     byte[] end = symbols.bytes(right);
-    if ((long) start.length + end.length > LONGEST_SYMBOL_BYTES) {
+    if ((long) start.length + end.length > RowBlock.MAX_SYMBOL_BYTES) {
       errors.raise(row, EvaluationError.Kind.SYMBOL_TOO_LONG);
       return empty;
     }

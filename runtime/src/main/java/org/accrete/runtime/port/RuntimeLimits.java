@@ -13,7 +13,8 @@ package org.accrete.runtime.port;
  * @param checkpointChunkBytes the size of a checkpoint chunk
  * @param generationNanos the shortest generation; they lengthen as a stage ages
  * @param firingNanos a heavy firing that has gone on for this long parks its half-joined rows
- * @param symbolBytes the heap that the symbols and vectors of all stages may take on one node
+ * @param heapBytes the capacity of the node's {@code HeapBudget}. The rest of the heap is for the
+ *     JVM, for planning, and to spare
  */
 public record RuntimeLimits(
     int vectorRows,
@@ -24,7 +25,7 @@ public record RuntimeLimits(
     int checkpointChunkBytes,
     long generationNanos,
     long firingNanos,
-    long symbolBytes) {
+    long heapBytes) {
 
   /**
    * For a stage that fires its best facts first. A worker that gets far ahead of a slower one fires
@@ -41,7 +42,7 @@ public record RuntimeLimits(
         checkpointChunkBytes,
         generationNanos,
         firingNanos,
-        symbolBytes);
+        heapBytes);
   }
 
   /** So many rows are sealed in no time. */
@@ -64,6 +65,6 @@ public record RuntimeLimits(
         chunkBytes,
         100_000_000,
         1_000_000_000,
-        heapBytes / 3);
+        heapBytes * 7 / 10);
   }
 }

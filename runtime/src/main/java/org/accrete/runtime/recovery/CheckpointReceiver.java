@@ -9,10 +9,10 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.storage.CheckpointStorage;
 import org.accrete.core.storage.CheckpointStorage.Stream;
 import org.accrete.runtime.port.ClusterOrders;
@@ -29,8 +29,6 @@ import org.jspecify.annotations.Nullable;
  * less.
  */
 public final class CheckpointReceiver implements Agent {
-  /** Owners repeat what is missing, so further chunks can be dropped. */
-  private static final long MOST_QUEUED_BYTES = Runtime.getRuntime().maxMemory() / 8;
 
   private record Arrival(NodeId from, FromOwner message) {
     int bytes() {
@@ -51,12 +49,12 @@ public final class CheckpointReceiver implements Agent {
   }
 
   private final NodeId self;
+  private final HeapBudget heap;
   private final CheckpointStorage checkpoints;
   private final BiConsumer<NodeId, CheckpointMessage> post;
 
   private final Queue<Arrival> arrivals = new ConcurrentLinkedQueue<>();
 
-  private final AtomicLong queuedBytes = new AtomicLong();
   private final Map<Slot, Incoming> incoming = new HashMap<>();
   private final Set<Slot> caughtUp = ConcurrentHashMap.newKeySet();
   private volatile @Nullable ClusterOrders orders;
@@ -64,8 +62,12 @@ public final class CheckpointReceiver implements Agent {
   private @Nullable Set<Long> running;
 
   public CheckpointReceiver(
-      NodeId self, CheckpointStorage checkpoints, BiConsumer<NodeId, CheckpointMessage> post) {
+      NodeId self,
+      HeapBudget heap,
+      CheckpointStorage checkpoints,
+      BiConsumer<NodeId, CheckpointMessage> post) {
     this.self = self;
+    this.heap = heap;
     this.checkpoints = checkpoints;
     this.post = post;
   }
@@ -74,10 +76,11 @@ public final class CheckpointReceiver implements Agent {
     orders = latest;
   }
 
+  /** Owners repeat what is missing, so a message can be dropped. */
   public void offer(NodeId from, FromOwner message) {
-    if (queuedBytes.get() < MOST_QUEUED_BYTES) {
+    if (heap.mayQueue(true)) {
       Arrival arrival = new Arrival(from, message);
-      queuedBytes.addAndGet(arrival.bytes());
+      heap.addQueued(arrival.bytes());
       arrivals.add(arrival);
     }
   }
@@ -98,7 +101,7 @@ public final class CheckpointReceiver implements Agent {
     if (arrival == null) {
       return 0;
     }
-    queuedBytes.addAndGet(-arrival.bytes());
+    heap.addQueued(-arrival.bytes());
     Stream stream = arrival.message().stream();
     if (stages.contains(stream.stage())
         && isBackupOf(current, stream.partition())

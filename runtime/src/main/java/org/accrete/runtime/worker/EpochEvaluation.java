@@ -20,6 +20,7 @@ import org.accrete.runtime.exchange.FrameCodec;
 import org.accrete.runtime.exchange.Inbox;
 import org.accrete.runtime.exchange.Outbox;
 import org.accrete.runtime.exchange.RoutingTable;
+import org.accrete.runtime.exchange.SharedCredit;
 import org.accrete.runtime.operator.OperatorChain;
 import org.accrete.runtime.operator.PlanFragment;
 import org.accrete.runtime.partition.Generation;
@@ -101,7 +102,8 @@ final class EpochEvaluation implements AutoCloseable {
       ReplayProgress replay,
       Memory memory,
       ScratchBuffers scratch,
-      WorkCounters counters) {
+      WorkCounters counters,
+      SharedCredit sharedCredit) {
     this.scratch = scratch;
     firingTimer = new FiringTimer(context.scheduler());
     this.counters = counters;
@@ -124,7 +126,9 @@ final class EpochEvaluation implements AutoCloseable {
             rewinds.getLast(),
             limits,
             memory,
-            assignment.symbols);
+            assignment.symbols,
+            sharedCredit,
+            this::chargeHeap);
     spillScheduler =
         new SpillScheduler(context, assignment.fragmentedPlan, ownedPartitions, outbox, counters);
     Function<PlanFragment, OperatorChain> chains =

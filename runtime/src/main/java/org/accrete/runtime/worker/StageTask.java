@@ -11,6 +11,7 @@ import org.accrete.runtime.assignment.OwnedPartition;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkCounters;
 import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.exchange.SharedCredit;
 import org.accrete.runtime.memory.MemoryAccount;
 import org.accrete.runtime.port.Rewind;
 import org.accrete.runtime.port.StageFailure;
@@ -39,6 +40,7 @@ final class StageTask implements AutoCloseable {
   private final ScratchBuffers scratch;
   private final WorkCounters counters;
   private final ByteSink buffer;
+  private final SharedCredit sharedCredit;
   private final Map<Integer, OwnedPartition> partitions = new TreeMap<>();
   private final ReplayProgress replay = new ReplayProgress();
   private final OutOfCoreRecovery recovery;
@@ -53,7 +55,13 @@ final class StageTask implements AutoCloseable {
   private @Nullable StageFailure failure;
 
   /** The {@code buffer} is the worker's, and holds nothing between steps. */
-  StageTask(WorkerContext context, int worker, StageAssignment assignment, ByteSink buffer) {
+  StageTask(
+      WorkerContext context,
+      int worker,
+      StageAssignment assignment,
+      ByteSink buffer,
+      SharedCredit sharedCredit) {
+    this.sharedCredit = sharedCredit;
     this.context = context;
     this.worker = worker;
     this.assignment = assignment;
@@ -162,7 +170,15 @@ final class StageTask implements AutoCloseable {
     replay.rewound(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), recovery.rewind(rewinds));
     evaluation =
         new EpochEvaluation(
-            context, assignment, worker, partitions.values(), replay, memory, scratch, counters);
+            context,
+            assignment,
+            worker,
+            partitions.values(),
+            replay,
+            memory,
+            scratch,
+            counters,
+            sharedCredit);
     return 1;
   }
 

@@ -13,6 +13,7 @@ import org.accrete.core.env.Agent;
 import org.accrete.core.env.NodeId;
 import org.accrete.runtime.assignment.StageAssignment;
 import org.accrete.runtime.assignment.WorkerContext;
+import org.accrete.runtime.exchange.SharedCredit;
 import org.accrete.runtime.port.StageFailure;
 import org.accrete.runtime.progress.WaveMessage.Echo;
 import org.accrete.runtime.progress.WaveMessage.Wave;
@@ -49,6 +50,7 @@ public final class Worker implements Agent {
   private final Consumer<Echo> echoes;
   private final LongQueryThrottle throttle;
   private final ByteSink buffer = new ByteSink();
+  private final SharedCredit sharedCredit = new SharedCredit();
 
   /** Waves and checkpoint replies: at most a few for each stage and partition. */
   private final Queue<Runnable> mailbox = new ConcurrentLinkedQueue<>();
@@ -181,6 +183,7 @@ public final class Worker implements Agent {
       return;
     }
     applied = assignments;
+    sharedCredit.setRunningStages(assignments.size());
     for (ScheduledTask scheduled : tasks) {
       StageAssignment before = scheduled.task.assignment();
       if (!before.isContinuedBy(assignments.get(before.order.id()))) {
@@ -194,7 +197,8 @@ public final class Worker implements Agent {
                 stage,
                 _ ->
                     new ScheduledTask(
-                        new StageTask(context, number, assignment, buffer), lastVirtualTime))
+                        new StageTask(context, number, assignment, buffer, sharedCredit),
+                        lastVirtualTime))
             .task
             .update(assignment));
     tasks.clear();

@@ -63,7 +63,14 @@ class OutboxTest {
             (frame, _) -> FrameCodec.deliver(frame, _ -> inbox, _ -> inbox));
     Outbox outbox =
         new Outbox(
-            CHANNELS, routes, Rewind.start(1), limits, new NativeMemory(), new SymbolDictionary());
+            CHANNELS,
+            routes,
+            Rewind.start(1),
+            limits,
+            new NativeMemory(),
+            new SymbolDictionary(),
+            new SharedCredit(),
+            _ -> {});
     outbox.enterGeneration(generation);
     for (int row = 0; row <= limits.combineAfterRows(); row++) {
       outbox.send(0, new long[][] {{1}}, 1, generation, 0);

@@ -15,6 +15,7 @@ import org.accrete.core.env.Agent;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Part;
@@ -41,7 +42,18 @@ final class FakeNode implements Scheduler, Network, PartStorage {
     this.id = id;
     this.disk = disk;
     this.cluster = cluster;
-    engine = new Engine(id, workers, LIMITS, this, this, memory, this, disk, cluster.coordinators);
+    engine =
+        new Engine(
+            id,
+            workers,
+            LIMITS,
+            new HeapBudget(LIMITS.heapBytes()),
+            this,
+            this,
+            memory,
+            this,
+            disk,
+            cluster.coordinators);
   }
 
   /** The label of all that is lost if the node crashes. */

@@ -104,7 +104,7 @@ final class ElectionMonitor {
                 .formatted(silent, peers.self(), SEE));
   }
 
-  /** Notes a broken link, and says whether that is news of a coordinator. */
+  /** Notes a refused connection, and says whether that is news of a coordinator. */
   boolean unreachable(NodeId node) {
     return server.configuration().contains(node) && broken.add(node);
   }

@@ -105,8 +105,14 @@ public final class RaftConsensus implements Consensus, AutoCloseable {
     }
   }
 
-  public void unreachable(NodeId node) {
+  /** Says nothing about the node: links to one that has just restarted break while it is well. */
+  public void linkBroken(NodeId node) {
     peers.rpc().unreachable(node);
+  }
+
+  /** The node's port refuses connections, so its process has ended. */
+  public void unreachable(NodeId node) {
+    linkBroken(node);
     ElectionMonitor current = monitor;
     if (current != null && current.unreachable(node)) {
       LockSupport.unpark(watcher);

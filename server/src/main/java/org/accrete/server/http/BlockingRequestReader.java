@@ -8,9 +8,11 @@ import io.netty.handler.codec.http.HttpContent;
 import io.netty.handler.codec.http.HttpObject;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.LastHttpContent;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.util.concurrent.BlockingQueue;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.Arrays;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
 
 /**
@@ -30,7 +32,7 @@ final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject
 
   private record Closed() implements Piece {}
 
-  private final BlockingQueue<Piece> pieces = new LinkedBlockingQueue<>();
+  private final BlockingDeque<Piece> pieces = new LinkedBlockingDeque<>();
   private final Channel channel;
 
   BlockingRequestReader(Channel channel) {
@@ -44,6 +46,20 @@ final class BlockingRequestReader extends SimpleChannelInboundHandler<HttpObject
       return request;
     }
     throw new IOException("no more requests");
+  }
+
+  /** The first bytes of a body that has so many. They are left to be read. */
+  byte[] peek(int count) throws IOException, InterruptedException {
+    ByteArrayOutputStream start = new ByteArrayOutputStream();
+    while (next() instanceof Bytes(byte[] bytes, boolean last)) {
+      start.writeBytes(bytes);
+      if (last || start.size() >= count) {
+        byte[] seen = start.toByteArray();
+        pieces.addFirst(new Bytes(seen, last));
+        return Arrays.copyOf(seen, count);
+      }
+    }
+    throw new IOException("a request was cut short");
   }
 
   /** Reads a body to its end, and keeps as much of its start as {@code body} holds. */

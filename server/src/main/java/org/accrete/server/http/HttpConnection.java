@@ -15,7 +15,6 @@ import io.netty.handler.codec.http.HttpUtil;
 import io.netty.handler.codec.http.HttpVersion;
 import java.io.IOException;
 import java.net.InetSocketAddress;
-import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
@@ -26,7 +25,7 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 final class HttpConnection {
   private static final int MAX_BODY_BYTES = 64 << 20;
-  private static final Duration BODY_TIMEOUT = Duration.ofSeconds(20);
+
   private static final String BEARER = "Bearer ";
   private static final long WRITE_TIMEOUT_SECONDS = 60;
 
@@ -73,7 +72,7 @@ final class HttpConnection {
       channel.close();
       limits.anonymous().remove(channel);
       if (owner != null) {
-        limits.connections().release(owner, 1);
+        limits.connections().release(owner);
       }
     }
   }
@@ -109,46 +108,54 @@ final class HttpConnection {
                   "this request may take %d MiB; load large relations into a data set"
                       .formatted(maxBodyBytes >> 20)));
         } else {
-          answer(caller, head, (int) length);
+          handler.answer(caller, head, new PendingExchange((int) length));
         }
       }
     }
     return HttpUtil.isKeepAlive(request);
   }
 
-  private boolean takeOwnership(String analyst) throws InterruptedException {
-    if (owner == null && limits.connections().acquire(analyst, 1, Duration.ZERO)) {
+  private boolean takeOwnership(String analyst) {
+    if (owner == null && limits.connections().tryAcquire(analyst)) {
       owner = analyst;
       limits.anonymous().remove(channel);
     }
     return owner != null;
   }
 
-  private void answer(Caller caller, RequestHandler.Head head, int length)
-      throws IOException, InterruptedException {
-    String analyst = caller.analyst();
-    if (!limits.requestBytes().acquire(analyst, length, BODY_TIMEOUT)) {
-      skipBodyAndWrite(busy("this node is busy with other uploads"));
-      return;
+  private final class PendingExchange implements RequestHandler.Exchange {
+    private final int bodyBytes;
+    private boolean unread = true;
+
+    PendingExchange(int bodyBytes) {
+      this.bodyBytes = bodyBytes;
     }
-    HttpReply reply;
-    try {
-      byte[] body = new byte[length];
+
+    @Override
+    public int bodyBytes() {
+      return bodyBytes;
+    }
+
+    @Override
+    public byte[] peek(int count) throws IOException, InterruptedException {
+      return reader.peek(Math.min(count, bodyBytes));
+    }
+
+    @Override
+    public byte[] readBody() throws IOException, InterruptedException {
+      byte[] body = new byte[bodyBytes];
+      unread = false;
       reader.body(body);
-      reply = handler.answer(caller, head, body);
-    } finally {
-      limits.requestBytes().release(analyst, length);
+      return body;
     }
-    // A client that reads slowly keeps its reply on the heap.
-    int replyBytes = reply.body().length;
-    if (!limits.replyBytes().acquire(analyst, replyBytes, Duration.ZERO)) {
-      reply = busy("earlier answers are still being read");
-      replyBytes = 0;
-    }
-    try {
-      write(reply);
-    } finally {
-      limits.replyBytes().release(analyst, replyBytes);
+
+    @Override
+    public void reply(HttpReply reply) throws IOException, InterruptedException {
+      if (unread) {
+        skipBodyAndWrite(reply);
+      } else {
+        write(reply);
+      }
     }
   }
 

@@ -14,30 +14,18 @@ import org.accrete.server.transport.AnonymousConnections;
 @SuppressWarnings("FutureReturnValueIgnored") // Failures end in a closed channel.
 public final class HttpServer implements AutoCloseable {
   private static final int MOST_ANONYMOUS = 512;
-  private static final int MOST_AUTHENTICATED = 1024;
-  private static final int SMALL_BODY_BYTES = 32 << 10;
 
   /** What the connections of a node share. */
-  record Limits(
-      AnonymousConnections anonymous,
-      SharedLimit connections,
-      SharedLimit requestBytes,
-      SharedLimit replyBytes) {}
+  record Limits(AnonymousConnections anonymous, ConnectionShares connections) {}
 
   private final ExecutorService threads =
       Executors.newCachedThreadPool(Thread.ofPlatform().name("http-", 0).daemon().factory());
   private final RequestHandler handler;
-  private final Limits limits;
+  private final Limits limits =
+      new Limits(new AnonymousConnections(MOST_ANONYMOUS), new ConnectionShares());
 
-  /** Requests may hold about {@code bodyBytes} of memory together, and replies as much again. */
-  public HttpServer(RequestHandler handler, long bodyBytes) {
+  public HttpServer(RequestHandler handler) {
     this.handler = handler;
-    limits =
-        new Limits(
-            new AnonymousConnections(MOST_ANONYMOUS),
-            new SharedLimit(MOST_AUTHENTICATED, 0),
-            new SharedLimit(bodyBytes, SMALL_BODY_BYTES),
-            new SharedLimit(bodyBytes, SMALL_BODY_BYTES));
   }
 
   /** Takes over a connection, after TLS if there is any. */

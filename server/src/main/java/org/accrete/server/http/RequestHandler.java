@@ -1,15 +1,32 @@
 package org.accrete.server.http;
 
+import java.io.IOException;
 import java.net.InetSocketAddress;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
 
-/** What a {@link HttpServer} serves. It may block, and never throws. */
+/**
+ * What a {@link HttpServer} serves. It may block, and throws only what its {@link Exchange} does.
+ */
 public interface RequestHandler {
   /** Decides from the headers alone, so that the body of a request with no token is never kept. */
   Screening screen(Head head);
 
-  HttpReply answer(Caller caller, Head head, byte[] body);
+  /** Reads the body once there is room for it, and sends the reply while its room is still held. */
+  void answer(Caller caller, Head head, Exchange exchange) throws IOException, InterruptedException;
+
+  /** A request whose body has not been read, and the way back to its client. */
+  interface Exchange {
+    int bodyBytes();
+
+    /** The body's first bytes, or all of a shorter one. They are still to be read afterwards. */
+    byte[] peek(int count) throws IOException, InterruptedException;
+
+    byte[] readBody() throws IOException, InterruptedException;
+
+    /** Skips the body if it has not been read. */
+    void reply(HttpReply reply) throws IOException, InterruptedException;
+  }
 
   /**
    * A request's first line and its token, which is empty if it has none.

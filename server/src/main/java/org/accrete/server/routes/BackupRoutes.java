@@ -37,6 +37,10 @@ final class BackupRoutes {
 
   private static final int TEXT_BYTES_PER_GROUP = 4 << 20;
 
+  /** A row group as it arrives, as it is decoded, and as Parquet. */
+  private static final int TASK_HEAP_BYTES =
+      4 * (VALUES_PER_GROUP * Long.BYTES + TEXT_BYTES_PER_GROUP);
+
   /** Consecutive rows of one part. */
   record PartSlice(Part part, int from, int rows) {}
 
@@ -56,7 +60,7 @@ final class BackupRoutes {
     this.service = service;
     this.reader = reader;
     allowed = localNode.allowedFolders();
-    limit = new ConcurrencyLimit(localNode.blocksAtOnce());
+    limit = new ConcurrencyLimit(2 * localNode.threads());
   }
 
   void addTo(RouteTable routeTable) {
@@ -64,7 +68,10 @@ final class BackupRoutes {
     routeTable.add(
         "POST",
         "/api/v1/backups/tasks",
-        request -> limit.runInBackground(request.caller(), () -> runTask(request)));
+        request -> {
+          request.room().await(TASK_HEAP_BYTES);
+          return limit.runInBackground(request.caller(), () -> runTask(request));
+        });
     routeTable.add("POST", "/api/v1/backups/commit", this::commit);
   }
 
@@ -168,6 +175,7 @@ final class BackupRoutes {
                     slice.part(),
                     slice.from(),
                     Math.min(slice.rows(), groupRows),
+                    task.schema().arity(),
                     TEXT_BYTES_PER_GROUP));
         if (group.rows() > 0 && group.rows() < slice.rows()) {
           unread.addFirst(

@@ -1,7 +1,10 @@
 package org.accrete.server.routes;
 
+import java.io.IOException;
+import java.time.Duration;
 import java.util.logging.Level;
 import java.util.logging.Logger;
+import java.util.regex.Pattern;
 import org.accrete.client.BoundToken;
 import org.accrete.client.api.ErrorResponse;
 import org.accrete.client.api.HttpReply;
@@ -10,8 +13,10 @@ import org.accrete.compiler.program.ProgramError;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
+import org.accrete.core.columns.RowBlock;
 import org.accrete.core.rows.InputError;
 import org.accrete.server.http.RequestHandler;
+import org.accrete.server.http.RequestHeap;
 import org.accrete.server.security.TokenSigner;
 
 /** The whole API: who may ask, which route answers, and what a failure looks like. */
@@ -25,6 +30,20 @@ public final class HttpApi implements RequestHandler {
 
   private static final int MOST_OTHER_BYTES = 2 << 20;
 
+  private static final int HEAP_PER_JSON_BYTE = 16;
+
+  /** About what it takes to list a thousand queries. */
+  private static final int LISTING_BYTES = 1 << 20;
+
+  private static final Pattern BLOCK =
+      Pattern.compile("/api/v1/loads/[^/?]+/relations/[^/?]+/blocks/.*");
+  private static final Pattern PROGRAM = Pattern.compile("/api/v1/(queries|explain|check)");
+  private static final Pattern STATUS_OR_CANCEL =
+      Pattern.compile("/api/v1/queries/[^/?]+(/cancel)?(\\?.*)?");
+
+  private static final Duration HEAP_TIMEOUT = Duration.ofSeconds(20);
+
+  private final RequestHeap heap;
   private final RouteTable routeTable = new RouteTable();
   private final Authenticator authenticator;
   private final LocalNode localNode;
@@ -34,8 +53,9 @@ public final class HttpApi implements RequestHandler {
     authenticator = new Authenticator(tokens, service);
     ProgramCompiler compiler = new ProgramCompiler(localNode);
     this.localNode = localNode;
+    heap = new RequestHeap(localNode.heap(), HEAP_TIMEOUT);
     ClusterRoutes cluster = new ClusterRoutes(service, localNode);
-    ResultCache results = new ResultCache(service);
+    ResultCache results = new ResultCache(service, compiler);
     cluster.addTo(routeTable);
     new PolicyRoutes(service, tokens).addTo(routeTable);
     new ProfileRoutes(service).addTo(routeTable);
@@ -43,7 +63,7 @@ public final class HttpApi implements RequestHandler {
     new LoadRoutes(service, cluster, localNode).addTo(routeTable);
     new BackupRoutes(service, reader, localNode).addTo(routeTable);
     new QueryRoutes(service, cluster, compiler, results).addTo(routeTable);
-    new ResultPageRoutes(service, results, reader, localNode).addTo(routeTable);
+    new ResultPageRoutes(service, results, reader).addTo(routeTable);
     new MetricsRoute(service, localNode).addTo(routeTable);
   }
 
@@ -73,14 +93,57 @@ public final class HttpApi implements RequestHandler {
   }
 
   @Override
-  public HttpReply answer(Caller caller, Head head, byte[] body) {
-    return answer(caller, head.method(), head.target(), body);
+  public void answer(Caller caller, Head head, Exchange exchange)
+      throws IOException, InterruptedException {
+    try (RequestHeap.Reservation room = heap.open(caller.analyst())) {
+      HttpReply reply = readAndAnswer(caller, head, exchange, room);
+      room.during(() -> {
+        exchange.reply(reply);
+        return reply;
+      });
+    }
   }
 
-  /** Answers someone who is already known. */
-  public HttpReply answer(Caller caller, String method, String target, byte[] body) {
+  private HttpReply readAndAnswer(
+      Caller caller, Head head, Exchange exchange, RequestHeap.Reservation room)
+      throws IOException, InterruptedException {
     try {
-      return routeTable.answer(caller, method, target, body);
+      room.await(heapBytes(head.target(), exchange));
+      HttpReply reply =
+          answer(caller, head.method(), head.target(), room.during(exchange::readBody), room);
+      // A client that reads slowly keeps its reply on the heap.
+      room.resize(reply.body().length);
+      return reply;
+    } catch (Refusal refusal) {
+      room.resize(0);
+      return refused(refusal);
+    }
+  }
+
+  /** Answers someone who is already known, in this process. */
+  public HttpReply answer(Caller caller, String method, String target, byte[] body) {
+    try (RequestHeap.Reservation room = heap.open(caller.analyst())) {
+      return answer(caller, method, target, body, room);
+    }
+  }
+
+  /** What a request needs before its body is read. A route that needs more has a small body. */
+  private static long heapBytes(String target, Exchange exchange)
+      throws IOException, InterruptedException {
+    int length = exchange.bodyBytes();
+    if (BLOCK.matcher(target).matches()) {
+      return length + RowBlock.heapBytes(exchange.peek(RowBlock.HEADER_BYTES));
+    } else if (isProgram(target) && length > 0) {
+      return ProgramCompiler.heapBytes(length);
+    }
+    return (long) length * HEAP_PER_JSON_BYTE
+        + (STATUS_OR_CANCEL.matcher(target).matches() ? 0 : LISTING_BYTES);
+  }
+
+  private HttpReply answer(
+      Caller caller, String method, String target, byte[] body, RequestHeap.Reservation room) {
+    try {
+      return routeTable.answer(caller, method, target, body, room);
     } catch (Refusal refusal) {
       return refused(refusal);
     } catch (ProgramError error) {
@@ -97,13 +160,14 @@ public final class HttpApi implements RequestHandler {
   }
 
   private static int mostBodyBytes(String target) {
-    if (target.startsWith("/api/v1/loads/")
-        && target.matches("/api/v1/loads/[^/?]+/relations/[^/?]+/blocks/.*")) {
+    if (BLOCK.matcher(target).matches()) {
       return Integer.MAX_VALUE;
     }
-    return target.equals("/api/v1/queries") || target.equals("/api/v1/explain")
-        ? MOST_QUERY_BYTES
-        : MOST_OTHER_BYTES;
+    return isProgram(target) ? MOST_QUERY_BYTES : MOST_OTHER_BYTES;
+  }
+
+  private static boolean isProgram(String target) {
+    return PROGRAM.matcher(target).matches();
   }
 
   private static boolean isPost(Head head, String target) {

@@ -16,6 +16,7 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.server.http.RequestHeap;
 import org.accrete.workloads.GeneratorSpec;
 
 /** Loads: rows that clients send, and rows that this node reads or generates itself. */
@@ -32,7 +33,7 @@ final class LoadRoutes {
     this.service = service;
     this.cluster = cluster;
     tasks = new LoadTaskPlanner(localNode.self(), localNode.allowedFolders());
-    limit = new ConcurrencyLimit(localNode.blocksAtOnce());
+    limit = new ConcurrencyLimit(2 * localNode.threads());
   }
 
   void addTo(RouteTable routeTable) {
@@ -41,10 +42,7 @@ final class LoadRoutes {
         "POST",
         "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
         request -> limit.runInBackground(request.caller(), () -> put(request)));
-    routeTable.add(
-        "POST",
-        "/api/v1/loads/{load}/tasks",
-        request -> limit.runInBackground(request.caller(), () -> runTask(request)));
+    routeTable.add("POST", "/api/v1/loads/{load}/tasks", this::runTask);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
     routeTable.add(
@@ -75,7 +73,10 @@ final class LoadRoutes {
   }
 
   private LoadApi.Receipt put(RouteRequest request) {
-    RowBlock rows = RowBlock.decodeInput(request.body(), new SymbolDictionary());
+    RequestHeap.Reservation room = request.room();
+    // The file's list of symbols takes about as much again as the dictionary.
+    SymbolDictionary symbols = new SymbolDictionary(more -> room.resize(room.bytes() + 2 * more));
+    RowBlock rows = RowBlock.decodeInput(request.body(), symbols);
     int block = (int) request.number("block", 0, Integer.MAX_VALUE);
     int splits = (int) request.number("splits", 1, Integer.MAX_VALUE);
     int split = (int) request.number("split", 0, Math.max(0, splits - 1));
@@ -85,6 +86,11 @@ final class LoadRoutes {
 
   private LoadApi.Receipt runTask(RouteRequest request) {
     LoadTaskPlanner.Split split = tasks.open(request.json(LoadApi.Task.class));
+    request.room().await(split.heapBytes());
+    return limit.runInBackground(request.caller(), () -> read(request, split));
+  }
+
+  private LoadApi.Receipt read(RouteRequest request, LoadTaskPlanner.Split split) {
     AtomicInteger blocks = new AtomicInteger();
     AtomicLong rows = new AtomicLong();
     split.read(block -> {
@@ -93,7 +99,7 @@ final class LoadRoutes {
             "a file of " + split.relation() + " is too large to read in one piece; split it");
       }
       int number = split.place().split() * BLOCKS_PER_SPLIT + blocks.getAndIncrement();
-      store(request, split.relation(), number, split.place(), block);
+      store(request, split.relation(), number, split.place(), block.requireShortSymbols());
       rows.addAndGet(block.rows());
     });
     return new LoadApi.Receipt(blocks.get(), rows.get());

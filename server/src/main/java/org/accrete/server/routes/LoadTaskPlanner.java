@@ -18,6 +18,7 @@ import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
+import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.rows.IoDirective;
 import org.accrete.core.rows.RelationSchema;
@@ -25,6 +26,7 @@ import org.accrete.core.rows.RowSource;
 import org.accrete.core.wire.Codec;
 import org.accrete.core.wire.MalformedMessage;
 import org.accrete.formats.InputFiles;
+import org.accrete.formats.common.BlockBuilder;
 import org.accrete.formats.simulation.SimulationFolder;
 import org.accrete.formats.simulation.SnapshotFiles;
 import org.accrete.formats.simulation.SnapshotSelection;
@@ -86,6 +88,14 @@ final class LoadTaskPlanner {
   record Split(RowSource source, int index, BlockOrigin place) {
     String relation() {
       return source.schema().relation();
+    }
+
+    /** One block, with half as much again for growing and writing it, and its symbols. */
+    long heapBytes() {
+      List<Type> types = source.schema().types();
+      long values = (long) RowSource.blockRows(types.size()) * types.size();
+      return values * Long.BYTES * 3 / 2
+          + (types.contains(Type.SYMBOL) ? 2 * BlockBuilder.MOST_SYMBOL_BYTES : 0);
     }
 
     void read(Consumer<RowBlock> blocks) {

@@ -4,6 +4,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.function.Supplier;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.server.security.AllowedFolders;
 import org.accrete.storage.local.BudgetedMemory;
 
@@ -19,22 +20,8 @@ public record LocalNode(
     String url,
     int threads,
     BudgetedMemory memory,
+    HeapBudget heap,
     int expectedNodes,
     AllowedFolders allowedFolders,
     Supplier<Optional<String>> obstacle,
-    Supplier<Duration> longestStep) {
-
-  /** A decoded block, its encoding and the table made of it. */
-  private static final long BYTES_PER_BLOCK = 96 << 20;
-
-  /** The largest program, while it is checked. */
-  private static final long BYTES_PER_PROGRAM = 256 << 20;
-
-  int programsAtOnce() {
-    return Math.clamp(Runtime.getRuntime().maxMemory() / BYTES_PER_PROGRAM, 1, threads);
-  }
-
-  int blocksAtOnce() {
-    return Math.clamp(Runtime.getRuntime().maxMemory() / BYTES_PER_BLOCK, 1, 2 * threads);
-  }
-}
+    Supplier<Duration> longestStep) {}

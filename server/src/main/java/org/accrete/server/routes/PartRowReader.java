@@ -6,6 +6,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.Refusal;
@@ -32,18 +33,24 @@ public final class PartRowReader {
   /** A silent holder costs this much before the other copy is tried. */
   private static final Duration TIMEOUT = Duration.ofSeconds(3);
 
-  /** What reading may add to a dictionary, and so the most text that one row may hold. */
-  private static final int MOST_ROW_BYTES = 16 << 20;
+  /** The most text that one row may hold. */
+  private static final int MOST_ROW_BYTES = 8 << 20;
+
+  /** The rows, the buffer in which they are encoded, and the reply's frame. */
+  private static final int COPIES_TO_SERVE = 4;
 
   /** Some rows of one part: as many as hold {@code textBytes} of symbols, and at least one. */
-  record Range(Part part, int from, int count, long textBytes) {}
+  record Range(Part part, int from, int count, int columns, long textBytes) {}
 
   private final ClusterService service;
+  private final HeapBudget heap;
   private final NodeId self;
   private final RpcChannel rpc;
 
-  public PartRowReader(ClusterService service, NodeId self, Network network, Executor executor) {
+  public PartRowReader(
+      ClusterService service, HeapBudget heap, NodeId self, Network network, Executor executor) {
     this.service = service;
+    this.heap = heap;
     this.self = self;
     rpc = new RpcChannel(network, Traffic.REQUESTS, executor, (_, request) -> serve(request));
   }
@@ -66,8 +73,17 @@ public final class PartRowReader {
     return readHere(range);
   }
 
+  /**
+   * With no room it fails at once: to wait would be to hold up a request that has room elsewhere.
+   */
   private byte[] serve(byte[] request) throws IOException {
-    return readHere(Codec.decode(Range.class, request)).encode();
+    Range range = Codec.decode(Range.class, request);
+    try (HeapBudget.Lease room = heap.lease()) {
+      room.grow((long) COPIES_TO_SERVE * range.count() * range.columns() * Long.BYTES);
+      RowBlock rows = readHere(range);
+      room.grow(COPIES_TO_SERVE * rows.textBytes());
+      return rows.encode();
+    }
   }
 
   private RowBlock readHere(Range range) {
@@ -83,7 +99,7 @@ public final class PartRowReader {
     try (PartLease file = await(service.read(range.part()))) {
       for (int count = range.count(); count > 0; count = count == 1 ? 0 : Math.ceilDiv(count, 8)) {
         SymbolDictionary symbols =
-            new SymbolDictionary(new HeapBudget(MOST_ROW_BYTES).open("")::charge);
+            boundedDictionary(count == 1 ? 2 * MOST_ROW_BYTES : 2 * range.textBytes());
         try {
           return fitting(
               TableFile.open(range.part(), file.bytes(), symbols).read(range.from(), count),
@@ -94,6 +110,15 @@ public final class PartRowReader {
       }
     }
     throw tooWide();
+  }
+
+  private static SymbolDictionary boundedDictionary(long bytes) {
+    AtomicLong left = new AtomicLong(bytes);
+    return new SymbolDictionary(more -> {
+      if (left.addAndGet(-more) < 0) {
+        throw new LimitExceeded("these rows hold too much text");
+      }
+    });
   }
 
   private static RowBlock fitting(RowBlock block, long textBytes) {

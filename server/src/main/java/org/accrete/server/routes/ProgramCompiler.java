@@ -8,8 +8,8 @@ import org.accrete.control.api.Refusal;
 import org.accrete.core.query.Cancellation;
 
 /**
- * Runs the parts of requests that compile a client's program. Small programs never wait. One that
- * proves large is started again when it has a slot, and may not take long.
+ * Runs the parts of requests that compile a client's program. A program that proves large is
+ * started again when it has the heap and a slot, and may not take long.
  */
 final class ProgramCompiler {
   private static final Duration TIME_LIMIT = Duration.ofSeconds(10);
@@ -22,14 +22,40 @@ final class ProgramCompiler {
   /** The compiler checks for cancellation about once for each token and each alternative. */
   private static final int SMALL_CHECKS = 20_000;
 
+  /** The largest program or list of facts, while it is checked. */
+  private static final long LARGE_PROGRAM_BYTES = 48 << 20;
+
+  private static final long SMALL_PROGRAM_BYTES = 2 << 20;
+
+  /** The body, its strings, its blocks and the request that goes to the leader. */
+  private static final int COPIES_OF_BODY = 5;
+
   private final ConcurrencyLimit slots;
 
   ProgramCompiler(LocalNode localNode) {
-    slots = new ConcurrencyLimit(localNode.programsAtOnce());
+    slots = new ConcurrencyLimit(localNode.threads());
   }
 
+  /** What compiling a text of this length starts with. */
+  static long heapBytes(long textBytes) {
+    return COPIES_OF_BODY * textBytes
+        + (textBytes <= SMALL_BODY_BYTES ? SMALL_PROGRAM_BYTES : LARGE_PROGRAM_BYTES);
+  }
+
+  /** Compiles what the request's body holds. */
   <T> T run(RouteRequest request, Supplier<T> compilation) {
-    if (request.body().length <= SMALL_BODY_BYTES) {
+    return run(request, request.body().length, compilation);
+  }
+
+  <T> T run(RouteRequest request, long textBytes, Supplier<T> compilation) {
+    request.room().await(heapBytes(textBytes));
+    T compiled = compile(request, textBytes, compilation);
+    request.room().resize(COPIES_OF_BODY * textBytes);
+    return compiled;
+  }
+
+  private <T> T compile(RouteRequest request, long textBytes, Supplier<T> compilation) {
+    if (textBytes <= SMALL_BODY_BYTES) {
       AtomicInteger checks = new AtomicInteger();
       try {
         return Cancellation.run(
@@ -41,6 +67,7 @@ final class ProgramCompiler {
             compilation);
       } catch (CancellationException _) {
         // It is not small after all.
+        request.room().await(COPIES_OF_BODY * textBytes + LARGE_PROGRAM_BYTES);
       }
     }
     return slots.run(request.caller(), () -> Cancellation.run(new Deadline(), compilation));

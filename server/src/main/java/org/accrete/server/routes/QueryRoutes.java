@@ -73,7 +73,8 @@ final class QueryRoutes {
   private QueryStatus submit(RouteRequest request) {
     Compiled compiled = compiled(request);
     cluster.mustHaveFormed();
-    return view(await(service.submit(request.caller(), compiled.query())), compiled.warnings());
+    return view(
+        request, await(service.submit(request.caller(), compiled.query())), compiled.warnings());
   }
 
   private QueryStatus.Listing list() {
@@ -88,11 +89,12 @@ final class QueryRoutes {
     Duration timeout = Duration.ofMillis((long) (1000 * Math.min(seconds, MAX_WAIT_SECONDS)));
     long query = request.id("query");
     return view(
+        request,
         await(timeout.isPositive() ? service.await(query, timeout) : service.status(query)));
   }
 
   private QueryStatus cancel(RouteRequest request) {
-    return view(await(service.cancel(request.caller(), request.id("query"))));
+    return view(request, await(service.cancel(request.caller(), request.id("query"))));
   }
 
   private Object forget(RouteRequest request) {
@@ -107,18 +109,21 @@ final class QueryRoutes {
   }
 
   private SnapshotInfo snapshot(RouteRequest request) {
-    ResultCache.CachedResult taken = results.takeSnapshot(request.id("query"));
+    ResultCache.CachedResult taken = results.takeSnapshot(request, request.id("query"));
     return new SnapshotInfo(taken.answer().complete(), taken.answer().sequence(), taken.outputs());
   }
 
-  private QueryStatus view(QueryReport status) {
-    return view(status, List.of());
+  private QueryStatus view(RouteRequest request, QueryReport status) {
+    return view(request, status, List.of());
   }
 
-  private QueryStatus view(QueryReport status, List<ErrorResponse.Diagnostic> warnings) {
+  private QueryStatus view(
+      RouteRequest request, QueryReport status, List<ErrorResponse.Diagnostic> warnings) {
     boolean complete = status.state() == QueryState.COMPLETE;
     return QueryResponses.status(
-        status, complete ? Optional.of(results.result(status.id())) : Optional.empty(), warnings);
+        status,
+        complete ? Optional.of(results.result(request, status.id())) : Optional.empty(),
+        warnings);
   }
 
   /** Compiles here, so that a bad program is refused with its places and troubles no leader. */

@@ -67,27 +67,37 @@ final class ResultCache {
   private record Name(long query, long sequence) {}
 
   private final ClusterService service;
+  private final ProgramCompiler compiler;
   private final LruCache<Name, CachedResult> cache = new LruCache<>();
 
-  ResultCache(ClusterService service) {
+  ResultCache(ClusterService service, ProgramCompiler compiler) {
+    this.compiler = compiler;
     this.service = service;
   }
 
-  CachedResult result(long query) {
-    return cache.get(new Name(query, FINAL), () -> describe(await(service.result(query))));
+  CachedResult result(RouteRequest request, long query) {
+    return cache.get(new Name(query, FINAL), () -> describe(request, await(service.result(query))));
   }
 
-  CachedResult snapshot(long query, long sequence) {
+  CachedResult snapshot(RouteRequest request, long query, long sequence) {
     return cache.get(
-        new Name(query, sequence), () -> describe(await(service.snapshot(query, sequence))));
+        new Name(query, sequence),
+        () -> describe(request, await(service.snapshot(query, sequence))));
   }
 
-  CachedResult takeSnapshot(long query) {
-    return describe(await(service.snapshot(query)));
+  CachedResult takeSnapshot(RouteRequest request, long query) {
+    return describe(request, await(service.snapshot(query)));
   }
 
-  /** Compiling takes memory, so it is done for one at a time, and once however many are waiting. */
-  private synchronized CachedResult describe(QueryResult result) {
-    return cache.get(new Name(result.query(), result.sequence()), () -> CachedResult.of(result));
+  private CachedResult describe(RouteRequest request, QueryResult result) {
+    Name name = new Name(result.query(), result.sequence());
+    // Another request may have compiled the program while this one waited.
+    return cache.get(
+        name,
+        () ->
+            compiler.run(
+                request,
+                result.program().length(),
+                () -> cache.get(name, () -> CachedResult.of(result))));
   }
 }

@@ -2,6 +2,8 @@ package org.accrete.server.routes;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.AbstractList;
+import java.util.Collections;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.accrete.client.api.HttpReply;
@@ -9,42 +11,40 @@ import org.accrete.client.api.OutputInfo;
 import org.accrete.control.api.ClusterService;
 import org.accrete.control.api.QueryResult;
 import org.accrete.control.api.Refusal;
+import org.accrete.core.columns.ByteSink;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.columns.Values;
 import org.accrete.core.table.Part;
+import org.accrete.server.process.ThreadPriority;
 
 /** Pages of an output or a stored relation, whose rows are numbered through its parts in order. */
 final class ResultPageRoutes {
   /** With the next two, these bound a page's memory whatever its rows are like. */
-  private static final int MOST_TEXT_BYTES = 4 << 20;
+  private static final int MOST_TEXT_BYTES = 2 << 20;
 
-  private static final int MOST_BINARY_VALUES = 1 << 20;
+  private static final int MOST_BINARY_VALUES = 1 << 19;
   private static final int MOST_PRINTED_VALUES = 1 << 18;
+
+  /**
+   * What a page's values, or its text, take at the peak of building it: read, copied and encoded.
+   */
+  private static final int PAGE_HEAP_BYTES = 20 << 20;
 
   private final ClusterService service;
   private final ResultCache results;
   private final PartRowReader reader;
-  private final ConcurrencyLimit slots;
 
-  ResultPageRoutes(
-      ClusterService service, ResultCache results, PartRowReader reader, LocalNode localNode) {
+  ResultPageRoutes(ClusterService service, ResultCache results, PartRowReader reader) {
     this.service = service;
     this.results = results;
     this.reader = reader;
-    slots = new ConcurrencyLimit(2 * localNode.blocksAtOnce());
   }
 
   void addTo(RouteTable routeTable) {
-    routeTable.add(
-        "GET",
-        "/api/v1/queries/{query}/outputs/{relation}",
-        request -> slots.runInBackground(request.caller(), () -> outputPage(request)));
-    routeTable.add(
-        "GET",
-        "/api/v1/datasets/{dataset}/relations/{relation}",
-        request -> slots.runInBackground(request.caller(), () -> storedPage(request)));
+    routeTable.add("GET", "/api/v1/queries/{query}/outputs/{relation}", this::outputPage);
+    routeTable.add("GET", "/api/v1/datasets/{dataset}/relations/{relation}", this::storedPage);
   }
 
   private HttpReply storedPage(RouteRequest request) {
@@ -58,8 +58,8 @@ final class ResultPageRoutes {
     long query = request.id("query");
     ResultCache.CachedResult found =
         request.optional("snapshot").isPresent()
-            ? results.snapshot(query, request.id("snapshot"))
-            : results.result(query);
+            ? results.snapshot(request, query, request.id("snapshot"))
+            : results.result(request, query);
     return page(request, found.relation(request.text("relation")), found.answer().complete());
   }
 
@@ -70,7 +70,14 @@ final class ResultPageRoutes {
         Math.min(
             request.number("limit", OutputInfo.PAGE_ROWS, OutputInfo.PAGE_ROWS),
             Math.max(1, mostValues / Math.max(1, relation.schema().arity())));
-    RowBlock rows = rows(relation, request.number("from", 0, Long.MAX_VALUE), limit);
+    long from = request.number("from", 0, Long.MAX_VALUE);
+    int count = Math.clamp(relation.rows() - from, 0, (int) limit);
+    long valueBytes = (long) count * relation.schema().arity() * (PAGE_HEAP_BYTES / mostValues);
+    request.room().await(valueBytes + textHeapBytes(mostText(relation, count)));
+    ThreadPriority.lower();
+    RowBlock rows = rows(relation, from, count);
+    // One row may have more text than a page should.
+    request.room().resize(valueBytes + textHeapBytes(rows.textBytes()));
     return switch (format) {
       case "block" -> new HttpReply(200, "application/octet-stream", rows.encode());
       case "text" -> new HttpReply(200, "text/tab-separated-values; charset=utf-8", text(rows));
@@ -79,9 +86,18 @@ final class ResultPageRoutes {
     };
   }
 
-  private RowBlock rows(QueryResult.Relation relation, long from, long limit) {
+  private static long mostText(QueryResult.Relation relation, int rows) {
+    long symbols = (long) rows * Collections.frequency(relation.schema().types(), Type.SYMBOL);
+    long longest = relation.parts().stream().mapToLong(Part::bytes).max().orElse(0);
+    return Math.min(MOST_TEXT_BYTES, symbols * Math.min(longest, MOST_TEXT_BYTES));
+  }
+
+  private static long textHeapBytes(long textBytes) {
+    return textBytes * (PAGE_HEAP_BYTES / MOST_TEXT_BYTES) / 2;
+  }
+
+  private RowBlock rows(QueryResult.Relation relation, long from, int count) {
     List<Type> types = relation.schema().types();
-    int count = Math.clamp(relation.rows() - from, 0, (int) limit);
 
     RowBlock page =
         new RowBlock(types, new long[types.size()][count], count, new SymbolDictionary());
@@ -93,7 +109,8 @@ final class ResultPageRoutes {
       if (wanted > 0) {
         RowBlock piece =
             reader.read(
-                new PartRowReader.Range(part, (int) skip, wanted, MOST_TEXT_BYTES - textBytes));
+                new PartRowReader.Range(
+                    part, (int) skip, wanted, types.size(), MOST_TEXT_BYTES - textBytes));
         textBytes += piece.textBytes();
         copy(piece, page, filled);
         filled += piece.rows();
@@ -122,13 +139,24 @@ final class ResultPageRoutes {
   }
 
   private static byte[] text(RowBlock rows) {
-    StringBuilder text = new StringBuilder();
-    printed(rows).forEach(row -> text.append(String.join("\t", row)).append('\n'));
-    return text.toString().getBytes(UTF_8);
+    ByteSink text = new ByteSink();
+    printed(rows).forEach(row -> text.put(String.join("\t", row).getBytes(UTF_8)).putByte('\n'));
+    return text.take();
   }
 
+  /** Prints each row when it is asked for: a page of strings would take several times its text. */
   private static List<List<String>> printed(RowBlock rows) {
-    return IntStream.range(0, rows.rows()).mapToObj(row -> printed(rows, row)).toList();
+    return new AbstractList<>() {
+      @Override
+      public List<String> get(int row) {
+        return printed(rows, row);
+      }
+
+      @Override
+      public int size() {
+        return rows.rows();
+      }
+    };
   }
 
   private static List<String> printed(RowBlock rows, int row) {

@@ -5,14 +5,17 @@ import java.util.Optional;
 import org.accrete.client.api.Json;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
+import org.accrete.server.http.RequestHeap;
 
 /**
  * A request that has found its route.
  *
  * @param values of the route's variables and of the query string, by name
+ * @param room covers the body, and is held until the reply has been sent
  */
 @SuppressWarnings("ArrayRecordComponent")
-record RouteRequest(Caller caller, Map<String, String> values, byte[] body) {
+record RouteRequest(
+    Caller caller, Map<String, String> values, byte[] body, RequestHeap.Reservation room) {
 
   Optional<String> optional(String name) {
     return Optional.ofNullable(values.get(name));
@@ -41,7 +44,7 @@ record RouteRequest(Caller caller, Map<String, String> values, byte[] body) {
 
   <T> T json(Class<T> shape) {
     try {
-      return Json.decode(shape, body);
+      return Json.decodeRequest(shape, body);
     } catch (IllegalArgumentException e) {
       throw Refusal.badRequest("the request's body is not as expected: " + e.getMessage());
     }

@@ -8,6 +8,7 @@ import java.util.Map;
 import org.accrete.client.api.HttpReply;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.Refusal;
+import org.accrete.server.http.RequestHeap;
 
 /** Finds the route for a method and a path. Paths are written as in the OpenAPI description. */
 final class RouteTable {
@@ -27,14 +28,15 @@ final class RouteTable {
     routes.add(new Route(method, path, action));
   }
 
-  HttpReply answer(Caller caller, String method, String target, byte[] body) {
+  HttpReply answer(
+      Caller caller, String method, String target, byte[] body, RequestHeap.Reservation room) {
     QueryStringDecoder url = new QueryStringDecoder(target);
     String[] segments = url.rawPath().split("/");
     for (Route route : routes) {
       Map<String, String> values = new HashMap<>();
       if (route.method().equals(method) && matches(route.path().split("/"), segments, values)) {
         url.parameters().forEach((name, given) -> values.putIfAbsent(name, given.getFirst()));
-        Object answer = route.action().run(new RouteRequest(caller, values, body));
+        Object answer = route.action().run(new RouteRequest(caller, values, body, room));
         return answer instanceof HttpReply reply ? reply : HttpReply.json(answer);
       }
     }

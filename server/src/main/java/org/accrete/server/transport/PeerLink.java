@@ -16,11 +16,11 @@ import java.util.concurrent.Future;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.logging.Logger;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -48,7 +48,7 @@ final class PeerLink {
       Sockets sockets,
       PeerHandshake handshake,
       LinkListener watcher,
-      AtomicLong queuedBytes,
+      HeapBudget heap,
       LongAdder bytesSent,
       WriteRateLimiter budget,
       Duration longestIdle) {}
@@ -73,7 +73,7 @@ final class PeerLink {
     this.peer = peer;
     this.lane = lane;
     this.loop = shared.sockets().loopFor(lane);
-    this.queue = new SendQueue(shared.queuedBytes());
+    this.queue = new SendQueue(shared.heap());
     this.coalescer = new WriteCoalescer(loop, () -> onLoop(this::flush));
   }
 

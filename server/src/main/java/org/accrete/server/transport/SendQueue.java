@@ -6,6 +6,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.core.env.Network.Traffic;
+import org.accrete.core.memory.HeapBudget;
 
 /**
  * The frames that one link has yet to write. Any thread adds; the link's event loop takes.
@@ -16,8 +17,6 @@ import org.accrete.core.env.Network.Traffic;
 final class SendQueue {
   private static final int WRITE_BYTES = 128 << 10;
   private static final int OVERHEAD_BYTES = 64;
-  private static final long NODE_LIMIT_BYTES = Runtime.getRuntime().maxMemory() / 2;
-  private static final long LINK_LIMIT_BYTES = Math.min(256 << 20, NODE_LIMIT_BYTES / 2);
 
   /** What a link may hold however much the others do. */
   private static final long LINK_RESERVE_BYTES = 256 << 10;
@@ -27,14 +26,13 @@ final class SendQueue {
 
   private final Queue<Queued> frames = new ConcurrentLinkedQueue<>();
   private final AtomicLong bytes = new AtomicLong();
-  private final AtomicLong nodeBytes;
+  private final HeapBudget heap;
 
   /** How much of the first frame has been taken; negative while its header has not. */
   private int taken = -1;
 
-  /** Counts what it holds in {@code nodeBytes} too, which a node's links share. */
-  SendQueue(AtomicLong nodeBytes) {
-    this.nodeBytes = nodeBytes;
+  SendQueue(HeapBudget heap) {
+    this.heap = heap;
   }
 
   /**
@@ -46,8 +44,9 @@ final class SendQueue {
 
   boolean offer(Traffic traffic, byte[] frame) {
     long held = bytes.get();
-    long nodeLimit = isSheddable(traffic) ? NODE_LIMIT_BYTES / 2 : NODE_LIMIT_BYTES;
-    if (held > LINK_LIMIT_BYTES || (held > LINK_RESERVE_BYTES && nodeBytes.get() > nodeLimit)) {
+    // One silent peer must leave room for the frames to the others.
+    if (held > LINK_RESERVE_BYTES
+        && (held > heap.leasableBytes() / 3 || !heap.mayQueue(isSheddable(traffic)))) {
       return false;
     }
     account((long) frame.length + OVERHEAD_BYTES);
@@ -100,6 +99,6 @@ final class SendQueue {
 
   private void account(long change) {
     bytes.addAndGet(change);
-    nodeBytes.addAndGet(change);
+    heap.addQueued(change);
   }
 }

@@ -7,12 +7,12 @@ import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Consumer;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.server.security.NodeTls;
 import org.jspecify.annotations.Nullable;
 
@@ -84,13 +84,13 @@ public final class TcpTransport implements Network, AutoCloseable {
       InetSocketAddress address,
       Receiver receiver,
       LinkListener watcher,
+      HeapBudget heap,
       Consumer<ChannelPipeline> clients)
       throws IOException {
     listening =
         new Listening(
             receiver,
-            new PeerLink.Shared(
-                sockets, handshake, watcher, new AtomicLong(), bytesSent, budget, longestIdle));
+            new PeerLink.Shared(sockets, handshake, watcher, heap, bytesSent, budget, longestIdle));
 
     sockets.listen(
         address,

@@ -11,6 +11,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
 import org.accrete.core.env.Network.Traffic;
 import org.accrete.core.env.NodeId;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.server.security.NodeTls;
 
 /** A transport on loopback that records what it hears, and echoes to clients. */
@@ -40,6 +41,7 @@ final class RecordingEndpoint implements LinkListener, AutoCloseable {
           Sockets.resolve(id),
           (from, traffic, frame) -> received.add(new Received(from, traffic, frame)),
           this,
+          new HeapBudget(Runtime.getRuntime().maxMemory() / 2),
           pipeline -> pipeline.addLast(new Echo()));
     } catch (IOException taken) {
       transport.close();
