@@ -1,0 +1,2 @@
+-- include descendants
+-- include parts/linked-catalogue
