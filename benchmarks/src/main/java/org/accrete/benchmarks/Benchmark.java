@@ -86,6 +86,10 @@ public final class Benchmark implements Callable<Integer> {
             .run(options.comparisons, options.programs);
         return 0;
       }
+      if (options.library) {
+        new LibraryComparison(options, testbed.client(), temporary, terminal).run();
+        return 0;
+      }
       if (!options.scenarios.isEmpty()) {
         for (ContentionScenario scenario : options.scenarios) {
           scenario.run(new ScenarioContext(testbed, options.rows, options.repeats, losing));

@@ -44,9 +44,15 @@ final class BenchmarkOptions {
   List<OptimiserBenchmark.Comparison> comparisons = List.of();
 
   @Option(
+      names = "--library",
+      description =
+          "Instead of the workloads: first runs of the library's programs, beside DuckDB.")
+  boolean library;
+
+  @Option(
       names = "--programs",
       paramLabel = "PATTERN",
-      description = "For --optimiser: only those that match.")
+      description = "For --optimiser and --library: only those that match.")
   String programs = ".*";
 
   @Option(

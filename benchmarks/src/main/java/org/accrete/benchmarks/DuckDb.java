@@ -10,12 +10,15 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 
 /** DuckDB in memory, with the SQL that lies beside the programs. */
 record DuckDb(BenchmarkOptions options) implements PeerEngine {
+  private static final String INCLUDE = "-- include ";
+
   @Override
   public String name() {
     return "duckdb";
@@ -29,6 +32,25 @@ record DuckDb(BenchmarkOptions options) implements PeerEngine {
   @Override
   public Times time(WorkloadInstance instance, Path input, Path output, int runs)
       throws IOException {
+    return time(
+        instance.workload().programName(),
+        instance.sources().stream().map(RowSource::schema).toList(),
+        instance.expected().keySet(),
+        input,
+        output,
+        runs);
+  }
+
+  /** The same for any program that has SQL of its name. */
+  Times time(
+      String program,
+      List<RelationSchema> inputs,
+      Set<String> outputs,
+      Path input,
+      Path output,
+      int runs)
+      throws IOException {
+    List<String> statements = statements(program);
     List<Double> seconds = new ArrayList<>();
     long start = System.nanoTime();
     try (Connection connection = DriverManager.getConnection("jdbc:duckdb:")) {
@@ -36,26 +58,40 @@ record DuckDb(BenchmarkOptions options) implements PeerEngine {
       execute(connection, "SET preserve_insertion_order = false");
       execute(connection, "SET temp_directory = '" + output.resolve("spill") + "'");
       start = System.nanoTime();
-      for (RowSource source : instance.sources()) {
-        execute(connection, load(source.schema(), input));
+      for (RelationSchema schema : inputs) {
+        execute(connection, load(schema, input));
       }
       seconds.add(TimedRun.secondsSince(start));
       while (seconds.size() <= runs) {
         start = System.nanoTime();
-        for (String statement : instance.workload().sql().split(";", -1)) {
+        for (String statement : statements) {
           execute(connection, statement);
         }
         seconds.add(TimedRun.secondsSince(start));
       }
-      for (String relation : instance.expected().keySet()) {
+      for (String relation : outputs) {
         Path file = Files.createDirectory(output.resolve(relation)).resolve("rows.parquet");
-        execute(connection, "COPY " + relation + " TO '" + file + "'");
+        execute(connection, "COPY (FROM " + relation + ") TO '" + file + "'");
       }
       return new Times(seconds, Optional.empty(), 0);
     } catch (SQLException e) {
       Optional<String> why = ("" + e.getMessage()).lines().findFirst();
       return new Times(seconds, why.or(() -> Optional.of("failed")), TimedRun.secondsSince(start));
     }
+  }
+
+  /** A line {@code -- include NAME} stands for the statements of that file. */
+  private static List<String> statements(String name) throws IOException {
+    List<String> statements = new ArrayList<>();
+    String text = Workload.resource("duckdb/" + name + ".sql");
+    for (String piece : text.replaceAll("(?m)^-- include .*", "$0;").split(";", -1)) {
+      if (piece.strip().startsWith(INCLUDE)) {
+        statements.addAll(statements(piece.strip().substring(INCLUDE.length())));
+      } else if (!piece.isBlank()) {
+        statements.add(piece);
+      }
+    }
+    return statements;
   }
 
   private String load(RelationSchema schema, Path folder) {

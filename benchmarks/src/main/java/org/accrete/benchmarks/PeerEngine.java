@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.accrete.benchmarks.TimedRun.Phase;
+import org.accrete.compiler.Compiler;
 import org.accrete.workloads.direct.OutputDigest;
 
 /** Another system that an analyst might pick, on as many cores as the whole cluster has. */
@@ -42,7 +43,11 @@ interface PeerEngine {
       report.add(instance.unfinished(name(), phase, times.wasted(), times.trouble().get()));
       return;
     }
-    Map<String, OutputDigest> answers = WorkloadFiles.answers(output, instance);
+    Map<String, OutputDigest> answers =
+        WorkloadFiles.answers(
+            output,
+            Compiler.compile("", instance.workload().program().text()),
+            instance.expected().keySet());
     for (int run = 1; run < seconds.size(); run++) {
       Phase phase = run == 1 ? Phase.FIRST : Phase.KEPT;
       report.add(instance.judge(name(), phase, seconds.get(run), null, null, answers, ""));

@@ -63,10 +63,6 @@ enum Workload {
         : new ProgramText(file, resource("programs/" + file));
   }
 
-  String sql() throws IOException {
-    return resource("duckdb/" + programName() + ".sql");
-  }
-
   @Override
   public String toString() {
     return label(this);
@@ -76,7 +72,7 @@ enum Workload {
     return constant.name().toLowerCase(Locale.ROOT).replace('_', '-');
   }
 
-  private static String resource(String name) throws IOException {
+  static String resource(String name) throws IOException {
     try (InputStream in = Objects.requireNonNull(Workload.class.getResourceAsStream(name), name)) {
       return new String(in.readAllBytes(), UTF_8);
     }

@@ -4,14 +4,16 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.accrete.cli.files.OutputOptions;
 import org.accrete.client.ParallelJobs;
-import org.accrete.compiler.Compiler;
 import org.accrete.compiler.program.Program;
+import org.accrete.compiler.program.Relation;
 import org.accrete.core.columns.Digest;
+import org.accrete.core.columns.Type;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.rows.RowSource;
 import org.accrete.formats.InputFiles;
@@ -36,16 +38,13 @@ final class WorkloadFiles {
   }
 
   /** Sums up each output from the Parquet files in the folder of its name, by column position. */
-  static Map<String, OutputDigest> answers(Path folder, WorkloadInstance instance)
-      throws IOException {
-    Program program = Compiler.compile("", instance.workload().program().text());
+  static Map<String, OutputDigest> answers(Path folder, Program program, Set<String> outputs) {
     Map<String, OutputDigest> answers = new TreeMap<>();
-    for (String output : instance.expected().keySet()) {
-      String[] positions =
-          IntStream.range(0, program.relation(output).arity())
-              .mapToObj(Integer::toString)
-              .toArray(String[]::new);
-      RelationSchema schema = RelationSchema.ofNumbers(output, positions);
+    for (String output : outputs) {
+      List<Type> types = program.relation(output).types();
+      List<String> positions =
+          IntStream.range(0, types.size()).mapToObj(Integer::toString).toList();
+      RelationSchema schema = new RelationSchema(output, positions, types);
       answers.put(
           output,
           InputFiles.open(folder.resolve(output), schema, Map.of("filename", "*.parquet"))
@@ -53,6 +52,13 @@ final class WorkloadFiles {
               .orElse(new OutputDigest(0, 0)));
     }
     return answers;
+  }
+
+  static RelationSchema schema(Relation relation) {
+    return new RelationSchema(
+        relation.name(),
+        relation.columns().stream().map(Relation.Column::name).toList(),
+        relation.types());
   }
 
   private static OutputDigest answer(RowSource source) {

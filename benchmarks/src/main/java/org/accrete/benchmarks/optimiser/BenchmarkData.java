@@ -13,7 +13,7 @@ import org.accrete.core.rows.RowSource;
 import org.accrete.workloads.GeneratorSpec;
 
 /** The data sets on which the optimiser is measured, and the programs that run on each. */
-enum BenchmarkData {
+public enum BenchmarkData {
   GRAPH(
       "breadth-first components shortest-paths shortest-routes keyed-components untidy-components"
           + " existence-test"),
@@ -37,12 +37,12 @@ enum BenchmarkData {
     this.programs = programs;
   }
 
-  List<String> programs() {
+  public List<String> programs() {
     return List.of(programs.split(" "));
   }
 
   /** Programs whose work dwarfs their input get a fraction of the rows. */
-  List<RowSource> sources(long rows) {
+  public List<RowSource> sources(long rows) {
     return switch (this) {
       case GRAPH -> withSample(generated("graph", rows), "target vertex");
       case UNIVERSE -> new GeneratorSpec("universe", 1, rows, Map.of("snapshots", "100")).sources();

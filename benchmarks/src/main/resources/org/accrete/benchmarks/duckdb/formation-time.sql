@@ -10,5 +10,5 @@ crossing AS (
   SELECT root, max(s0) AS s0, arg_max(s1, s0) AS s1, arg_max((m - m0) / (m1 - m0), s0) AS part
   FROM step WHERE m0 <= m AND m < m1
   GROUP BY root)
-SELECT root, a0.factor + part * (a1.factor - a0.factor)
+SELECT root, a0.factor + part * (a1.factor - a0.factor) AS factor
 FROM crossing JOIN scale a0 ON a0.snapshot = s0 JOIN scale a1 ON a1.snapshot = s1

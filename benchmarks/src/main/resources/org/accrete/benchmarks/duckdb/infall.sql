@@ -4,7 +4,7 @@ CREATE OR REPLACE VIEW traced AS SELECT halo FROM galaxy UNION SELECT host FROM 
 -- include parts/main-branches
 CREATE OR REPLACE TABLE infall AS
 WITH "group" AS (SELECT root, snapshot, if(host = -1, id, host) AS host FROM branch)
-SELECT id, max(own.snapshot)
+SELECT id, max(own.snapshot) AS snapshot
 FROM galaxy_host JOIN "group" own ON own.root = id
   JOIN "group" other ON other.root = galaxy_host.host AND other.snapshot = own.snapshot
 WHERE own.host <> other.host

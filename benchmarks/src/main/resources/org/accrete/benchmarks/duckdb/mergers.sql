@@ -23,7 +23,7 @@ WHERE primaries.mass > 0;
 CREATE OR REPLACE TABLE merger AS SELECT * EXCLUDE (merged) FROM ratios;
 
 CREATE OR REPLACE TABLE merger_count AS
-SELECT halo, count(*) FILTER (major), count(*) FILTER (NOT major AND 0.1 <= ratio AND ratio * 0.1 <= 1)
+SELECT halo, count(*) FILTER (major) AS majors, count(*) FILTER (NOT major AND 0.1 <= ratio AND ratio * 0.1 <= 1) AS minors
 FROM galaxy LEFT JOIN (SELECT *, 0.25 <= ratio AND ratio <= 4 AS major FROM ratios) ON root = halo
 GROUP BY halo;
 

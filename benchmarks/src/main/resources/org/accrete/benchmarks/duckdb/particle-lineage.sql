@@ -2,7 +2,7 @@
 -- include parts/trees
 CREATE OR REPLACE TABLE stay AS
 WITH final AS (SELECT DISTINCT halo AS root, particle FROM member SEMI JOIN galaxy USING (halo))
-SELECT final.root, particle, member.snapshot, halo
+SELECT final.root AS root, particle, member.snapshot, halo
 FROM member JOIN final USING (particle) JOIN progenitors ON progenitors.root = final.root AND id = halo;
 
 CREATE OR REPLACE TABLE held AS SELECT DISTINCT root, particle, halo FROM stay;

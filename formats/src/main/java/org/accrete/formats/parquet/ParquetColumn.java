@@ -77,6 +77,13 @@ final class ParquetColumn {
   }
 
   private static Type storedType(Path file, ColumnSchema schema) {
+    if (schema.name().contains(".")) {
+      // The library would take the name for a path into a nested column.
+      throw new InputError(
+          file.toString(),
+          "the column " + schema.name() + " has a dot in its name",
+          "Rename it, or leave it out.");
+    }
     LogicalType meaning = schema.logicalType();
     boolean unsigned = meaning instanceof LogicalType.IntType integer && !integer.isSigned();
     InputError unsupported =
