@@ -44,6 +44,7 @@ final class ChannelSender implements AutoCloseable {
   private int[] partitions = new int[0];
 
   private int[] order = new int[0];
+  private long[][] wantedRows = {};
   private int size;
   private int generation;
 
@@ -89,24 +90,41 @@ final class ChannelSender implements AutoCloseable {
   /**
    * Only rows of the worker's present generation are {@code combinable}. An older row may not be
    * dropped for a newer twin, which could still be on its way when the older generation drains.
-   * Rows for partitions that are not {@code wanted} may be dropped.
    */
-  void send(
-      long[][] columns,
-      int count,
-      int rowsGeneration,
-      boolean combinable,
-      int from,
-      boolean[] wanted) {
+  void send(long[][] columns, int count, int rowsGeneration, boolean combinable, int from) {
     if (rowsGeneration != generation) {
       flush();
       generation = rowsGeneration;
     }
     if (runs != null && runs.seesRuns(columns, count)) {
-      combine(runs.merged(), runs.merge(columns, count), combinable, from, wanted);
+      combine(runs.merged(), runs.merge(columns, count), combinable, from);
     } else {
-      combine(columns, count, combinable, from, wanted);
+      combine(columns, count, combinable, from);
     }
+  }
+
+  /**
+   * As {@link #send}, but may drop the rows for partitions that are not {@code wanted}. They are
+   * dropped first, so that the combiner remembers only rows that were sent.
+   */
+  void sendOnlyTo(
+      boolean[] wanted,
+      long[][] columns,
+      int count,
+      int rowsGeneration,
+      boolean combinable,
+      int from) {
+    partitioner.route(columns, count, from, targets);
+    int kept = 0;
+    for (int row = 0; row < count; row++) {
+      chosen[kept] = row;
+      kept += targets[row] < 0 | wanted[Math.max(0, targets[row])] ? 1 : 0;
+    }
+    if (wantedRows.length == 0) {
+      wantedRows = new long[buffer.length][vectorRows];
+    }
+    SelectionVectors.gather(columns, chosen, kept, wantedRows);
+    send(wantedRows, kept, rowsGeneration, combinable, from);
   }
 
   /** Works harder at dropping rows, as is worth while when they take two hops. */
@@ -121,19 +139,18 @@ final class ChannelSender implements AutoCloseable {
     partitioner.sendViaRelays(byPartition);
   }
 
-  private void combine(
-      long[][] columns, int count, boolean combinable, int from, boolean[] wanted) {
+  private void combine(long[][] columns, int count, boolean combinable, int from) {
     if (combinable && combiner != null && combiner.wants(count)) {
-      add(combiner.survivors(), combiner.filter(columns, count), from, wanted);
+      add(combiner.survivors(), combiner.filter(columns, count), from);
     } else {
-      add(columns, count, from, wanted);
+      add(columns, count, from);
     }
   }
 
-  private void add(long[][] columns, int count, int from, boolean[] wanted) {
+  private void add(long[][] columns, int count, int from) {
     partitioner.route(columns, count, from, targets);
-    if (!eachHasOneWanted(count, wanted)) {
-      addOneByOne(columns, count, from, wanted);
+    if (!eachHasOneTarget(count)) {
+      addOneByOne(columns, count, from);
       return;
     }
     makeRoom(count);
@@ -144,16 +161,16 @@ final class ChannelSender implements AutoCloseable {
     size += count;
   }
 
-  private boolean eachHasOneWanted(int count, boolean[] wanted) {
+  private boolean eachHasOneTarget(int count) {
     for (int row = 0; row < count; row++) {
-      if (targets[row] < 0 || !wanted[targets[row]]) {
+      if (targets[row] < 0) {
         return false;
       }
     }
     return true;
   }
 
-  private void addOneByOne(long[][] columns, int count, int from, boolean[] wanted) {
+  private void addOneByOne(long[][] columns, int count, int from) {
     for (int row = 0; row < count; row++) {
       if (targets[row] == Partitioner.ALL) {
         for (int partition = 0; partition < ends.length; partition++) {
@@ -161,7 +178,7 @@ final class ChannelSender implements AutoCloseable {
             addOne(partition, columns, row);
           }
         }
-      } else if (targets[row] != Partitioner.NOWHERE && wanted[targets[row]]) {
+      } else if (targets[row] != Partitioner.NOWHERE) {
         addOne(targets[row], columns, row);
       }
     }

@@ -35,7 +35,6 @@ public final class Outbox implements AutoCloseable {
   private final CreditWindows credits;
   private final FrameWriter frameWriter;
   private final ChannelSender[] senders;
-  private final boolean[] everyPartition;
   private final boolean[] behind;
   private boolean onlyForRestored;
   private int generation;
@@ -74,8 +73,6 @@ public final class Outbox implements AutoCloseable {
     }
     frameWriter = new FrameWriter(routes, credits, batchCounter, symbols, limits.vectorRows());
     senders = new ChannelSender[this.channels.size()];
-    everyPartition = new boolean[partitions];
-    Arrays.fill(everyPartition, true);
     behind = new boolean[partitions];
     rewind.behind().forEach(partition -> behind[partition] = true);
   }
@@ -145,16 +142,13 @@ public final class Outbox implements AutoCloseable {
         senders[channel].sendViaRelays(relays.byPartition());
       }
     }
-    boolean restricted = onlyForRestored && channels.get(channel).isLastHop();
-    // A restricted row must not be remembered as sent: a join with a newer fact may have made it.
-    boolean combinable = cause >= generation && !restricted;
-    senders[channel].send(
-        columns,
-        count,
-        Math.min(cause, generation),
-        combinable,
-        from,
-        restricted ? behind : everyPartition);
+    int stamp = Math.min(cause, generation);
+    boolean combinable = cause >= generation;
+    if (onlyForRestored && channels.get(channel).isLastHop()) {
+      senders[channel].sendOnlyTo(behind, columns, count, stamp, combinable, from);
+    } else {
+      senders[channel].send(columns, count, stamp, combinable, from);
+    }
   }
 
   /** Counts a batch as received, once all its consequences are merged or buffered here. */

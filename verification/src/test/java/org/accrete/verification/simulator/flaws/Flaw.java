@@ -105,7 +105,11 @@ enum Flaw {
 
   NARROWED_ROWS_REMEMBERED_AS_SENT(
       test("OutboxTest", "aRowThatWentOnlyToRestoredPartitionsDoesNotCountAsSent"),
-      edit("Outbox", "cause >= generation && !restricted", "cause >= generation")),
+      edit(
+          "ChannelSender",
+          "send(wantedRows, kept, rowsGeneration, combinable, from);",
+          "send(wantedRows, kept, rowsGeneration, combinable, from);"
+              + " if (combiner != null) { combiner.filter(columns, count); }")),
 
   /** After a rewind all cover the same, although some have yet to be sent what they lost. */
   BEHIND_ONLY_WHILE_COVERING_LESS(
@@ -131,7 +135,7 @@ enum Flaw {
 
   OLDER_ROWS_ARE_COMBINED(
       test("OutboxTest", "anOlderRowIsSentAlthoughItsNewerTwinHasBeen"),
-      edit("Outbox", "cause >= generation && !restricted", "!restricted")),
+      edit("Outbox", "combinable = cause >= generation", "combinable = true")),
 
   BACKLOGS_ARE_NOT_CHECKPOINTED(
       test(
@@ -269,7 +273,7 @@ enum Flaw {
 
   REPLAY_GOES_TO_EVERY_PARTITION(
       transcript("crash-narrows-what-is-sent-again"),
-      edit("Outbox", "restricted ? behind : everyPartition", "everyPartition")),
+      edit("Outbox", "onlyForRestored && channels.get(channel).isLastHop()", "false")),
 
   LAST_EXCHANGE_GOES_TO_EVERY_PARTITION(
       transcript("crash-narrows-the-last-exchange"),
