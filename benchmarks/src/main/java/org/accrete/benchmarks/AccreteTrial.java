@@ -78,7 +78,13 @@ final class AccreteTrial {
 
   private void load() throws InterruptedException {
     testbed.awaitHealth();
-    Loader loader = client.load(dataset, false, testbed.terminal().progressListener("Loading"));
+    Loader loader =
+        client
+            .load(dataset, false, testbed.terminal().progressListener("Loading"))
+            .clusteredBy(
+                options.clustered
+                    ? List.of(instance.spec().sources().getFirst().schema().columns().getFirst())
+                    : List.of());
     long start = System.nanoTime();
     DatasetInfo loaded =
         options.text

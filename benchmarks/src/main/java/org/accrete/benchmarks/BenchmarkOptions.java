@@ -164,6 +164,11 @@ final class BenchmarkOptions {
   List<PeerSystem> peers = List.of();
 
   @Option(
+      names = "--clustered",
+      description = "Load the main relation with --cluster-by its first column.")
+  boolean clustered;
+
+  @Option(
       names = "--text",
       description = "Load from text files, and not by generating on the nodes.")
   boolean text;

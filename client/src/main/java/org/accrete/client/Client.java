@@ -86,7 +86,7 @@ public final class Client {
 
   /** A load into the data set, which with {@code append} adds to the relations that it has. */
   public Loader load(String dataset, boolean append, ProgressListener progress) {
-    return new Loader(connection, dataset, append, progress);
+    return new Loader(connection, dataset, append, List.of(), progress);
   }
 
   /** Has the nodes write a data set to a new folder that they share. */

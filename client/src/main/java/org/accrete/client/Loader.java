@@ -3,8 +3,11 @@ package org.accrete.client;
 import static org.accrete.client.ClusterConnection.escape;
 
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.IntConsumer;
@@ -27,16 +30,29 @@ public final class Loader {
   private final ClusterConnection connection;
   private final String dataset;
   private final boolean append;
+  private final List<String> clusterBy;
   private final ProgressListener progress;
   private final AtomicLong blocks = new AtomicLong();
   private final AtomicInteger nextBlock = new AtomicInteger();
   private final AtomicLong rows = new AtomicLong();
+  private final Map<String, ApiRequest> tasksBySplit = new ConcurrentHashMap<>();
 
-  Loader(ClusterConnection connection, String dataset, boolean append, ProgressListener progress) {
+  Loader(
+      ClusterConnection connection,
+      String dataset,
+      boolean append,
+      List<String> clusterBy,
+      ProgressListener progress) {
     this.connection = connection;
     this.dataset = dataset;
     this.append = append;
+    this.clusterBy = clusterBy;
     this.progress = progress;
+  }
+
+  /** This load, with each relation stored as an index by the first of these columns that it has. */
+  public Loader clusteredBy(List<String> columns) {
+    return new Loader(connection, dataset, append, columns, progress);
   }
 
   /** Reads the sources here, and sends their rows. Returning is the acknowledgement. */
@@ -44,7 +60,8 @@ public final class Loader {
     connection.discoverNodes();
     List<SourceSplit> splits = SourceSplit.allOf(sources);
     String load =
-        begin(sources.stream().map(source -> Schema.of(source.schema())).distinct().toList());
+        begin(
+            sources.stream().map(source -> Schema.of(source.schema())).distinct().toList(), false);
     LoadInterleaving interleaving = interleaving(splits.size());
     return finish(
         load,
@@ -87,7 +104,8 @@ public final class Loader {
       if (error.kind() != ErrorResponse.Kind.CONFLICT) {
         throw error;
       }
-      return new Loader(connection, dataset, append, progress).runOnNodes(comparingEveryByte.get());
+      return new Loader(connection, dataset, append, clusterBy, progress)
+          .runOnNodes(comparingEveryByte.get());
     }
   }
 
@@ -104,7 +122,7 @@ public final class Loader {
             .mapToInt(ClusterStatus.Member::threads)
             .sum();
 
-    String load = begin(source.relations());
+    String load = begin(source.relations(), true);
     LoadInterleaving interleaving = interleaving(source.tasks().size());
     return finish(
         load,
@@ -122,9 +140,10 @@ public final class Loader {
   }
 
   /** Returns the load's path. */
-  private String begin(List<Schema> relations) {
+  private String begin(List<Schema> relations, boolean repeatable) {
     LoadApi.Begin begin =
-        new LoadApi.Begin(UUID.randomUUID().toString(), dataset, append, relations);
+        new LoadApi.Begin(
+            UUID.randomUUID().toString(), dataset, append, relations, clusterBy, repeatable);
     return "loads/" + escape(connection.call(ApiRequest.post("loads", begin), LoadApi.class).id());
   }
 
@@ -139,12 +158,29 @@ public final class Loader {
             job.accept(number);
             progress.update(rows.get(), (double) done.incrementAndGet() / interleaving.jobs());
           });
+      if (!clusterBy.isEmpty()) {
+        awaitClustering(load, threads);
+      }
     } catch (RuntimeException failure) {
       abandon(load, failure);
       throw failure;
     }
     LoadApi.Commit commit = new LoadApi.Commit(blocks.get());
     return connection.call(ApiRequest.post(load + "/commit", commit).asCostly(), DatasetInfo.class);
+  }
+
+  /** A node that is lost meanwhile takes its blocks with it, so their tasks are run again. */
+  private void awaitClustering(String load, int threads) {
+    ApiRequest close =
+        ApiRequest.post(load + "/close", new LoadApi.Commit(blocks.get())).asCostly();
+    for (LoadApi.Clustering status;
+        !(status = connection.call(close, LoadApi.Clustering.class)).ended(); ) {
+      List<String> lost = status.lostSplits();
+      ParallelJobs.forEach(
+          lost.size(),
+          threads,
+          job -> connection.call(Objects.requireNonNull(tasksBySplit.get(lost.get(job))), job));
+    }
   }
 
   private void send(String load, SourceSplit split, int turn) {
@@ -163,6 +199,9 @@ public final class Loader {
     LoadApi.Receipt receipt = connection.call(request.asCostly(), LoadApi.Receipt.class, turn);
     blocks.addAndGet(receipt.blocks());
     rows.addAndGet(receipt.rows());
+    if (receipt.split() != null) {
+      tasksBySplit.put(receipt.split(), request.asCostly());
+    }
   }
 
   /** Only frees disk space sooner: a load that is never committed is never seen. */

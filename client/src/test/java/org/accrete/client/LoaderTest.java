@@ -19,7 +19,7 @@ class LoaderTest {
 
   @Test
   void copiesWhoseTimesDifferAreLoadedAgainWithEveryByteCompared() {
-    FakeNodes nodes = cluster(HttpReply.json(new LoadApi.Receipt(3, 30)));
+    FakeNodes nodes = cluster(HttpReply.json(new LoadApi.Receipt(3, 30, null)));
     read(nodes);
     assertEquals(
         List.of(new LoadApi.Commit(3)),
@@ -66,7 +66,7 @@ class LoaderTest {
               }
               return body.contains(THOROUGH)
                   ? toThoroughTask
-                  : HttpReply.json(new LoadApi.Receipt(1, 10));
+                  : HttpReply.json(new LoadApi.Receipt(1, 10, null));
             }));
   }
 }

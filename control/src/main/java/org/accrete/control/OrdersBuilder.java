@@ -56,6 +56,8 @@ final class OrdersBuilder {
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));
+    Set<Long> staged = new TreeSet<>();
+    state.all(LoadEntry.class).forEach(load -> staged.addAll(load.stagedTables()));
     return new Manifest(
         version,
         placement,
@@ -64,6 +66,7 @@ final class OrdersBuilder {
         committed,
         open,
         indexes,
+        staged,
         state.counters().nextTable());
   }
 

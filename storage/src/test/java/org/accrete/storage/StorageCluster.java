@@ -46,6 +46,7 @@ final class StorageCluster {
   final List<Member> members = new ArrayList<>();
   final Map<Long, List<Part>> committed = new LinkedHashMap<>();
   final Set<Long> open = new TreeSet<>();
+  final Set<Long> staged = new TreeSet<>();
   final Set<NodeId> addressed = new TreeSet<>();
   double loss;
 
@@ -94,6 +95,7 @@ final class StorageCluster {
             new LinkedHashMap<>(committed),
             Set.copyOf(open),
             Set.of(),
+            Set.copyOf(staged),
             nextTable);
     members.forEach(member -> member.storage.update(manifest));
     return manifest;

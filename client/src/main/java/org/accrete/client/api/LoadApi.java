@@ -16,11 +16,34 @@ public record LoadApi(String id) {
    * {@code POST /api/v1/loads}.
    *
    * @param requestId chosen by the client; repeating it gives the same load
+   * @param clusterBy names of columns; each relation is clustered by the first of them that it has
+   * @param repeatable promises to run again the tasks that {@link Clustering} says were lost. The
+   *     blocks of a relation that is to be clustered are then kept on one host only.
    */
-  public record Begin(String requestId, String dataset, boolean append, List<Schema> relations) {}
+  public record Begin(
+      String requestId,
+      String dataset,
+      boolean append,
+      List<Schema> relations,
+      @Nullable List<String> clusterBy,
+      @Nullable Boolean repeatable) {
+    public Begin(String requestId, String dataset, boolean append, List<Schema> relations) {
+      this(requestId, dataset, append, relations, null, null);
+    }
+  }
 
-  /** Says that some blocks are on disk on two hosts. */
-  public record Receipt(long blocks, long rows) {}
+  /**
+   * Says that some blocks are on disk on two hosts, or on one if they are repeatable.
+   *
+   * @param split for a task, the name by which {@link Clustering} may ask for it again
+   */
+  public record Receipt(long blocks, long rows, @Nullable String split) {}
+
+  /**
+   * The answer to {@code POST /api/v1/loads/ID/close}, which takes a {@link Commit}. A client
+   * repeats that until the clustering has ended, and then commits.
+   */
+  public record Clustering(boolean ended, List<String> lostSplits) {}
 
   /** {@code POST /api/v1/loads/ID/commit}, with the sum of the receipts' blocks. */
   public record Commit(long blocks) {}

@@ -51,6 +51,11 @@ public interface ClusterService {
    */
   CompletableFuture<DatasetStatus> commitLoad(Caller caller, long load, long blocks);
 
+  /**
+   * Takes no more blocks, and begins to cluster them. Repeat it until that ends, and then commit.
+   */
+  CompletableFuture<ClusteringStatus> closeLoad(Caller caller, long load, long blocks);
+
   CompletableFuture<Void> abortLoad(Caller caller, long load);
 
   CompletableFuture<List<DatasetStatus>> datasets();

@@ -18,6 +18,8 @@ import org.accrete.core.wire.Tag;
  * @param timeLimitMillis from submission; 0 for the cluster's ceiling
  * @param quotaBytes the most that a stage may hold on all nodes together; 0 for the usual limit
  * @param replace whether the outputs take the place of saved relations of the same names
+ * @param clusterKeys if there are any, the query is a load's: it has no rules, and its answers are
+ *     these relations, each clustered by the column at this position
  */
 public record QueryRequest(
     @Tag(1) String requestId,
@@ -28,7 +30,8 @@ public record QueryRequest(
     @Tag(6) Optional<String> saveAs,
     @Tag(7) long timeLimitMillis,
     @Tag(8) long quotaBytes,
-    @Tag(9) boolean replace) {
+    @Tag(9) boolean replace,
+    @Tag(10) Map<String, Integer> clusterKeys) {
 
   /** The most that the program and its facts may take together. */
   public static final int MAX_BYTES = 8 << 20;
@@ -55,7 +58,23 @@ public record QueryRequest(
         saveAs,
         timeLimitMillis,
         quotaBytes,
-        false);
+        false,
+        Map.of());
+  }
+
+  /** The query with which a load clusters its relations. */
+  public static QueryRequest clustering(LoadRequest load) {
+    return new QueryRequest(
+        load.requestId(),
+        "load of " + load.dataset(),
+        "",
+        Optional.empty(),
+        Map.of(),
+        Optional.empty(),
+        0,
+        0,
+        false,
+        load.clusterKeys());
   }
 
   /** Refuses a program that is too long, before any time is spent on it. */
@@ -90,6 +109,7 @@ public record QueryRequest(
         saveAs,
         timeLimitMillis,
         quotaBytes,
-        replace);
+        replace,
+        clusterKeys);
   }
 }

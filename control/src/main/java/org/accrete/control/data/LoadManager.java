@@ -1,13 +1,13 @@
 package org.accrete.control.data;
 
 import org.accrete.core.table.Statistics;
-import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.Caller;
+import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.DeferredReply;
@@ -20,13 +20,16 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
+import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.FairShare;
+import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 
@@ -37,17 +40,25 @@ import org.accrete.core.table.Part;
  * client may send it any number of times, to any nodes. Records are committed as they come, so no
  * fault sends a load back to its start. A load is acknowledged only after its tables are committed
  * and, in a later report version, two live hosts have vouched for each part.
+ *
+ * <p>A relation that is to be clustered is given to a {@link ClusteringQueries query}, whose answer
+ * takes the place of its blocks. If the client can repeat those, they are only staged: each stays
+ * on the node that made it. One that is lost is made again, under the same name and checksum, and
+ * the query waits for it as it would for any part.
  */
 public final class LoadManager {
   private static final int MOST_OPEN_LOADS = 256;
   private static final long ABANDONED_AFTER_MILLIS = 15 * 60_000;
   private static final long TIMEOUT_MILLIS = 20_000;
+  private static final long POLL_MILLIS = 1000;
 
   private final WorkingState workingState;
   private final Catalogue state;
   private final ReplicaTracker replicaTracker;
   private final Rebalancer rebalancer;
   private final DatasetManager datasets;
+  private final ClusteringQueries queries;
+  private final CatalogueGc catalogueGc;
   private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
   private final Map<Long, Long> touchedAtMillis = new TreeMap<>();
   private long listedForReportVersion;
@@ -56,12 +67,16 @@ public final class LoadManager {
       WorkingState workingState,
       ReplicaTracker replicaTracker,
       Rebalancer rebalancer,
-      DatasetManager datasets) {
+      DatasetManager datasets,
+      ClusteringQueries queries,
+      CatalogueGc catalogueGc) {
     this.workingState = workingState;
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
     this.rebalancer = rebalancer;
     this.datasets = datasets;
+    this.queries = queries;
+    this.catalogueGc = catalogueGc;
     state
         .all(LoadEntry.class)
         .forEach(load -> touchedAtMillis.put(load.id(), workingState.millis()));
@@ -73,10 +88,26 @@ public final class LoadManager {
         || relations.stream().map(RelationSchema::relation).distinct().count() < relations.size()) {
       throw Refusal.badRequest("a load needs at least one relation, and each only once");
     }
+    checkClustering(request);
     DeferredReply begun =
         () -> rebalancer.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
     return begun.within(
         workingState, TIMEOUT_MILLIS, () -> unavailable("the cluster is still forming"));
+  }
+
+  private static void checkClustering(LoadRequest request) {
+    for (String column : request.clusterBy()) {
+      if (request.relations().stream().noneMatch(each -> each.columns().contains(column))) {
+        throw Refusal.badRequest(
+            "there is no column `%s` to cluster by in %s"
+                .formatted(
+                    column,
+                    request.relations().stream().map(DatasetManager::declaration).toList()));
+      }
+    }
+    if (request.append() && !request.clusterBy().isEmpty()) {
+      throw Refusal.badRequest("only a relation's first load can be clustered; append without it");
+    }
   }
 
   private LeaderReply open(Caller caller, LoadRequest request) {
@@ -96,7 +127,7 @@ public final class LoadManager {
           "%d loads are open, %d of them yours; finish or abort some".formatted(open.size(), own));
     }
     long id = workingState.issueTables(request.relations().size());
-    workingState.put(new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN));
+    workingState.put(new LoadEntry(id, caller, request, LoadEntry.Phase.OPEN, 0));
     workingState.put(new RequestReceipt(name, id, workingState.millis()));
     touchedAtMillis.put(id, workingState.millis());
     return new LeaderReply.Begun(id);
@@ -117,9 +148,15 @@ public final class LoadManager {
                   relations.stream().map(DatasetManager::declaration).toList()));
     }
     long table = load.id() + index;
-    if (has(load, table, request.block())) { return new LeaderReply.Done(); }
-datasets.budget().checkRoom(load.caller().analyst());
-return loadingTable(table).slot(request, gateway, state.view());
+    boolean staged = load.stagedTables().contains(table);
+    if (!has(load, table, request.block())) {
+      datasets.budget().checkRoom(load.caller().analyst());
+      return loadingTable(table).slot(request, gateway, staged, state.view());
+    }
+    return staged && load.phase() == LoadEntry.Phase.CLOSING
+        ? new LeaderReply.BlockPlacement(
+            table, closedPart(table, request.block()).orElseThrow().partition(), 0, 0)
+        : new LeaderReply.Done();
   }
 
   /** A block with a large sample waits for room in the log. */
@@ -143,9 +180,11 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
       workingState.put(block);
       datasets.budget().charge(analyst, block.heapBytes());
       // A holder that has restarted since may have come back without the block.
-      if (!state.view().isWherePlaced(part, request.holders())
-          || state.view().holdersVersion(state.view().partitionOf(part))
-              != request.holdersVersion()) {
+      boolean isDoubtful =
+          !state.view().isWherePlaced(part, request.holders())
+              || state.view().holdersVersion(state.view().partitionOf(part))
+                  != request.holdersVersion();
+      if (isDoubtful && !load.stagedTables().contains(part.table())) {
         workingState.put(state.epoch().nextReportVersion());
       }
     }
@@ -155,6 +194,30 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
     owned(caller, id);
     DeferredReply safe = () -> isClosed(find(id), blocks) ? acknowledge(find(id)) : Optional.empty();
     return safe.within(workingState, TIMEOUT_MILLIS, () -> whyUnsafe(find(id)));
+  }
+
+  /** Closes the load, and says within a second or so how its clustering stands. */
+  public DeferredReply awaitClustering(Caller caller, long id, long blocks) {
+    owned(caller, id);
+    DeferredReply ended =
+        () -> !isClosed(find(id), blocks) || isClustering(find(id)) ? Optional.empty() : Optional.of(clustering(find(id)));
+    return ended.within(workingState, POLL_MILLIS, () -> clustering(find(id)));
+  }
+
+  private boolean isClustering(LoadEntry load) {
+    return state.find(SealedWork.class, load.query()).isPresent();
+  }
+
+  private LeaderReply clustering(LoadEntry load) {
+    Map<String, List<Integer>> lost = new TreeMap<>();
+    for (long table : isClustering(load) ? load.stagedTables() : List.<Long>of()) {
+      lost.put(
+          load.relationOf(table),
+          replicaTracker.possiblyLost(table).stream().map(Part::ordinal).toList());
+    }
+    return new LeaderReply.Clustering(
+        new ClusteringStatus((load.phase() != LoadEntry.Phase.OPEN && !isClustering(load)) || hasLostBothCopies(load), lost));
+  
   }
 
   public void abort(Caller caller, long id) {
@@ -211,7 +274,8 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
     }
     tables.forEach(table -> workingState.putTable(table, loadingTable(table.id()).parts()));
     forgetBlocks(load);
-    workingState.put(load.in(LoadEntry.Phase.CLOSING));
+    long query = load.request().clusterBy().isEmpty() ? 0 : queries.startClustering(load);
+    workingState.put(load.in(LoadEntry.Phase.CLOSING).clusteredBy(query));
     workingState.put(state.epoch().nextReportVersion());
     return true;
   }
@@ -227,12 +291,21 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
   private Optional<LeaderReply> acknowledge(LoadEntry load) {
     LoadRequest request = load.request();
     if (load.phase() == LoadEntry.Phase.CLOSING) {
-      if (!load.tables().stream().allMatch(replicaTracker::isSafe)) {
+      if (isClustering(load)) {
+        return Optional.empty();
+      }
+      Optional<String> failure = clusteringFailure(load);
+      if (failure.isPresent()) {
+        return Optional.of(fail(load, failure.get()));
+      }
+      List<Long> tables = finalTables(load);
+      if (!tables.stream().allMatch(replicaTracker::isSafe)) {
         return Optional.empty();
       }
       datasets.checkAddition(
           load.caller(), request.dataset(), request.relations(), request.append());
-      datasets.add(load.caller(), request.dataset(), request.relations(), load.tables());
+      datasets.add(load.caller(), request.dataset(), request.relations(), tables);
+      state.find(QueryOutcome.class, load.query()).ifPresent(catalogueGc::forget);
       workingState.put(load.in(LoadEntry.Phase.COMMITTED));
     }
     DatasetEntry dataset =
@@ -242,10 +315,37 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
     return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset))));
   }
 
+  /** Only for a load that is not clustering any more. */
+  private Optional<String> clusteringFailure(LoadEntry load) {
+    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, load.query());
+    return load.query() == 0
+            || outcome.filter(end -> end.state() == QueryState.COMPLETE).isPresent()
+        ? Optional.empty()
+        : Optional.of(
+            "query %d, which was to cluster the rows, did not: %s"
+                .formatted(
+                    load.query(), outcome.map(QueryOutcome::reason).orElse("it was deleted")));
+  }
+
+  /** For each relation, its clustered table if that is finished, and otherwise its blocks. */
+  private List<Long> finalTables(LoadEntry load) {
+    Map<String, Long> clustered =
+        state.find(QueryOutcome.class, load.query()).map(QueryOutcome::answers).orElse(Map.of());
+    return load.tables().stream()
+        .map(table -> clustered.getOrDefault(load.relationOf(table), table))
+        .toList();
+  }
+
+  private boolean hasLostBothCopies(LoadEntry load) {
+    return finalTables(load).stream()
+        .anyMatch(table ->
+            !load.stagedTables().contains(table) && replicaTracker.unavailable().contains(table));
+  }
+
   /** Nothing has been promised yet, so a load that lost both copies of a block is given up. */
   private LeaderReply whyUnsafe(LoadEntry load) {
     Optional<String> failure =
-        Collections.disjoint(load.tables(), replicaTracker.unavailable())
+        !hasLostBothCopies(load)
             ? replicaTracker.diskFault()
             : Optional.of(
                 "both copies of a block were lost (" + replicaTracker.describeDownNodes() + ")");
@@ -253,8 +353,18 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
       return unavailable(
           "the load is not on two hosts yet (" + replicaTracker.describeDownNodes() + ")");
     }
+    return fail(load, failure.get());
+  }
+
+  private LeaderReply fail(LoadEntry load, String reason) {
     discard(load);
-    return new LeaderReply.Refused(Refusal.Kind.FAILED, failure.get() + "; nothing was loaded");
+    return new LeaderReply.Refused(Refusal.Kind.FAILED, reason + "; nothing was loaded");
+  }
+
+  private Optional<Part> closedPart(long table, int block) {
+    return state.hasTable(table)
+        ? state.parts(table).stream().filter(part -> part.ordinal() == block).findAny()
+        : Optional.empty();
   }
 
   /** Whether the block is part of the load already. Refuses if it no longer can become so. */
@@ -262,13 +372,15 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
     if (load.phase() == LoadEntry.Phase.OPEN) {
       return loadingTable(table).has(block);
     }
-    if (state.hasTable(table) && state.parts(table).stream().anyMatch(p -> p.ordinal() == block)) {
+    if (closedPart(table, block).isPresent()) {
       return true;
     }
     throw Refusal.failed("load " + load.id() + " is being committed, and takes no more blocks");
   }
 
   private void discard(LoadEntry load) {
+    queries.stopClustering(load);
+    state.find(QueryOutcome.class, load.query()).ifPresent(catalogueGc::forget);
     forgetBlocks(load);
     touchedAtMillis.remove(load.id());
     workingState.remove(load);

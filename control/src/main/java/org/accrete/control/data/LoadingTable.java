@@ -66,11 +66,19 @@ boolean sketchesRose = !Arrays.deepEquals(before.toArray(), statistics.sketches(
 return new LoadedBlock(part, sketchesRose ? own : new Statistics(own.rows(), own.digest(), List.of(), own.sample(), own.bounds()));
   }
 
+  /**
+   * A block that is {@code staged} stays on the node that has it in hand, if that owns anything.
+   */
   LeaderReply.BlockPlacement slot(
-      LeaderRequest.PlaceBlock block, NodeId gateway, ClusterView view) {
+      LeaderRequest.PlaceBlock block, NodeId gateway, boolean staged, ClusterView view) {
     Integer partition = partitionByBlock.get(block.block());
     if (partition == null) {
-      int chosen = partitionNearNeighbours(block, gateway, view.placement());
+      int chosen =
+          view.placement().stream()
+              .filter(replicaSet -> staged && replicaSet.owner().equals(gateway))
+              .map(ReplicaSet::partition)
+              .min(Comparator.comparingLong(each -> rowsByPartition[each]))
+              .orElseGet(() -> partitionNearNeighbours(block, gateway, view.placement()));
       partition = chosen + blocksByPartition[chosen] * blocksByPartition.length;
       assign(block.block(), partition, block.rows());
     }

@@ -14,6 +14,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.PolicyChange;
@@ -113,6 +114,12 @@ public final class Gateway implements ClusterService {
             rows)
         .exceptionallyCompose(failure -> CompletableFuture.failedFuture(Refusal.of(failure)))
         .thenAccept(_ -> {});
+  }
+
+  @Override
+  public CompletableFuture<ClusteringStatus> closeLoad(Caller caller, long load, long blocks) {
+    LeaderRequest request = new LeaderRequest.CloseLoad(caller, load, blocks);
+    return ask(request, LeaderReply.Clustering.class, LeaderReply.Clustering::status);
   }
 
   @Override

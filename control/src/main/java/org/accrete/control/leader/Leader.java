@@ -73,9 +73,10 @@ public final class Leader {
     replicaTracker = new ReplicaTracker(workingState.state());
     rebalancer = new Rebalancer(context, workingState, replicaTracker);
     datasets = new DatasetManager(workingState);
-    loads = new LoadManager(workingState, replicaTracker, rebalancer, datasets);
+
     queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
     catalogGc = new CatalogueGc(workingState);
+    loads = new LoadManager(workingState, replicaTracker, rebalancer, datasets, queries, catalogGc);
     membership =
         new MembershipManager(
             context,
@@ -154,6 +155,7 @@ public final class Leader {
       }
       case LeaderRequest.PlaceBlock r -> DeferredReply.of(loads.place(from, r));
       case LeaderRequest.RecordBlock r -> loads.record(r);
+      case LeaderRequest.CloseLoad r -> loads.awaitClustering(r.caller(), r.load(), r.blocks());
       case LeaderRequest.CommitLoad r -> loads.commit(r.caller(), r.load(), r.blocks());
       case LeaderRequest.AbortLoad r -> done(() -> loads.abort(r.caller(), r.load()));
       case LeaderRequest.ListDatasets _ ->

@@ -13,6 +13,7 @@ import org.accrete.control.state.Member;
 import org.accrete.control.state.ReplicaSet;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.storage.DiskUsage;
+import org.accrete.core.table.Part;
 
 /**
  * What the leader knows of where parts are. Only reports of the current report version count, so
@@ -79,6 +80,21 @@ public final class ReplicaTracker {
   /** Whether every part of the table is with one of its partition's holders. */
   public boolean isAvailable(long table) {
     return isOnHosts(table, 1);
+  }
+
+  /** If some part of the table is on no live node, those parts that their owners may lack. */
+  public List<Part> possiblyLost(long table) {
+    if (!unavailable().contains(table)) {
+      return List.of();
+    }
+    return state.parts(table).stream()
+        .filter(part -> {
+          int partition = state.view().partitionOf(part);
+          return hasReported(
+              state.view().placement().get(partition).owner(),
+              report -> report.lacking().contains(table) && report.partial().contains(partition));
+        })
+        .toList();
   }
 
   public int underReplicated() {

@@ -3,6 +3,7 @@ package org.accrete.control.message;
 import java.util.List;
 import org.accrete.control.api.ClusterPolicy;
 import org.accrete.control.api.ClusterReport;
+import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.DatasetStatus;
 import org.accrete.control.api.Profile;
 import org.accrete.control.api.QueryReport;
@@ -31,6 +32,8 @@ public sealed interface LeaderReply {
    */
   record BlockPlacement(long table, int partition, long highestTicket, long holdersVersion)
       implements LeaderReply {}
+
+  record Clustering(ClusteringStatus status) implements LeaderReply {}
 
   record Datasets(List<DatasetStatus> statuses) implements LeaderReply {}
 

@@ -70,7 +70,7 @@ final class QueryFinisher {
       List<Long> saved =
           submission.outputs().stream().map(RelationSchema::relation).map(tables::get).toList();
       datasets.save(submission.caller(), saveAs.get(), submission.outputs(), saved);
-    } else {
+    } else if (submission.request().clusterKeys().isEmpty()) {
       answers
           .values()
           .forEach(

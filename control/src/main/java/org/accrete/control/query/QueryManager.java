@@ -9,6 +9,7 @@ import org.accrete.control.api.Caller;
 import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.api.Timeline;
+import org.accrete.control.data.ClusteringQueries;
 import org.accrete.control.data.DatasetManager;
 import org.accrete.control.leadership.DeferredReply;
 import org.accrete.control.leadership.LeaderContext;
@@ -18,6 +19,7 @@ import org.accrete.control.membership.MembershipManager;
 import org.accrete.control.membership.Rebalancer;
 import org.accrete.control.message.LeaderReply;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.QueryHistoryEntry;
 import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
@@ -30,7 +32,7 @@ import org.accrete.core.rows.IoDirective;
 import org.accrete.runtime.port.StageDecisions;
 
 /** What clients and the engine may ask of the leader about queries. */
-public final class QueryManager {
+public final class QueryManager implements ClusteringQueries {
   private static final long RECOUNT_MILLIS = 500;
   private static final long LONGEST_WAIT_MILLIS = 60_000;
 
@@ -134,6 +136,22 @@ public final class QueryManager {
         });
   }
 
+  @Override
+  public long startClustering(LoadEntry load) {
+    QueryRequest request = QueryRequest.clustering(load.request());
+    Map<String, List<Long>> stored = new TreeMap<>();
+    load.tables().forEach(table -> stored.put(load.relationOf(table), List.of(table)));
+    stored.keySet().retainAll(request.clusterKeys().keySet());
+    return add(load.caller(), request, CompiledQuery.of(request), stored, workingState.millis());
+  }
+
+  @Override
+  public void stopClustering(LoadEntry load) {
+    queryScheduler
+        .find(load.query())
+        .ifPresent(run -> queryScheduler.stop(run, QueryState.CANCELLED, "its load was given up"));
+  }
+
   public DeferredReply explain(Caller caller, QueryRequest request) {
     return intake.explain(
         caller,
@@ -218,6 +236,15 @@ public final class QueryManager {
         .saveAs()
         .ifPresent(name -> datasets.checkSave(caller, name, compiled.outputs(), request.replace()));
     QueryLimitPolicy.check(caller, request, stored, state);
+    return add(caller, request, compiled, stored, atMillis);
+  }
+
+  private long add(
+      Caller caller,
+      QueryRequest request,
+      CompiledQuery compiled,
+      Map<String, List<Long>> stored,
+      long atMillis) {
     long query = workingState.issueQuery();
     queryScheduler.add(
         new SubmissionEntry(

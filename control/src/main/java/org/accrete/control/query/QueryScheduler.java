@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -246,12 +247,18 @@ final class QueryScheduler {
       CompiledQuery compiled = run.compiled.resultNow();
       PlanningContext situation =
           situation(compiled, run.submission.stored(), state.get(SealedWork.class, run.id()));
+      Map<String, Integer> keys = run.submission.request().clusterKeys();
       run.pendingPlan =
           new ActiveQuery.PendingPlan(
               situation,
               context
                   .planningPool()
-                  .submit(run.analyst(), () -> Planner.next(compiled.program(), situation)),
+                  .submit(
+                      run.analyst(),
+                      () ->
+                          keys.isEmpty()
+                              ? Planner.next(compiled.program(), situation)
+                              : ClusteringPlanner.next(keys, situation)),
               workingState.millis());
     } else if (awaited.isDone() && pendingPlan != null) {
       switch (pendingPlan.next().resultNow()) {

@@ -1,15 +1,24 @@
 package org.accrete.control.state;
 
 import java.util.List;
+import java.util.Set;
 import java.util.stream.LongStream;
 import org.accrete.control.api.Caller;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.core.wire.Tag;
 
-/** A load. Its relation i becomes table {@code id + i}. */
+/**
+ * A load. The blocks of its relation i become table {@code id + i}.
+ *
+ * @param query the one that clusters its relations, or 0 until there is one
+ */
 @Tag(7)
 public record LoadEntry(
-    @Tag(1) long id, @Tag(2) Caller caller, @Tag(3) LoadRequest request, @Tag(4) Phase phase)
+    @Tag(1) long id,
+    @Tag(2) Caller caller,
+    @Tag(3) LoadRequest request,
+    @Tag(4) Phase phase,
+    @Tag(5) long query)
     implements CatalogueEntry {
   /** A load only goes forward through these. */
   public enum Phase {
@@ -25,7 +34,24 @@ public record LoadEntry(
   }
 
   public LoadEntry in(Phase next) {
-    return new LoadEntry(id, caller, request, next);
+    return new LoadEntry(id, caller, request, next, query);
+  }
+
+  public LoadEntry clusteredBy(long newQuery) {
+    return new LoadEntry(id, caller, request, phase, newQuery);
+  }
+
+  public String relationOf(long table) {
+    return request.relations().get((int) (table - id)).relation();
+  }
+
+  /**
+   * The tables that have only one copy. They are read once, to be clustered, and until then the
+   * client can replace a block that is lost.
+   */
+  public List<Long> stagedTables() {
+    Set<String> clustered = request.repeatable() ? request.clusterKeys().keySet() : Set.of();
+    return tables().stream().filter(table -> clustered.contains(relationOf(table))).toList();
   }
 
   public List<Long> tables() {

@@ -213,7 +213,8 @@ class QueryingTest extends QueryScenario {
                 Optional.of("sky"),
                 0,
                 0,
-                replace);
+                replace,
+                Map.of());
     assertTrue(refusal(save.apply(false)).contains("--replace"));
     assertEquals(
         Refusal.Kind.FORBIDDEN,

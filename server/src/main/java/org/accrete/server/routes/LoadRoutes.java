@@ -3,6 +3,9 @@ package org.accrete.server.routes;
 import static org.accrete.server.routes.Futures.await;
 
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import org.accrete.client.api.BackupApi;
@@ -11,6 +14,7 @@ import org.accrete.client.api.LoadApi;
 import org.accrete.client.api.Schema;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.ClusterService;
+import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.core.columns.RowBlock;
@@ -43,6 +47,7 @@ final class LoadRoutes {
         "/api/v1/loads/{load}/relations/{relation}/blocks/{block}",
         request -> limit.runInBackground(request.caller(), () -> put(request)));
     routeTable.add("POST", "/api/v1/loads/{load}/tasks", this::runTask);
+    routeTable.add("POST", "/api/v1/loads/{load}/close", this::close);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
     routeTable.add(
@@ -68,7 +73,14 @@ final class LoadRoutes {
     cluster.mustHaveFormed();
     List<RelationSchema> schemas =
         begin.relations().stream().map(Schema::toRelationSchema).toList();
-    LoadRequest load = new LoadRequest(begin.requestId(), begin.dataset(), schemas, begin.append());
+    LoadRequest load =
+        new LoadRequest(
+            begin.requestId(),
+            begin.dataset(),
+            schemas,
+            begin.append(),
+            Objects.requireNonNullElse(begin.clusterBy(), List.of()),
+            Boolean.TRUE.equals(begin.repeatable()));
     return new LoadApi(Long.toString(await(service.beginLoad(request.caller(), load))));
   }
 
@@ -81,7 +93,7 @@ final class LoadRoutes {
     int splits = (int) request.number("splits", 1, Integer.MAX_VALUE);
     int split = (int) request.number("split", 0, Math.max(0, splits - 1));
     store(request, request.text("relation"), block, new BlockOrigin(split, splits), rows);
-    return new LoadApi.Receipt(1, rows.rows());
+    return new LoadApi.Receipt(1, rows.rows(), null);
   }
 
   private LoadApi.Receipt runTask(RouteRequest request) {
@@ -102,12 +114,29 @@ final class LoadRoutes {
       store(request, split.relation(), number, split.place(), block.requireShortSymbols());
       rows.addAndGet(block.rows());
     });
-    return new LoadApi.Receipt(blocks.get(), rows.get());
+    return new LoadApi.Receipt(
+        blocks.get(), rows.get(), splitName(split.relation(), split.place().split()));
+  }
+
+  private static String splitName(String relation, int split) {
+    return relation + "/" + split;
   }
 
   private void store(
       RouteRequest request, String relation, int block, BlockOrigin origin, RowBlock rows) {
     await(service.putBlock(request.caller(), request.id("load"), relation, block, origin, rows));
+  }
+
+  private LoadApi.Clustering close(RouteRequest request) {
+    long blocks = request.json(LoadApi.Commit.class).blocks();
+    ClusteringStatus status =
+        await(service.closeLoad(request.caller(), request.id("load"), blocks));
+    Set<String> lost = new TreeSet<>();
+    status
+        .lostBlocks()
+        .forEach((relation, numbers) ->
+            numbers.forEach(block -> lost.add(splitName(relation, block / BLOCKS_PER_SPLIT))));
+    return new LoadApi.Clustering(status.ended(), List.copyOf(lost));
   }
 
   private DatasetInfo commit(RouteRequest request) {

@@ -155,7 +155,8 @@ final class QueryRoutes {
         Optional.ofNullable(given.saveAs()),
         (long) Math.ceil(1000 * Objects.requireNonNullElse(given.timeLimitSeconds(), 0.0)),
         Objects.requireNonNullElse(given.memoryLimitBytes(), 0L),
-        given.replace());
+        given.replace(),
+        Map.of());
   }
 
   private static Map<String, List<byte[]>> facts(QuerySubmission given, Program program) {

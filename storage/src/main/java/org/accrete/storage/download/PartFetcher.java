@@ -89,7 +89,7 @@ public final class PartFetcher {
   }
 
   /** Whether a request for the part is getting nowhere for now. */
-  boolean isStuck(Part part) {
+  public boolean isStuck(Part part) {
     FetchRequest request = requests.get(part);
     return request != null
         && (request.failure != null || (request.download != null && request.download.isStuck()));

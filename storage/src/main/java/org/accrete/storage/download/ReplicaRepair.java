@@ -42,14 +42,14 @@ public final class ReplicaRepair {
     missingByTable.values().forEach(missing -> missing.forEach(part -> count(part, 1)));
     for (long table : tables) {
       for (int partition : view.placed()) {
-        view.committed(table, partition).forEach(this::reconsider);
+        view.committed(table, partition).stream().filter(view::keeps).forEach(this::reconsider);
       }
     }
   }
 
   public void advance() {
     for (Part part : local.takeChanges()) {
-      if (view.placed().contains(view.partitionOf(part)) && view.isCommitted(part)) {
+      if (view.keeps(part) && view.isCommitted(part)) {
         reconsider(part);
       }
     }

@@ -264,9 +264,11 @@ final class AddressRegion {
     }
   }
 
-  /** Releases every page that holds no block. */
-  synchronized void releaseFreePages() {
+  /** Releases every page that holds no block, and says how many bytes that was. */
+  synchronized long releaseFreePages() {
+    long before = residentBytes();
     backing.openPages().stream().filter(this::isFree).forEach(this::release);
+    return before - residentBytes();
   }
 
   private void release(int page) {

@@ -1,5 +1,7 @@
 package org.accrete.storage.local;
 
+import java.util.function.LongSupplier;
+
 /**
  * Judges whether the machine's page cache can no longer hide the disk. Safe for any thread.
  *
@@ -23,7 +25,7 @@ final class PageCachePressure {
 
   private static final int PAGE_BYTES = 4096;
 
-  private final Runnable onFaulting;
+  private final LongSupplier makeRoom;
   private volatile long nextLookNanos = System.nanoTime();
   private volatile boolean high;
   private volatile boolean thrashing;
@@ -32,9 +34,9 @@ final class PageCachePressure {
   private int faultingLooks;
   private long rereadBytes;
 
-  /** {@code onFaulting} may leave the cache more room, once the waiting has gone on for a while. */
-  PageCachePressure(Runnable onFaulting) {
-    this.onFaulting = onFaulting;
+  /** {@code makeRoom} gives the cache what memory it can, and says how many bytes. */
+  PageCachePressure(LongSupplier makeRoom) {
+    this.makeRoom = makeRoom;
   }
 
   /** Cheap, but for a few calls a second. */
@@ -67,8 +69,10 @@ final class PageCachePressure {
     long again = Math.min(faultsSoFar - faults, refaultsSoFar - refaults);
     faultingLooks = again >= FAULTS_PER_LOOK ? faultingLooks + 1 : 0;
     rereadBytes = faultingLooks == 0 ? 0 : rereadBytes + (refaultsSoFar - refaults) * PAGE_BYTES;
-    if (faultingLooks == FAULTING_LOOKS) {
-      onFaulting.run();
+    if (faultingLooks >= FAULTING_LOOKS
+        && makeRoom.getAsLong() > availableBytes / AVAILABLE_TO_DIRTY) {
+      // What a smaller cache could not hold says nothing about this one.
+      rereadBytes = 0;
     }
     refaults = refaultsSoFar;
     faults = faultsSoFar;

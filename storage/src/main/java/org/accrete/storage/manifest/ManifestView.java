@@ -39,6 +39,10 @@ public final class ManifestView {
     addDifferences(previous, next, changed);
     addDifferences(next, previous, changed);
     changed.forEach(listings::remove);
+    if (!next.staged().equals(previous.staged())) {
+      changed.addAll(previous.staged());
+      changed.addAll(next.staged());
+    }
     if (next.placement().size() != previous.placement().size()) {
       listings.clear();
     }
@@ -91,7 +95,17 @@ public final class ManifestView {
    * lose power before then, its checksums fail and it is built again.
    */
   public boolean needsFsync(Part part) {
-    return !manifest.indexes().contains(part.table());
+    return !manifest.indexes().contains(part.table()) && !isStaged(part);
+  }
+
+  /** Whether this node is one of those that keep the part. */
+  public boolean keeps(Part part) {
+    return isStaged(part) ? owns(partitionOf(part)) : placed.contains(partitionOf(part));
+  }
+
+  /** Whether the part's one copy is with its partition's owner. */
+  public boolean isStaged(Part part) {
+    return manifest.staged().contains(part.table());
   }
 
   public boolean isCommitted(Part part) {

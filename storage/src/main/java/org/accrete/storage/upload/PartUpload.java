@@ -98,9 +98,14 @@ public final class PartUpload {
     // A node that left may come back with an empty disk.
     holders.removeIf(node -> !view.isUp(node));
     List<NodeId> replicas = view.requiredReplicas(view.partitionOf(part));
+    if (view.isStaged(part)) {
+      replicas = replicas.stream().limit(1).toList();
+    }
     refusals.keySet().retainAll(replicas);
     Optional<String> failure = failure();
-    boolean durable = holders.containsAll(replicas) && view.spanEnoughHosts(replicas);
+    boolean durable =
+        holders.containsAll(replicas)
+            && (view.isStaged(part) ? !replicas.isEmpty() : view.spanEnoughHosts(replicas));
     ending = durable || failure.isPresent();
     if (!ending) {
       for (NodeId replica : replicas) {
@@ -113,9 +118,10 @@ public final class PartUpload {
         }
       }
     } else if (readers == 0) {
+      DurablePart stored = new DurablePart(part, replicas);
       failure.ifPresentOrElse(
           reason -> outcome.completeExceptionally(new IOException(reason)),
-          () -> outcome.complete(new DurablePart(part, replicas)));
+          () -> outcome.complete(stored));
       return true;
     }
     return false;

@@ -61,6 +61,9 @@ public final class PartUploads {
       io.post(() -> upload.storedAt(io.self()));
     } else if (local.isAbsent(part)) {
       upload.acquire().ifPresent(bytes -> write(upload, bytes));
+    } else if (fetcher.isStuck(part)) {
+      // It was lost and has been made again, and the download that looks for it holds its file.
+      fetcher.offered(io.self(), part, MemorySegment.NULL);
     } else {
       local.verify(part);
     }

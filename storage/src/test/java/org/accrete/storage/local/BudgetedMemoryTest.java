@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.accrete.core.memory.MemoryExhausted;
 import org.accrete.core.memory.NativeArray;
@@ -58,7 +59,7 @@ class BudgetedMemoryTest {
 
   @Test
   void memoryIsShortAfterLastingRefaultsOrWhenSpillsOutgrowTheCache() {
-    PageCachePressure pressure = new PageCachePressure(() -> {});
+    PageCachePressure pressure = new PageCachePressure(() -> 0);
     assertFalse(pressure.judge(1000, 0, 0, BUDGET));
     assertFalse(pressure.judge(1000, 0, BUDGET / 16, BUDGET));
     assertTrue(pressure.judge(1000, 0, BUDGET / 4, BUDGET));
@@ -78,8 +79,19 @@ class BudgetedMemoryTest {
     for (long look = 1; look <= 100; look++) {
       assertFalse(pressure.judge(look * 1000, look * 1000, 0, cacheBytes));
     }
-    assertEquals(1, freed.get());
+    assertTrue(freed.get() > 0);
     assertTrue(pressure.judge(101_000, 101_000, 0, cacheBytes));
+  }
+
+  @Test
+  void whatWasReadBackBeforeTheCacheGotMoreRoomIsNoPressure() {
+    long cacheBytes = 10 * 1000 * 4096L;
+    AtomicLong idleBytes = new AtomicLong(cacheBytes);
+    PageCachePressure pressure = new PageCachePressure(() -> idleBytes.getAndSet(0));
+    for (long look = 1; look <= 13; look++) {
+      assertFalse(pressure.judge(look * 2000, look * 2000, 0, cacheBytes));
+    }
+    assertTrue(pressure.judge(28_000, 28_000, 0, cacheBytes));
   }
 
   @Test

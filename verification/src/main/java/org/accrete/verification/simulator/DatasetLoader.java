@@ -1,11 +1,14 @@
 package org.accrete.verification.simulator;
 
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import org.accrete.compiler.program.Relation;
 import org.accrete.control.api.BlockOrigin;
 import org.accrete.control.api.Caller;
@@ -23,6 +26,7 @@ final class DatasetLoader {
   private final Caller caller;
   private final String dataset;
   private final IntSupplier blocks;
+  private List<String> clusterBy = List.of();
   private final Map<Relation, List<List<Value>>> acknowledged = new LinkedHashMap<>();
 
   /** {@code blocks} says into how many each relation is cut. */
@@ -37,6 +41,12 @@ final class DatasetLoader {
     this.random = random;
     this.caller = caller;
     this.dataset = dataset;
+  }
+
+  /** One load, whose blocks are staged and then clustered. */
+  CompletableFuture<?> loadClustered(Map<Relation, List<List<Value>>> relations, String column) {
+    clusterBy = List.of(column);
+    return load(relations, false);
   }
 
   /** The rows that the cluster has promised to keep. */
@@ -61,7 +71,13 @@ final class DatasetLoader {
   private CompletableFuture<Void> load(Map<Relation, List<List<Value>>> relations, boolean append) {
     List<RelationSchema> schemas = relations.keySet().stream().map(DatasetLoader::schema).toList();
     LoadRequest request =
-        new LoadRequest(Long.toHexString(random.bits()), dataset, schemas, append);
+        new LoadRequest(
+            Long.toHexString(random.bits()),
+            dataset,
+            schemas,
+            append,
+            clusterBy,
+            !clusterBy.isEmpty());
     return client
         .call("the start of a load", service -> service.beginLoad(caller, request))
         .thenCompose(load -> putAndCommit(load, relations))
@@ -73,21 +89,29 @@ final class DatasetLoader {
   private CompletableFuture<Void> putAndCommit(
       long load, Map<Relation, List<List<Value>>> relations) {
     List<CompletableFuture<Void>> puts = new ArrayList<>();
+    Map<String, Supplier<CompletableFuture<Void>>> putsByName = new HashMap<>();
     relations.forEach((relation, rows) -> {
       int size = Math.ceilDiv(rows.size(), blocks.getAsInt());
       for (int from = 0; from < rows.size(); from += size) {
         int number = from;
         RowBlock block =
             RowBlocks.of(relation.types(), rows.subList(from, Math.min(rows.size(), from + size)));
-        puts.add(
-            client.call(
-                "a block of load " + load,
-                service ->
-                    service.putBlock(
-                        caller, load, relation.name(), number, BlockOrigin.UNKNOWN, block)));
+        Supplier<CompletableFuture<Void>> put =
+            () ->
+                client.call(
+                    "a block of load " + load,
+                    service ->
+                        service.putBlock(
+                            caller, load, relation.name(), number, BlockOrigin.UNKNOWN, block));
+        putsByName.put(relation.name() + "/" + number, put);
+        puts.add(put.get());
       }
     });
     return CompletableFuture.allOf(puts.toArray(CompletableFuture<?>[]::new))
+        .thenCompose(_ ->
+            clusterBy.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : awaitClustering(load, putsByName))
         .thenCompose(_ ->
             client.call(
                 "the commit of load " + load,
@@ -98,6 +122,25 @@ final class DatasetLoader {
                 .call("the abort of load " + load, service -> service.abortLoad(caller, load))
                 .handle((_, _) -> null)
                 .thenCompose(_ -> CompletableFuture.failedFuture(failure)));
+  }
+
+  private CompletableFuture<Void> awaitClustering(
+      long load, Map<String, Supplier<CompletableFuture<Void>>> puts) {
+    return client
+        .call(
+            "the clustering of load " + load,
+            service -> service.closeLoad(caller, load, puts.size()))
+        .thenCompose(status -> {
+          List<CompletableFuture<Void>> again = new ArrayList<>();
+          status
+              .lostBlocks()
+              .forEach((relation, lost) ->
+                  lost.forEach(block ->
+                      again.add(Objects.requireNonNull(puts.get(relation + "/" + block)).get())));
+          CompletableFuture<Void> stored =
+              CompletableFuture.allOf(again.toArray(CompletableFuture<?>[]::new));
+          return status.ended() ? stored : stored.thenCompose(_ -> awaitClustering(load, puts));
+        });
   }
 
   private static RelationSchema schema(Relation relation) {

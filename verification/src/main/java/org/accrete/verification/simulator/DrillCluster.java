@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.accrete.compiler.program.Relation;
@@ -147,6 +148,17 @@ public final class DrillCluster {
 
   /** Loads any input as a data set of its own, and returns the number of a query over it. */
   public long submit(Example example) {
+    return loadAndSubmit(example, DatasetLoader::load);
+  }
+
+  /** The same, with the input clustered by a column. */
+  public long submitClustered(Example example, String column) {
+    return loadAndSubmit(example, (loader, input) -> loader.loadClustered(input, column));
+  }
+
+  private long loadAndSubmit(
+      Example example,
+      BiFunction<DatasetLoader, Map<Relation, List<List<Value>>>, CompletableFuture<?>> load) {
     String name = "drill" + ++requests;
     Map<Relation, List<List<Value>>> input = new LinkedHashMap<>();
     example
@@ -161,7 +173,7 @@ public final class DrillCluster {
             Caller.OPERATOR,
             name,
             () -> cluster.shape.partitions() > 0 ? cluster.shape.partitions() : 100);
-    dataset.ifPresent(_ -> await(loader.load(input)));
+    dataset.ifPresent(_ -> await(load.apply(loader, input)));
     return submit(name, new Submission(example, dataset));
   }
 

@@ -17,6 +17,7 @@ import org.accrete.workloads.GeneratorKind;
 import org.accrete.workloads.GeneratorSpec;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
@@ -64,6 +65,8 @@ public final class GenerateCommand extends Subcommand {
       description = "Write NAME.facts files here instead.")
   private @Nullable Path folder;
 
+  @Mixin private ClusteringOption clustering;
+
   @Override
   public Integer call() throws IOException {
     Map<String, String> options = new LinkedHashMap<>();
@@ -76,7 +79,11 @@ public final class GenerateCommand extends Subcommand {
     List<RowSource> sources = spec.sources();
     if (dataset != null && folder == null) {
       return LoadCommand.report(
-          dataset, append, loader -> loader.generate(spec), connect(), terminal());
+          dataset,
+          append,
+          loader -> clustering.apply(loader).generate(spec),
+          connect(),
+          terminal());
     }
     if (folder == null || dataset != null) {
       throw CommandFailure.badInput(

@@ -70,6 +70,7 @@ public final class LoadCommand extends Subcommand {
       description = "Have the nodes read FACTS in parallel. They must all see it, and --allow it.")
   private boolean onNodes;
 
+  @Mixin private ClusteringOption clustering;
   @Mixin private InputOptions input;
   @Mixin private SimulationOptions simulation;
 
@@ -85,7 +86,7 @@ public final class LoadCommand extends Subcommand {
     }
     ProgramFile file = ProgramFile.read(schema, lines);
     Function<Loader, DatasetInfo> load = onNodes ? onNodes(file) : fromHere(file);
-    return report(dataset, append, load, connect(), terminal());
+    return report(dataset, append, load.compose(clustering::apply), connect(), terminal());
   }
 
   /** Runs a load, says what it came to, and returns the exit code. */
@@ -123,7 +124,7 @@ public final class LoadCommand extends Subcommand {
         existing.isPresent(),
         loader ->
             simulation
-                .load(loader, loaded, onNodes, terminal())
+                .load(clustering.apply(loader), loaded, onNodes, terminal())
                 .orElseGet(() -> {
                   terminal().note("There are no new snapshots.");
                   return existing.orElseThrow();

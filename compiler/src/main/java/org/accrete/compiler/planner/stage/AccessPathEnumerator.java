@@ -261,7 +261,7 @@ public final class AccessPathEnumerator {
 
   private boolean isIndexedOtherwise(RelationStats stats) {
     return indexes.available(stats).stream()
-        .anyMatch(other -> !stats.tables().contains(other.table()));
+        .anyMatch(other -> !other.key().isEmpty() || !stats.tables().contains(other.table()));
   }
 
   private static boolean serves(Index index, Goal goal, Atom atom, List<Integer> bound) {

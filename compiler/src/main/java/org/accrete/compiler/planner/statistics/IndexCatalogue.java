@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Lists;
@@ -85,15 +86,9 @@ public final class IndexCatalogue {
     if (key.isEmpty()) {
       return List.of(hashed(stats, columns, key, columns));
     }
-    List<Integer> others = columns.stream().filter(column -> !key.contains(column)).toList();
-    if (!others.isEmpty() && !stats.hubs(key).isEmpty()) {
-      List<Integer> spread = stats.spread(key, others);
-      return List.of(
-          Index.unbuilt(
-              stats,
-              columns,
-              key,
-              in -> new Route.Sliced(in.apply(key), stats.hubs(key), in.apply(spread))));
+    Optional<Index> sliced = sliced(stats, columns, key);
+    if (sliced.isPresent()) {
+      return List.of(sliced.get());
     }
     options.add(hashed(stats, columns, key, narrowest(stats, key)));
     if (!located.isEmpty() && key.containsAll(located) && stats.spreadsEvenly(located)) {
@@ -118,6 +113,22 @@ public final class IndexCatalogue {
         .filter(index -> index.columns().equals(columns) && index.name().equals(wanted.name()))
         .findFirst()
         .orElse(wanted);
+  }
+
+  /** An index that spreads the rows of the key's hubs over all partitions, if it has any. */
+  public static Optional<Index> sliced(
+      RelationStats stats, List<Integer> columns, List<Integer> key) {
+    List<Integer> others = columns.stream().filter(column -> !key.contains(column)).toList();
+    if (others.isEmpty() || stats.hubs(key).isEmpty()) {
+      return Optional.empty();
+    }
+    List<Integer> spread = stats.spread(key, others);
+    return Optional.of(
+        Index.unbuilt(
+            stats,
+            columns,
+            key,
+            in -> new Route.Sliced(in.apply(key), stats.hubs(key), in.apply(spread))));
   }
 
   public static Index hashed(
@@ -168,7 +179,8 @@ public final class IndexCatalogue {
 
   /**
    * Large indexes that lack only a few appended rows, the latest first. Table ids rise with time,
-   * so an index can only have been built from the tables with lower ids than its own.
+   * so an index can only have been built from the tables with lower ids than its own. A clustered
+   * first table is its own index.
    */
   private List<Index> findOfEarlierStates(RelationStats stats) {
     List<Long> ids = stats.tables().stream().map(Table::id).toList();
@@ -176,9 +188,12 @@ public final class IndexCatalogue {
       return List.of();
     }
     long ratio = context.thresholds().requiredRatio(BASE_TO_APPENDED);
-    return context.sealed().entrySet().stream()
-        .filter(each -> each.getKey().startsWith(RelationStats.CACHED_PREFIX))
-        .map(each -> (int) ids.stream().takeWhile(id -> id < each.getValue().id()).count())
+    Stream<Integer> indexed =
+        context.sealed().entrySet().stream()
+            .filter(each -> each.getKey().startsWith(RelationStats.CACHED_PREFIX))
+            .map(each -> (int) ids.stream().takeWhile(id -> id < each.getValue().id()).count());
+    boolean isClustered = !stats.tables().getFirst().key().isEmpty();
+    return Stream.concat(indexed, isClustered ? Stream.of(1) : Stream.empty())
         .filter(count -> count > 0 && count < ids.size())
         .distinct()
         .sorted(Comparator.reverseOrder())

@@ -15,6 +15,9 @@ import org.accrete.verification.simulator.FaultType;
 final class CrashDrills {
   private static final double MINUTE = 60;
 
+  private static final List<FaultType> LOAD_FAULTS =
+      List.of(FaultType.EMPTY_DISK, FaultType.POWER_CUT, FaultType.BLACKOUT, FaultType.ELECTION);
+
   private CrashDrills() {}
 
   static void lateInALongStage(DrillCluster cluster) {
@@ -32,6 +35,32 @@ final class CrashDrills {
         cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 300, 50), 1));
     cluster.inject(FaultType.BLACKOUT, cluster.workers().getFirst(), SECOND);
     cluster.finish(query);
+  }
+
+  /**
+   * The blocks have one copy, so any fault may take some with it. The load must go on, and once it
+   * is acknowledged it must survive another.
+   */
+  static void duringAClusteredLoad(DrillCluster cluster) {
+    Example job = DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 3000, 20), 1);
+    long startNanos = cluster.timeline().now();
+    long undisturbed = cluster.submitClustered(job, "from");
+    long loadNanos = cluster.timeline().now() - startNanos;
+    QueryReport report = cluster.finish(undisturbed);
+    cluster.assertAtMost("stages of a query whose input is its index", report.stages().size(), 1);
+
+    for (FaultType fault : cluster.random().shuffled(LOAD_FAULTS)) {
+      NodeId victim = cluster.random().pick(cluster.workers());
+      long delayNanos = loadNanos * cluster.random().between(0, 100) / 100;
+      cluster.timeline().after(delayNanos, () -> cluster.inject(fault, victim, 10 * SECOND));
+      long query = cluster.submitClustered(job, "from");
+      cluster.advance(loadNanos + 10 * SECOND);
+      cluster.finish(query);
+      cluster.settle();
+    }
+    long last = cluster.submitClustered(job, "from");
+    cluster.inject(FaultType.EMPTY_DISK, cluster.random().pick(cluster.workers()), 10 * SECOND);
+    cluster.finish(last);
   }
 
   /** The cost is not taken from the cluster's word, but from the same query without the crash. */
