@@ -56,7 +56,8 @@ final class OrdersBuilder {
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));
-    Set<Long> staged = new TreeSet<>();
+    // An index is committed with one copy, and repair makes the second while the query goes on.
+    Set<Long> staged = new TreeSet<>(indexes);
     state.all(LoadEntry.class).forEach(load -> staged.addAll(load.stagedTables()));
     return new Manifest(
         version,
