@@ -56,8 +56,7 @@ final class OrdersBuilder {
     state.all(LoadEntry.class).stream()
         .filter(load -> load.phase() == LoadEntry.Phase.OPEN)
         .forEach(load -> open.addAll(load.tables()));
-    // An index is committed with one copy, and repair makes the second while the query goes on.
-    Set<Long> staged = new TreeSet<>(indexes);
+    Set<Long> staged = new TreeSet<>();
     state.all(LoadEntry.class).forEach(load -> staged.addAll(load.stagedTables()));
     return new Manifest(
         version,
