@@ -8,7 +8,11 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
+import org.accrete.client.Client;
+import org.accrete.client.ProgressListener;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.LoadApi;
@@ -21,6 +25,7 @@ import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
+import org.accrete.workloads.GeneratorSpec;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -38,6 +43,19 @@ class ApiTest {
           .printsize edge
           path(x, y) :- edge(x, y).
           path(x, z) :- path(x, y), edge(y, z).
+          """);
+
+  private static final ProgramText PATHS =
+      new ProgramText(
+          "paths.dl",
+          """
+          .decl edge(from: number, to: number, weight: number)
+          .decl source(vertex: number)
+          .input edge, source
+          .decl distance(vertex: number, min length: number)
+          .output distance
+          distance(s, 0) :- source(s).
+          distance(y, d + w) :- distance(x, d), edge(x, y, w).
           """);
 
   @TempDir Path root;
@@ -76,6 +94,45 @@ class ApiTest {
       assertEquals(expected.size(), rows.size());
       assertEquals(expected, new HashSet<>(rows));
     }
+  }
+
+  @Test
+  void aClusteredLoadReplacesLostBlocksAndIsItsOwnIndex() throws Exception {
+    try (InProcessCluster nodes = new InProcessCluster(root, 4, ServerSettings.Encryption.ALWAYS)) {
+      Client client = nodes.client();
+      GeneratorSpec graph = new GeneratorSpec("graph", 1, 1_500_000, Map.of("hub", "500000"));
+      GeneratorSpec more = new GeneratorSpec("graph", 1, 20_000, Map.of());
+      AtomicBoolean stopped = new AtomicBoolean();
+      ProgressListener stopsANode =
+          (_, done) -> {
+            if (done > 0.5 && !stopped.getAndSet(true)) {
+              nodes.stop(3);
+            }
+          };
+      client.load("clustered", false, stopsANode).clusteredBy(List.of("from")).generate(graph);
+      client.load("plain", false, (_, _) -> {}).generate(graph);
+      QueryStatus clustered = paths(client, "clustered");
+      assertEquals(paths(client, "plain").outputs(), clustered.outputs());
+      assertEquals(
+          List.of(),
+          client.views("clustered").stream().filter(view -> view.rows() > 20_000).toList());
+
+      client.load("clustered", true, (_, _) -> {}).generate(more);
+      client.load("plain", true, (_, _) -> {}).generate(more);
+      assertEquals(paths(client, "plain").outputs(), paths(client, "clustered").outputs());
+      assertEquals(
+          List.of(),
+          client.views("clustered").stream().filter(view -> view.rows() > 20_000).toList());
+    }
+  }
+
+  private static QueryStatus paths(Client client, String dataset) {
+    QuerySubmission submission =
+        new QuerySubmission(
+            UUID.randomUUID().toString(), PATHS, dataset, null, null, null, null, null);
+    QueryStatus ended = client.await(client.submit(submission).id(), _ -> {});
+    assertEquals(QueryState.COMPLETE, ended.state(), ended.reason());
+    return ended;
   }
 
   /** Past 2^53, where a JSON number would be rounded. */

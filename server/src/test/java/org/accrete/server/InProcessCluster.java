@@ -22,6 +22,9 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.logging.Level;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
+import org.accrete.client.Client;
+import org.accrete.client.HttpTransport;
 import org.accrete.client.api.ClusterStatus;
 import org.accrete.client.api.HttpReply;
 import org.accrete.client.api.Json;
@@ -36,6 +39,7 @@ final class InProcessCluster implements AutoCloseable {
   private final HttpClient http;
   private final String scheme;
   private final String operator;
+  private final Optional<SSLContext> trust;
 
   InProcessCluster(Path root, int count, ServerSettings.Encryption encryption) throws Exception {
     boolean tls = encryption == ServerSettings.Encryption.ALWAYS;
@@ -43,8 +47,9 @@ final class InProcessCluster implements AutoCloseable {
     Credentials credentials = tls ? Credentials.createWithTls(keys) : Credentials.create(keys);
     operator = credentials.operatorToken();
     scheme = tls ? "https://" : "http://";
+    trust = tls ? Optional.of(Tls.forClient(credentials.certificate())) : Optional.empty();
     HttpClient.Builder client = HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1);
-    http = (tls ? client.sslContext(Tls.forClient(credentials.certificate())) : client).build();
+    http = trust.map(client::sslContext).orElse(client).build();
     List<String> addresses = freeAddresses(count);
     Files.createDirectories(root.resolve("allowed"));
     for (String address : addresses) {
@@ -90,6 +95,11 @@ final class InProcessCluster implements AutoCloseable {
       addresses.add("127.0.0.1:" + TestPorts.next());
     }
     return addresses;
+  }
+
+  Client client() {
+    return new Client(
+        new HttpTransport(operator, trust), List.of(address(0)), Client.DEFAULT_TIMEOUT);
   }
 
   String operator() {

@@ -33,7 +33,6 @@ record ClusterSpace(
   /** The rest of a node's memory is its heap and its buffers. */
   private static final double MEMORY_FOR_STAGES = 2.0 / 3;
 
-
   static ClusterSpace measure(Catalogue state, ReplicaTracker tracker, List<Member> eligible) {
     List<Member> staying = eligible.stream().filter(member -> !member.draining()).toList();
     Map<NodeId, DiskUsage> disks = new LinkedHashMap<>();

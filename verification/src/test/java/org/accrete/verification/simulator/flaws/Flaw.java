@@ -157,6 +157,10 @@ enum Flaw {
   PARTS_ARE_NOT_SYNCED(
       drill(Drill.BLACKOUT_AFTER_A_LOAD), edit("PartFiles", "disk.sync(name(part));", "")),
 
+  LOST_BLOCKS_ARE_NOT_ASKED_FOR(
+      drill(Drill.FAULT_IN_A_CLUSTERED_LOAD),
+      edit("ReplicaTracker", "!unavailable().contains(table)", "true")),
+
   SNAPSHOT_IGNORES_ITS_PREDECESSOR(
       drill(Drill.SNAPSHOT_AFTER_A_REWIND),
       edit(
