@@ -1,13 +1,11 @@
 package org.accrete.control.data;
 
-import org.accrete.core.table.Statistics;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import org.accrete.control.api.Caller;
-import org.accrete.control.api.ClusteringStatus;
 import org.accrete.control.api.LoadRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.DeferredReply;
@@ -20,18 +18,16 @@ import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.LoadEntry;
 import org.accrete.control.state.LoadedBlock;
-import org.accrete.control.state.QueryOutcome;
 import org.accrete.control.state.RequestReceipt;
-import org.accrete.control.state.SealedWork;
 import org.accrete.control.state.TableParts;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
 import org.accrete.core.query.FairShare;
-import org.accrete.core.query.QueryState;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
+import org.accrete.core.table.Statistics;
 
 /**
  * Loads.
@@ -40,11 +36,6 @@ import org.accrete.core.table.Part;
  * client may send it any number of times, to any nodes. Records are committed as they come, so no
  * fault sends a load back to its start. A load is acknowledged only after its tables are committed
  * and, in a later report version, two live hosts have vouched for each part.
- *
- * <p>A relation that is to be clustered is given to a {@link ClusteringQueries query}, whose answer
- * takes the place of its blocks. If the client can repeat those, they are only staged: each stays
- * on the node that made it. One that is lost is made again, under the same name and checksum, and
- * the query waits for it as it would for any part.
  */
 public final class LoadManager {
   private static final int MOST_OPEN_LOADS = 256;
@@ -57,8 +48,7 @@ public final class LoadManager {
   private final ReplicaTracker replicaTracker;
   private final Rebalancer rebalancer;
   private final DatasetManager datasets;
-  private final ClusteringQueries queries;
-  private final CatalogueGc catalogueGc;
+  private final LoadClustering clustering;
   private final Map<Long, LoadingTable> loadingTables = new HashMap<>();
   private final Map<Long, Long> touchedAtMillis = new TreeMap<>();
   private long listedForReportVersion;
@@ -75,8 +65,7 @@ public final class LoadManager {
     this.replicaTracker = replicaTracker;
     this.rebalancer = rebalancer;
     this.datasets = datasets;
-    this.queries = queries;
-    this.catalogueGc = catalogueGc;
+    clustering = new LoadClustering(state, replicaTracker, queries, catalogueGc);
     state
         .all(LoadEntry.class)
         .forEach(load -> touchedAtMillis.put(load.id(), workingState.millis()));
@@ -88,26 +77,11 @@ public final class LoadManager {
         || relations.stream().map(RelationSchema::relation).distinct().count() < relations.size()) {
       throw Refusal.badRequest("a load needs at least one relation, and each only once");
     }
-    checkClustering(request);
+    LoadClustering.check(request);
     DeferredReply begun =
         () -> rebalancer.prepare() ? Optional.of(open(caller, request)) : Optional.empty();
     return begun.within(
         workingState, TIMEOUT_MILLIS, () -> unavailable("the cluster is still forming"));
-  }
-
-  private static void checkClustering(LoadRequest request) {
-    for (String column : request.clusterBy()) {
-      if (request.relations().stream().noneMatch(each -> each.columns().contains(column))) {
-        throw Refusal.badRequest(
-            "there is no column `%s` to cluster by in %s"
-                .formatted(
-                    column,
-                    request.relations().stream().map(DatasetManager::declaration).toList()));
-      }
-    }
-    if (request.append() && !request.clusterBy().isEmpty()) {
-      throw Refusal.badRequest("only a relation's first load can be clustered; append without it");
-    }
   }
 
   private LeaderReply open(Caller caller, LoadRequest request) {
@@ -117,7 +91,8 @@ public final class LoadManager {
       return new LeaderReply.Begun(earlier.get().id());
     }
     datasets.checkAddition(caller, request.dataset(), request.relations(), request.append());
-    datasets.budget().checkRoom(caller.analyst()); List<LoadEntry> open =
+    datasets.budget().checkRoom(caller.analyst());
+    List<LoadEntry> open =
         state.all(LoadEntry.class).stream()
             .filter(load -> load.phase() != LoadEntry.Phase.COMMITTED)
             .toList();
@@ -175,8 +150,9 @@ public final class LoadManager {
     LoadEntry load = find(request.load());
     if (!has(load, part.table(), part.ordinal())) {
       String analyst = load.caller().analyst();
-Statistics thinned = request.block().statistics().withSampleOf(datasets.budget().sampleBytes(analyst));
-LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
+      Statistics thinned =
+          request.block().statistics().withSampleOf(datasets.budget().sampleBytes(analyst));
+      LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned));
       workingState.put(block);
       datasets.budget().charge(analyst, block.heapBytes());
       // A holder that has restarted since may have come back without the block.
@@ -192,7 +168,8 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
 
   public DeferredReply commit(Caller caller, long id, long blocks) {
     owned(caller, id);
-    DeferredReply safe = () -> isClosed(find(id), blocks) ? acknowledge(find(id)) : Optional.empty();
+    DeferredReply safe =
+        () -> isClosed(find(id), blocks) ? acknowledge(find(id)) : Optional.empty();
     return safe.within(workingState, TIMEOUT_MILLIS, () -> whyUnsafe(find(id)));
   }
 
@@ -200,24 +177,11 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
   public DeferredReply awaitClustering(Caller caller, long id, long blocks) {
     owned(caller, id);
     DeferredReply ended =
-        () -> !isClosed(find(id), blocks) || isClustering(find(id)) ? Optional.empty() : Optional.of(clustering(find(id)));
-    return ended.within(workingState, POLL_MILLIS, () -> clustering(find(id)));
-  }
-
-  private boolean isClustering(LoadEntry load) {
-    return state.find(SealedWork.class, load.query()).isPresent();
-  }
-
-  private LeaderReply clustering(LoadEntry load) {
-    Map<String, List<Integer>> lost = new TreeMap<>();
-    for (long table : isClustering(load) ? load.stagedTables() : List.<Long>of()) {
-      lost.put(
-          load.relationOf(table),
-          replicaTracker.possiblyLost(table).stream().map(Part::ordinal).toList());
-    }
-    return new LeaderReply.Clustering(
-        new ClusteringStatus((load.phase() != LoadEntry.Phase.OPEN && !isClustering(load)) || hasLostBothCopies(load), lost));
-  
+        () ->
+            !isClosed(find(id), blocks) || clustering.isRunning(find(id))
+                ? Optional.empty()
+                : Optional.of(clustering.status(find(id)));
+    return ended.within(workingState, POLL_MILLIS, () -> clustering.status(find(id)));
   }
 
   public void abort(Caller caller, long id) {
@@ -260,7 +224,9 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
 
   /** Closes the load if it is open and there is room in the log. */
   private boolean isClosed(LoadEntry load, long expected) {
-    if (load.phase() != LoadEntry.Phase.OPEN) { return true; }
+    if (load.phase() != LoadEntry.Phase.OPEN) {
+      return true;
+    }
     long stored =
         load.tables().stream().mapToLong(table -> loadingTable(table).parts().size()).sum();
     if (stored != expected) {
@@ -269,13 +235,13 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
               .formatted(load.id(), stored, expected));
     }
     List<Table> tables = load.tables().stream().map(table -> describe(load, table)).toList();
-    if (!workingState.tryReserveLog(tables.stream().mapToLong(table -> table.statistics().heapBytes()).sum())) {
+    if (!workingState.tryReserveLog(
+        tables.stream().mapToLong(table -> table.statistics().heapBytes()).sum())) {
       return false;
     }
     tables.forEach(table -> workingState.putTable(table, loadingTable(table.id()).parts()));
     forgetBlocks(load);
-    long query = load.request().clusterBy().isEmpty() ? 0 : queries.startClustering(load);
-    workingState.put(load.in(LoadEntry.Phase.CLOSING).clusteredBy(query));
+    workingState.put(clustering.begin(load).in(LoadEntry.Phase.CLOSING));
     workingState.put(state.epoch().nextReportVersion());
     return true;
   }
@@ -284,28 +250,29 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
   private Table describe(LoadEntry load, long table) {
     List<RelationSchema> relations = load.request().relations();
     List<Type> types = relations.get((int) (table - load.id())).types();
-    return new Table(table, types, new Route.Anywhere(), List.of(), loadingTable(table).statistics())
+    return new Table(
+            table, types, new Route.Anywhere(), List.of(), loadingTable(table).statistics())
         .withSampleOf(Statistics.STAGE_SAMPLE_BYTES / relations.size());
   }
 
   private Optional<LeaderReply> acknowledge(LoadEntry load) {
     LoadRequest request = load.request();
     if (load.phase() == LoadEntry.Phase.CLOSING) {
-      if (isClustering(load)) {
+      if (clustering.isRunning(load)) {
         return Optional.empty();
       }
-      Optional<String> failure = clusteringFailure(load);
+      Optional<String> failure = clustering.failure(load);
       if (failure.isPresent()) {
         return Optional.of(fail(load, failure.get()));
       }
-      List<Long> tables = finalTables(load);
+      List<Long> tables = clustering.finalTables(load);
       if (!tables.stream().allMatch(replicaTracker::isSafe)) {
         return Optional.empty();
       }
       datasets.checkAddition(
           load.caller(), request.dataset(), request.relations(), request.append());
       datasets.add(load.caller(), request.dataset(), request.relations(), tables);
-      state.find(QueryOutcome.class, load.query()).ifPresent(catalogueGc::forget);
+      clustering.end(load);
       workingState.put(load.in(LoadEntry.Phase.COMMITTED));
     }
     DatasetEntry dataset =
@@ -315,37 +282,10 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
     return Optional.of(new LeaderReply.Datasets(List.of(datasets.status(dataset))));
   }
 
-  /** Only for a load that is not clustering any more. */
-  private Optional<String> clusteringFailure(LoadEntry load) {
-    Optional<QueryOutcome> outcome = state.find(QueryOutcome.class, load.query());
-    return load.query() == 0
-            || outcome.filter(end -> end.state() == QueryState.COMPLETE).isPresent()
-        ? Optional.empty()
-        : Optional.of(
-            "query %d, which was to cluster the rows, did not: %s"
-                .formatted(
-                    load.query(), outcome.map(QueryOutcome::reason).orElse("it was deleted")));
-  }
-
-  /** For each relation, its clustered table if that is finished, and otherwise its blocks. */
-  private List<Long> finalTables(LoadEntry load) {
-    Map<String, Long> clustered =
-        state.find(QueryOutcome.class, load.query()).map(QueryOutcome::answers).orElse(Map.of());
-    return load.tables().stream()
-        .map(table -> clustered.getOrDefault(load.relationOf(table), table))
-        .toList();
-  }
-
-  private boolean hasLostBothCopies(LoadEntry load) {
-    return finalTables(load).stream()
-        .anyMatch(table ->
-            !load.stagedTables().contains(table) && replicaTracker.unavailable().contains(table));
-  }
-
   /** Nothing has been promised yet, so a load that lost both copies of a block is given up. */
   private LeaderReply whyUnsafe(LoadEntry load) {
     Optional<String> failure =
-        !hasLostBothCopies(load)
+        !clustering.hasLostBothCopies(load)
             ? replicaTracker.diskFault()
             : Optional.of(
                 "both copies of a block were lost (" + replicaTracker.describeDownNodes() + ")");
@@ -379,14 +319,14 @@ LoadedBlock block = loadingTable(part.table()).add(new LoadedBlock(part, thinned
   }
 
   private void discard(LoadEntry load) {
-    queries.stopClustering(load);
-    state.find(QueryOutcome.class, load.query()).ifPresent(catalogueGc::forget);
+    clustering.end(load);
     forgetBlocks(load);
     touchedAtMillis.remove(load.id());
     workingState.remove(load);
   }
 
-  private void forgetBlocks(LoadEntry load) { datasets.budget().recountSoon();
+  private void forgetBlocks(LoadEntry load) {
+    datasets.budget().recountSoon();
     for (long table : load.tables()) {
       loadingTables.remove(table);
       state.all(LoadedBlock.class, table).forEach(workingState::remove);

@@ -57,13 +57,18 @@ final class LoadingTable {
     parts.put(part.ordinal(), part);
     assign(part.ordinal(), part.partition(), part.rows());
     int offered = statistics.sample().size() + block.statistics().sample().size();
-    List<byte[]> before = statistics.sketches(); statistics = statistics.plus(block.statistics());
+    List<byte[]> before = statistics.sketches();
+    statistics = statistics.plus(block.statistics());
     if (statistics.sample().size() < offered) {
       highestTicket = statistics.sample().getLast().ticket();
     }
     Statistics own = block.statistics().upTo(highestTicket);
-boolean sketchesRose = !Arrays.deepEquals(before.toArray(), statistics.sketches().toArray());
-return new LoadedBlock(part, sketchesRose ? own : new Statistics(own.rows(), own.digest(), List.of(), own.sample(), own.bounds()));
+    boolean sketchesRose = !Arrays.deepEquals(before.toArray(), statistics.sketches().toArray());
+    return new LoadedBlock(
+        part,
+        sketchesRose
+            ? own
+            : new Statistics(own.rows(), own.digest(), List.of(), own.sample(), own.bounds()));
   }
 
   /**
