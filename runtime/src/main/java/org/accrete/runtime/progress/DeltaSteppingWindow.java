@@ -5,7 +5,8 @@ import org.accrete.runtime.state.FrontierStats;
 /**
  * Keeps a stage whose values worsen at each step from running far ahead of its best unfinished
  * fact. Facts fire only within a window above that, which narrows while many of them are superseded
- * and widens while few are. It is so wide on most large inputs that it holds nobody back.
+ * and widens while few are. It starts boundless, and on most large inputs it never holds anybody
+ * back.
  *
  * <p>If values improve at each step instead, as the lengths of longest paths do, the best fact is
  * the one furthest ahead. The window is then given up, and facts fire by age.
@@ -22,15 +23,6 @@ final class DeltaSteppingWindow {
   /** So many in each partition may be wasted anyway: waiting for waves would cost more. */
   private static final double WASTE_PER_MILLISECOND = 1.5;
 
-  /** Waste shows only afterwards, so at first the firings of a wave may only grow so much. */
-  private static final double GROWTH = 1.5;
-
-  private static final double BURST = 3;
-  private static final int CAREFUL_GENERATIONS = 5;
-
-  /** The waves of a larger cluster are too slow for a careful start. */
-  private static final int MOST_CAREFUL_MEMBERS = 32;
-
   /** Values must be improving if the frontier has moved back this much more often than on. */
   private static final int MOST_RETREATS = 8;
 
@@ -38,21 +30,17 @@ final class DeltaSteppingWindow {
   private static final int EAGER_WAVES = 4;
 
   private final int partitions;
-  private final long carefulUntilNanos;
-  private long horizon;
+  private long horizon = Long.MAX_VALUE;
 
   /**
    * How far the horizon lies beyond the best unfinished fact, which last had rank {@code least}.
    */
-  private double width;
+  private double width = BOUNDLESS;
 
   private long least = Long.MIN_VALUE;
 
   /** The last stretch beyond the horizon that turned out to hold no facts. */
   private double lastGap;
-
-  /** The most firings of one wave, fading as waves go by. */
-  private double peakFired;
 
   /**
    * Firings that may be wasted, and those that were. Each wave halves what the earlier ones added.
@@ -63,14 +51,9 @@ final class DeltaSteppingWindow {
   private long lastNanos;
   private int retreats;
   private int eagerWaves;
-  private boolean hasSeenWaste;
 
-  DeltaSteppingWindow(int members, int partitions, long generationNanos, long nowNanos) {
-    boolean careful = members <= MOST_CAREFUL_MEMBERS;
+  DeltaSteppingWindow(int partitions, long nowNanos) {
     this.partitions = partitions;
-    carefulUntilNanos = nowNanos + (careful ? CAREFUL_GENERATIONS * generationNanos : 0);
-    horizon = careful ? Long.MIN_VALUE : Long.MAX_VALUE;
-    width = careful ? 0 : BOUNDLESS;
     lastNanos = nowNanos;
   }
 
@@ -109,8 +92,8 @@ final class DeltaSteppingWindow {
     }
     retreats =
         Math.max(-MOST_RETREATS, retreats + Integer.signum(Long.compare(least, frontier.least())));
-    width = adjusted(frontier, used, nowNanos);
-    peakFired = Math.max(0.9 * peakFired, (double) frontier.fired());
+    width = adjusted(frontier, used);
+
     least = frontier.least();
     long reach = least + (long) width;
     horizon = width >= 0x1p63 || reach < least ? Long.MAX_VALUE : reach;
@@ -122,24 +105,19 @@ final class DeltaSteppingWindow {
    *
    * @param used how far beyond the best fact the furthest firing was
    */
-  private double adjusted(FrontierStats frontier, double used, long nowNanos) {
+  private double adjusted(FrontierStats frontier, double used) {
     // Two empty stretches in a row tell the scale of the ranks; one may be a source's zero.
-    double gap = horizon == Long.MIN_VALUE ? 0 : distance(horizon, frontier.least());
+    double gap = distance(horizon, frontier.least());
     double scale = Math.min(gap, lastGap);
     lastGap = gap > 0 ? gap : lastGap;
     double excess = superseded / (tolerated + 4);
-    boolean careful = nowNanos - carefulUntilNanos < 0;
-    double fired = (double) frontier.fired();
+
     if (excess > 1) {
-      hasSeenWaste = true;
+
       superseded /= excess;
-      double felt = used < width / 8 && fired > partitions ? used : width;
+      double felt = used < width / 8 && frontier.fired() > partitions ? used : width;
       return felt * Math.max(0.5, 1 / Math.sqrt(excess));
-    } else if (!careful && !hasSeenWaste) {
-      return BOUNDLESS;
-    } else if (careful && fired > BURST * peakFired + partitions) {
-      return width / GROWTH;
-    } else if (frontier.least() <= least || (careful && fired > GROWTH * peakFired + 1)) {
+    } else if (frontier.least() <= least) {
       return width;
     }
     return Math.max(width * (1 + StrictMath.pow(1 - excess, 4)) + 0.5, scale);

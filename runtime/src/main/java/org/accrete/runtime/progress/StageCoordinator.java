@@ -86,8 +86,7 @@ final class StageCoordinator {
     this.publish = publish;
     pacer = new WavePacer(generationNanos, orders.members().size(), nowNanos);
     generations = new GenerationClock(0, generationNanos, nowNanos);
-    window =
-        new DeltaSteppingWindow(orders.members().size(), partitions, generationNanos, nowNanos);
+    window = new DeltaSteppingWindow(partitions, nowNanos);
     usageNanos = nowNanos;
     update(order, nowNanos);
     publish.accept(metrics.record(epoch, phase, WaveReport.NONE));

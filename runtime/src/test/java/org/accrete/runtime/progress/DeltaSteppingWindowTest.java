@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class DeltaSteppingWindowTest {
   private static final int FACTS_PER_RANK = 100;
 
-  private final DeltaSteppingWindow horizon = new DeltaSteppingWindow(4, 24, 100_000_000, 0);
+  private final DeltaSteppingWindow horizon = new DeltaSteppingWindow(24, 0);
   private long nanos;
   private long least;
 
@@ -22,12 +22,19 @@ class DeltaSteppingWindowTest {
   }
 
   @Test
+  void thereIsNoHorizonUntilFiringsAreWasted() {
+    observe(new FrontierStats(0, 500, 10_000, 100, false, false));
+    assertEquals(Long.MAX_VALUE, horizon.horizon());
+  }
+
+  @Test
   void withoutWasteTheWindowOpensWide() {
     assertTrue(sweep(80, _ -> 0) > 1_000_000);
   }
 
   @Test
   void aFrontThatKeepsFallingIsLetGo() {
+    narrow();
     for (int wave = 0; wave < 20; wave++) {
       observe(new FrontierStats(-100L * wave, 0, 10_000, 10_000, true, false));
     }
@@ -37,6 +44,7 @@ class DeltaSteppingWindowTest {
 
   @Test
   void theBestPendingFactIsAlwaysWithinReach() {
+    narrow();
     for (long rank :
         new long[] {Long.MIN_VALUE, -5, 1L << 62, Long.MAX_VALUE - 1, Long.MAX_VALUE}) {
       observe(new FrontierStats(rank, Long.MIN_VALUE, 0, 10_000, true, false));
@@ -54,9 +62,15 @@ class DeltaSteppingWindowTest {
     assertFalse(horizon.binds());
   }
 
+  /** One wave in which nearly all firings were wasted. */
+  private void narrow() {
+    observe(new FrontierStats(least, least + 10, 1_000, 1_000, false, false));
+    assertTrue(horizon.horizon() <= least + 10);
+  }
+
   /** Every wave finds the last window fired. Returns the final window. */
   private long sweep(int waves, LongUnaryOperator wasteByWidth) {
-    observe(new FrontierStats(least, Long.MIN_VALUE, 0, 0, true, false));
+    narrow();
     for (int wave = 0; wave < waves && horizon.horizon() < Integer.MAX_VALUE; wave++) {
       long width = horizon.horizon() - least + 1;
       least += width;
