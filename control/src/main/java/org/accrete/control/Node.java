@@ -1,6 +1,5 @@
 package org.accrete.control;
 
-import org.accrete.core.memory.HeapBudget;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.Optional;
@@ -33,6 +32,7 @@ import org.accrete.core.env.Mailbox;
 import org.accrete.core.env.Network;
 import org.accrete.core.env.NodeId;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.routing.Router;
 import org.accrete.core.wire.Codec;
@@ -60,7 +60,8 @@ public final class Node implements Network.Receiver {
   private final CommittedState committedState;
   private final Storage storage;
   private final Router router;
-  private final HeapBudget heap; private final Engine engine;
+  private final HeapBudget heap;
+  private final Engine engine;
   private final PeerMonitor peerMonitor;
   private final TreeNode treeNode;
   private final StateDispatcher dispatcher;
@@ -115,10 +116,13 @@ public final class Node implements Network.Receiver {
             settings.tuning().storage());
     router = new Router(self.id(), settings.tuning().routing(), watched, this::dispatch);
     heap = new HeapBudget(settings.tuning().limits().heapBytes());
-engine = new Engine(
+    engine =
+        new Engine(
             self.id(),
             self.workers(),
-            settings.tuning().limits(), heap, scheduler,
+            settings.tuning().limits(),
+            heap,
+            scheduler,
             router,
             memory,
             storage,
@@ -186,9 +190,12 @@ engine = new Engine(
   }
 
   public Router router() {
-    return router; }
+    return router;
+  }
 
-public HeapBudget heap() { return heap; }
+  public HeapBudget heap() {
+    return heap;
+  }
 
   /** Tells the listener of each peer whose process ceases to be a member. */
   public void onDeparture(Consumer<NodeId> listener) {
@@ -326,11 +333,16 @@ public HeapBudget heap() { return heap; }
             dispatcher.epoch().leader(), treeNode.sharedState().state().view().live().size());
       }
       followRole();
-      leaderClient.step(); heap.setCatalogueBytes(catalogueBytes()); return done; }
+      leaderClient.step();
+      heap.setCatalogueBytes(catalogueBytes());
+      return done;
+    }
 
-/** A leader also has its working state, and the compiled form of every query. */
-private long catalogueBytes() {
-return treeNode.sharedState().state().heapBytes() + committedState.heapBytes() * (lifecycle.leader().isPresent() ? 3 : 1); }
+    /** A leader also has its working state, and the compiled form of every query. */
+    private long catalogueBytes() {
+      return treeNode.sharedState().state().heapBytes()
+          + committedState.heapBytes() * (lifecycle.leader().isPresent() ? 3 : 1);
+    }
 
     @Override
     public long maxSleepNanos() {

@@ -35,8 +35,8 @@ import org.accrete.storage.upload.PartUploads;
  */
 final class StorageAgent implements Agent {
   private static final int EVENTS_PER_STEP = 256;
-  private static final long BUSY_PATIENCE_NANOS = 20_000_000;
-  private static final long IDLE_PATIENCE_NANOS = 500_000_000;
+  private static final long BUSY_SLEEP_NANOS = 20_000_000;
+  private static final long IDLE_SLEEP_NANOS = 500_000_000;
 
   private final StorageIo io;
   private final ManifestView view;
@@ -104,7 +104,7 @@ final class StorageAgent implements Agent {
 
   @Override
   public long maxSleepNanos() {
-    return downloads.isIdle() && uploads.isIdle() ? IDLE_PATIENCE_NANOS : BUSY_PATIENCE_NANOS;
+    return downloads.isIdle() && uploads.isIdle() ? IDLE_SLEEP_NANOS : BUSY_SLEEP_NANOS;
   }
 
   /** Safe for any thread. */

@@ -1,10 +1,10 @@
 package org.accrete.client.api;
 
-import com.fasterxml.jackson.core.StreamReadConstraints;
-import com.fasterxml.jackson.core.JsonFactory;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.MapperFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -31,12 +31,12 @@ public final class Json {
 
   private static ObjectMapper mapper(StreamReadConstraints constraints) {
     return JsonMapper.builder(JsonFactory.builder().streamReadConstraints(constraints).build())
-          .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
-          .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
-          .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
-          .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
-          .annotationIntrospector(new RequiredFieldIntrospector())
-          .build();
+        .propertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE)
+        .enable(EnumFeature.WRITE_ENUMS_TO_LOWERCASE)
+        .enable(MapperFeature.ACCEPT_CASE_INSENSITIVE_ENUMS)
+        .disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
+        .annotationIntrospector(new RequiredFieldIntrospector())
+        .build();
   }
 
   public static byte[] encode(Object value) {
@@ -61,7 +61,9 @@ public final class Json {
     return decode(Requests.MAPPER, type, json);
   }
 
-  private static <T> T decode(ObjectMapper mapper, Class<T> type, byte[] json) { try { T value = mapper.readValue(json, type);
+  private static <T> T decode(ObjectMapper mapper, Class<T> type, byte[] json) {
+    try {
+      T value = mapper.readValue(json, type);
       if (value == null) {
         throw new IllegalArgumentException("expected a JSON object, not null");
       }

@@ -64,11 +64,11 @@ public record QueryReport(
       @Tag(5) int hubs,
       @Tag(6) List<Count> joinedByRule,
       @Tag(7) List<Count> rowsByRelation,
-      @Tag(8) StageUsage loadStats,
+      @Tag(8) StageUsage usage,
       @Tag(value = 9, buildSpecific = true) Optional<StageProgress> progress) {
     public Stage withoutCounts() {
       return new Stage(
-          title, atSeconds, seconds, sealed, hubs, List.of(), List.of(), loadStats, progress);
+          title, atSeconds, seconds, sealed, hubs, List.of(), List.of(), usage, progress);
     }
   }
 

@@ -61,11 +61,16 @@ final class DatasetBudget {
    */
   long sampleBytes(String analyst, long tableRows, long relationRows) {
     double proportional = 2.0 * Statistics.SAMPLE_BYTES * tableRows / Math.max(1, relationRows);
-    return Math.min(sampleBytes(analyst), Math.max(LEAST_SAMPLE_BYTES, (long) proportional)); }
+    return Math.min(sampleBytes(analyst), Math.max(LEAST_SAMPLE_BYTES, (long) proportional));
+  }
 
-/** What the analyst's next sample may take, so that all of them stay within a quarter of the capacity. */
-long sampleBytes(String analyst) {
-return Math.max(LEAST_SAMPLE_BYTES, (capacityBytes() / 4 - held(analyst)) / 8); }
+  /**
+   * What the analyst's next sample may take, so that all of them stay within a quarter of the
+   * capacity.
+   */
+  long sampleBytes(String analyst) {
+    return Math.max(LEAST_SAMPLE_BYTES, (capacityBytes() / 4 - held(analyst)) / 8);
+  }
 
   private void recount() {
     recountAtMillis = workingState.millis() + RECOUNT_MILLIS;
@@ -82,7 +87,8 @@ return Math.max(LEAST_SAMPLE_BYTES, (capacityBytes() / 4 - held(analyst)) / 8); 
 
   private long bytesOf(LoadEntry load, long table) {
     return switch (load.phase()) {
-      case OPEN -> state.all(LoadedBlock.class, table).stream().mapToLong(LoadedBlock::heapBytes).sum();
+      case OPEN ->
+          state.all(LoadedBlock.class, table).stream().mapToLong(LoadedBlock::heapBytes).sum();
       case CLOSING -> state.tableBytes(table);
       case COMMITTED -> 0;
     };

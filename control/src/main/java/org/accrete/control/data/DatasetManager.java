@@ -1,6 +1,5 @@
 package org.accrete.control.data;
 
-import org.accrete.control.state.TableDescription;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -25,9 +24,9 @@ import org.accrete.control.state.CachedIndex;
 import org.accrete.control.state.Catalogue;
 import org.accrete.control.state.DatasetEntry;
 import org.accrete.control.state.RequestReceipt;
+import org.accrete.control.state.TableDescription;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Table;
-import org.accrete.core.query.FairShare;
 import org.accrete.core.rows.RelationSchema;
 import org.accrete.core.table.Part;
 
@@ -36,7 +35,6 @@ import org.accrete.core.table.Part;
  * lost lives on for as long as a running query uses it.
  */
 public final class DatasetManager {
-  
 
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9_][A-Za-z0-9_.-]{0,127}");
 
@@ -44,13 +42,17 @@ public final class DatasetManager {
   private static final long MOST_COUNTED_VALUES = 16 << 20;
 
   private final WorkingState workingState;
-  private final Catalogue state; private final DatasetBudget budget;
+  private final Catalogue state;
+  private final DatasetBudget budget;
 
   public DatasetManager(WorkingState workingState) {
     this.workingState = workingState;
-    this.state = workingState.state(); budget = new DatasetBudget(workingState); }
+    this.state = workingState.state();
+    budget = new DatasetBudget(workingState);
+  }
 
-DatasetBudget budget() { return budget;
+  DatasetBudget budget() {
+    return budget;
   }
 
   public DatasetEntry named(String name) {
@@ -64,7 +66,7 @@ DatasetBudget budget() { return budget;
       throw Refusal.badRequest(
           "'" + name + "' cannot name a data set; use up to 128 letters, digits, '_', '.' and '-'");
     }
-    
+
     if (!append && state.find(DatasetEntry.class, name).isEmpty()) {
       return;
     }
@@ -165,7 +167,8 @@ DatasetBudget budget() { return budget;
           .filter(kept -> !kept.survivesAppends())
           .forEach(workingState::remove);
       List<Long> more = Stream.concat(old.tables().stream(), Stream.of(tables.get(i))).toList();
-      chargeFor(dataset.owner(), tables.get(i), more); byName.put(schema.relation(), new DatasetEntry.StoredRelation(old.schema(), more));
+      chargeFor(dataset.owner(), tables.get(i), more);
+      byName.put(schema.relation(), new DatasetEntry.StoredRelation(old.schema(), more));
     }
     workingState.logAfterCommit(caller.analyst() + " added to data set " + name);
     workingState.put(new DatasetEntry(name, dataset.owner(), List.copyOf(byName.values())));
@@ -187,7 +190,9 @@ DatasetBudget budget() { return budget;
       if (relation.isPresent() && dataset.relations().size() > 1) {
         workingState.put(without(dataset, List.of(relation.get())));
       } else {
-        workingState.remove(dataset); } budget.recountSoon();
+        workingState.remove(dataset);
+      }
+      budget.recountSoon();
       workingState.put(new RequestReceipt(request, 0, workingState.millis()));
     }
   }
@@ -287,7 +292,8 @@ DatasetBudget budget() { return budget;
   private void chargeFor(String analyst, long added, List<Long> relation) {
     Table table = state.table(added);
     long rows = relation.stream().mapToLong(each -> state.table(each).statistics().rows()).sum();
-    Table thinned = table.withSampleOf(budget.sampleBytes(analyst, table.statistics().rows(), rows));
+    Table thinned =
+        table.withSampleOf(budget.sampleBytes(analyst, table.statistics().rows(), rows));
     if (thinned.statistics().sample().size() < table.statistics().sample().size()) {
       workingState.put(new TableDescription(thinned));
     }

@@ -1,6 +1,5 @@
 package org.accrete.control.gateway;
 
-import org.accrete.core.memory.HeapBudget;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -13,6 +12,7 @@ import org.accrete.control.api.DatasetStatus;
 import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.env.Scheduler;
+import org.accrete.core.memory.HeapBudget;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.RowList;
 import org.accrete.core.memory.Rows;
@@ -35,16 +35,22 @@ public final class DistinctRowCounter {
   private final LeaderClient leaderClient;
   private final Scheduler scheduler;
   private final Memory memory;
-  private final HeapBudget heap; private final Storage storage;
+  private final HeapBudget heap;
+  private final Storage storage;
   private final Map<List<Part>, CompletableFuture<Long>> counts = new HashMap<>();
   private CompletableFuture<?> last = CompletableFuture.completedFuture(null);
 
   public DistinctRowCounter(
-      LeaderClient leaderClient, Scheduler scheduler, Memory memory, HeapBudget heap, Storage storage) {
+      LeaderClient leaderClient,
+      Scheduler scheduler,
+      Memory memory,
+      HeapBudget heap,
+      Storage storage) {
     this.leaderClient = leaderClient;
     this.scheduler = scheduler;
     this.memory = memory;
-    this.heap = heap; this.storage = storage;
+    this.heap = heap;
+    this.storage = storage;
   }
 
   /** All data sets, with exact counts for the relations that can be counted in a few seconds. */
@@ -87,7 +93,7 @@ public final class DistinctRowCounter {
     List<Type> types = relation.schema().types();
     Rows rows = new Rows(memory, types.size());
     HeapBudget.Lease room = heap.lease();
-SymbolDictionary symbols = new SymbolDictionary(room::grow);
+    SymbolDictionary symbols = new SymbolDictionary(room::grow);
     CompletableFuture<Void> read = CompletableFuture.completedFuture(null);
     for (Part part : relation.uncounted()) {
       read =
@@ -95,7 +101,10 @@ SymbolDictionary symbols = new SymbolDictionary(room::grow);
               .thenAcceptAsync(lease -> append(part, lease, symbols, rows), scheduler::compute);
     }
     return read.thenApplyAsync(_ -> distinct(rows, types), scheduler::compute)
-        .whenComplete((_, _) -> { rows.close(); room.close(); });
+        .whenComplete((_, _) -> {
+          rows.close();
+          room.close();
+        });
   }
 
   private void append(Part part, PartLease lease, SymbolDictionary symbols, Rows rows) {

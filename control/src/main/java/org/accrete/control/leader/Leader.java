@@ -51,7 +51,7 @@ public final class Leader {
   private final DatasetManager datasets;
   private final LoadManager loads;
   private final QueryManager queries;
-  private final CatalogueGc catalogGc;
+  private final CatalogueGc catalogueGc;
   private final StageDecisions decisions;
   private final PendingRequests requests;
   private long flushBy = Long.MAX_VALUE;
@@ -75,8 +75,9 @@ public final class Leader {
     datasets = new DatasetManager(workingState);
 
     queries = new QueryManager(context, workingState, replicaTracker, rebalancer, datasets);
-    catalogGc = new CatalogueGc(workingState);
-    loads = new LoadManager(workingState, replicaTracker, rebalancer, datasets, queries, catalogGc);
+    catalogueGc = new CatalogueGc(workingState);
+    loads =
+        new LoadManager(workingState, replicaTracker, rebalancer, datasets, queries, catalogueGc);
     membership =
         new MembershipManager(
             context,
@@ -129,8 +130,8 @@ public final class Leader {
     queries.step();
     requests.step();
     loads.step();
-    catalogGc.step();
-    queries.reclaimProgramBytes(catalogGc::freeProgramBytes);
+    catalogueGc.step();
+    queries.reclaimProgramBytes(catalogueGc::freeProgramBytes);
     long now = context.scheduler().nanos();
     flushBy = Math.min(flushBy, now + PLANNING_GRACE_NANOS);
     if (!queries.arePlanning() || now >= flushBy) {
@@ -169,7 +170,7 @@ public final class Leader {
               new LeaderReply.StoredRelation(datasets.locate(r.dataset(), r.relation())));
       case LeaderRequest.Submit r -> queries.submit(r.caller(), r.query());
       case LeaderRequest.Explain r -> queries.explain(r.caller(), r.query());
-      case LeaderRequest.Await r -> queries.await(r.query(), r.patienceNanos());
+      case LeaderRequest.Await r -> queries.await(r.query(), r.timeoutNanos());
       case LeaderRequest.FindProgram r -> DeferredReply.of(queries.program(r.query()));
       case LeaderRequest.FindProfile r -> DeferredReply.of(queries.profile(r.query()));
       case LeaderRequest.FindTimeline r -> DeferredReply.of(queries.timeline(r.query()));
@@ -179,7 +180,7 @@ public final class Leader {
       case LeaderRequest.ListQueries _ -> DeferredReply.of(queries.list());
       case LeaderRequest.Cancel r -> DeferredReply.of(queries.cancel(r.caller(), r.query()));
       case LeaderRequest.Forget r ->
-          done(() -> queries.toForget(r.caller(), r.query()).ifPresent(catalogGc::forget));
+          done(() -> queries.toForget(r.caller(), r.query()).ifPresent(catalogueGc::forget));
       case LeaderRequest.TakeSnapshot r -> queries.snapshot(r.query());
       case LeaderRequest.FindSnapshot r ->
           DeferredReply.of(queries.snapshot(r.query(), r.sequence()));

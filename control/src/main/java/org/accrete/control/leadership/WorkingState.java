@@ -39,8 +39,8 @@ import org.jspecify.annotations.Nullable;
  * rests on are committed. If a batch fails, the term is over and the working state is thrown away.
  */
 public final class WorkingState {
-  private static final long COMMIT_PATIENCE_NANOS = 20_000_000_000L;
-  private static final long READ_PATIENCE_NANOS = 20_000_000;
+  private static final long COMMIT_TIMEOUT_NANOS = 20_000_000_000L;
+  private static final long READ_TIMEOUT_NANOS = 20_000_000;
   private static final long SLOW_COMMIT_MILLIS = 2_000;
 
   /** What may be on its way into the log at once, unless it is one thing. */
@@ -48,7 +48,6 @@ public final class WorkingState {
 
   /** Anything smaller never waits for larger things. */
   public static final long SMALL_BYTES = 16 << 10;
-
 
   /** One trip to a quorum, which settles the first so many of the waiting actions. */
   private record QuorumRound(boolean commits, long began, CatalogueEdits shared, int actions) {}
@@ -67,7 +66,8 @@ public final class WorkingState {
   private final Queue<Runnable> waiting = new ArrayDeque<>();
   private long version;
   private long published = ControlMessage.Update.ANY;
-  private long editCount; private long uncommittedBytes;
+  private long editCount;
+  private long uncommittedBytes;
   private @Nullable QuorumRound round;
   private boolean failed;
 
@@ -180,7 +180,7 @@ public final class WorkingState {
 
   /** Whether the term is over. */
   public boolean failed() {
-    return failed || (round != null && clock.nanos() - round.began > COMMIT_PATIENCE_NANOS);
+    return failed || (round != null && clock.nanos() - round.began > COMMIT_TIMEOUT_NANOS);
   }
 
   /**
@@ -191,7 +191,7 @@ public final class WorkingState {
     if (failed || (round != null && round.commits)) {
       return;
     }
-    if (!unsent.isEmpty() || (round != null && clock.nanos() - round.began > READ_PATIENCE_NANOS)) {
+    if (!unsent.isEmpty() || (round != null && clock.nanos() - round.began > READ_TIMEOUT_NANOS)) {
       CatalogueEdits edits = takeUnsent();
       CatalogueEdits shared =
           (published == ControlMessage.Update.ANY ? state.everything() : edits).shared();

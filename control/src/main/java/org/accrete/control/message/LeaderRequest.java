@@ -58,7 +58,7 @@ public sealed interface LeaderRequest {
 
   record Explain(Caller caller, QueryRequest query) implements LeaderRequest {}
 
-  record Await(long query, long patienceNanos) implements LeaderRequest {}
+  record Await(long query, long timeoutNanos) implements LeaderRequest {}
 
   record FindProgram(long query) implements LeaderRequest {}
 

@@ -163,7 +163,7 @@ final class HistoryRecorder {
             plan.hubs(),
             counts(joined),
             counts(rows),
-            progress.map(StageProgress::loadStats).orElse(StageUsage.NONE),
+            progress.map(StageProgress::usage).orElse(StageUsage.NONE),
             progress.filter(_ -> withProgress));
     return state
         .get(QueryHistoryEntry.class, run.id())

@@ -1,6 +1,5 @@
 package org.accrete.control.query;
 
-import java.util.function.LongUnaryOperator;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -9,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.CachedIndex;
@@ -67,7 +67,8 @@ final class IndexCache {
     }
     for (String name : StageLifecycle.keptNames(plan)) {
       run.space.pins.built.add(name);
-      usedAtMillis.put(name, workingState.millis()); }
+      usedAtMillis.put(name, workingState.millis());
+    }
   }
 
   /**
@@ -76,19 +77,32 @@ final class IndexCache {
    * @param urgent whether running queries lose what they have read before
    */
   long evict(long wantedBytes, boolean urgent, Collection<ActiveQuery> runs) {
-    return evict(wantedBytes, table -> ClusterSpace.bytesOf(state, List.of(table)), "on the disks", urgent, runs);
+    return evict(
+        wantedBytes,
+        table -> ClusterSpace.bytesOf(state, List.of(table)),
+        "on the disks",
+        urgent,
+        runs);
   }
 
   /** Each has a sample on the coordinators' heaps, however little it takes on the disks. */
   void evictForCatalogue(Collection<ActiveQuery> runs) {
-    long heldBytes = state.all(CachedIndex.class).stream().mapToLong(index -> state.tableBytes(index.table())).sum();
+    long heldBytes =
+        state.all(CachedIndex.class).stream()
+            .mapToLong(index -> state.tableBytes(index.table()))
+            .sum();
     long excessBytes = heldBytes - state.view().catalogueBytes() / 4;
     if (excessBytes > 0) {
       evict(excessBytes, state::tableBytes, "in the catalogue", false, runs);
     }
   }
 
-  private long evict(long wantedBytes, LongUnaryOperator bytesOfTable, String where, boolean urgent, Collection<ActiveQuery> runs) {
+  private long evict(
+      long wantedBytes,
+      LongUnaryOperator bytesOfTable,
+      String where,
+      boolean urgent,
+      Collection<ActiveQuery> runs) {
     Set<Long> inUse = new HashSet<>();
     state.all(RunningStage.class).forEach(stage -> inUse.addAll(stage.inputs()));
     List<CachedIndex> candidates = new ArrayList<>(state.all(CachedIndex.class));

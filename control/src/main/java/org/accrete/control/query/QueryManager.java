@@ -161,11 +161,11 @@ public final class QueryManager implements ClusteringQueries {
                 compiled, inputsToExplain(request, compiled), SealedWork.none(0)));
   }
 
-  public DeferredReply await(long query, long patienceNanos) {
+  public DeferredReply await(long query, long timeoutNanos) {
     DeferredReply ended =
         () ->
             queryScheduler.find(query).isPresent() ? Optional.empty() : Optional.of(status(query));
-    long millis = Math.min(LONGEST_WAIT_MILLIS, patienceNanos / 1_000_000);
+    long millis = Math.min(LONGEST_WAIT_MILLIS, timeoutNanos / 1_000_000);
     return ended.within(workingState, millis, () -> status(query));
   }
 

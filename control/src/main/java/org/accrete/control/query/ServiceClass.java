@@ -33,7 +33,7 @@ final class ServiceClass {
 
   /** Rows that a stage only makes up, computes and drops weigh less, but they weigh. */
   static boolean hasProvedHeavy(StageProgress progress) {
-    return Math.max(progress.loadStats().work(), progress.effort() / EFFORT_PER_ROW) >= SMALL_ROWS;
+    return Math.max(progress.usage().work(), progress.effort() / EFFORT_PER_ROW) >= SMALL_ROWS;
   }
 
   private static boolean isScanned(Table table, StagePlan stage) {

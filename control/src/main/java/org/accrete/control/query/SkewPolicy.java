@@ -27,7 +27,7 @@ record SkewPolicy(StageProgress progress, int workers, long ageMillis) {
         progress.hubs().stream().filter(hub -> sliced.stream().noneMatch(hub::isSameKey)).toList();
     Map<Long, Long> workByHash =
         fresh.stream().collect(groupingBy(Hub::hash, summingLong(Hub::work)));
-    long mean = progress.loadStats().work() / workers;
+    long mean = progress.usage().work() / workers;
     // A deep stage spends its time waiting for hops, and would wait for them all again. So an older
     // stage is given up only for a hub that is larger in proportion.
     long enough =

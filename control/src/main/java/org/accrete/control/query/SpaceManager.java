@@ -102,7 +102,9 @@ final class SpaceManager {
 
   void stageStarts(ActiveQuery run, StagePlan plan) {
     cache.use(run, plan);
-if (!StageLifecycle.keptNames(plan).isEmpty()) { cache.evictForCatalogue(runs); }
+    if (!StageLifecycle.keptNames(plan).isEmpty()) {
+      cache.evictForCatalogue(runs);
+    }
     if (!run.space.running) {
       run.space.running = true;
       run.space.runningSinceMillis = workingState.millis();
@@ -176,7 +178,7 @@ if (!StageLifecycle.keptNames(plan).isEmpty()) { cache.evictForCatalogue(runs); 
     query.stateBytes =
         stage
             .flatMap(running -> context.progress().apply(running.id()))
-            .map(progress -> progress.loadStats().peakBytes())
+            .map(progress -> progress.usage().peakBytes())
             .orElse(0L);
     Collection<Long> tables = state.get(SealedWork.class, run.id()).tables().values();
     query.heldBytes = query.stateBytes + ClusterSpace.bytesOf(state, tables);

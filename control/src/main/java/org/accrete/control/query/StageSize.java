@@ -27,7 +27,7 @@ import org.accrete.core.table.Statistics;
  */
 record StageSize(StateEstimate expected, long leastBytes) {
   /** Leaves room for the error of a count of distinct values, and for better packing. */
-  private static final double CAUTION = 0.6;
+  private static final double SAFETY_FACTOR = 0.6;
 
   static StageSize of(NextAction.Run next, Catalogue state) {
     StagePlan plan = next.stage();
@@ -77,6 +77,6 @@ record StageSize(StateEstimate expected, long leastBytes) {
         columns.size() == table.types().size()
             ? (double) storedBytes / statistics.rows()
             : ColumnCodec.width(rows);
-    return CAUTION * rows * rowBytes;
+    return SAFETY_FACTOR * rows * rowBytes;
   }
 }

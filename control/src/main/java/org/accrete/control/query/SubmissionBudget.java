@@ -1,11 +1,11 @@
 package org.accrete.control.query;
 
-import org.accrete.control.api.QueryRequest;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.function.ObjLongConsumer;
+import org.accrete.control.api.QueryRequest;
 import org.accrete.control.api.Refusal;
 import org.accrete.control.leadership.WorkingState;
 import org.accrete.control.state.LoadEntry;
@@ -14,11 +14,10 @@ import org.accrete.control.state.SubmissionEntry;
 import org.accrete.core.query.FairShare;
 
 /**
- * Bounds the bytes that queries put on the coordinators' heaps, and shares them
- * between analysts. A request that does not fit is told to try again, and a stage waits.
+ * Bounds the bytes that queries put on the coordinators' heaps, and shares them between analysts. A
+ * request that does not fit is told to try again, and a stage waits.
  */
 final class SubmissionBudget {
-  
 
   /** Every node is sent all running stages, in one frame. */
   private static final long RUNNING_STAGE_BYTES = 24 << 20;
@@ -26,14 +25,13 @@ final class SubmissionBudget {
   private static final long BYTES_PER_COLUMN = 64;
 
   private final WorkingState workingState;
-  
+
   private final Map<String, Long> bytesByAnalyst = new HashMap<>();
-  
+
   private long endedBytes;
 
   SubmissionBudget(WorkingState workingState) {
     this.workingState = workingState;
-    
   }
 
   /** Counts again what each analyst's queries hold, ended or not, and their loads and receipts. */
@@ -96,9 +94,13 @@ final class SubmissionBudget {
       own += query.analyst().equals(analyst) ? query.stageBytes : 0;
       total += query.stageBytes;
     }
-    return planBytes < WorkingState.SMALL_BYTES || FairShare.allows(own, total, Math.min(RUNNING_STAGE_BYTES, capacityBytes() / 2)); }
+    return planBytes < WorkingState.SMALL_BYTES
+        || FairShare.allows(own, total, Math.min(RUNNING_STAGE_BYTES, capacityBytes() / 2));
+  }
 
-  /** Refuses a request that the coordinators could not copy as often as they must, about ten times. */
+  /**
+   * Refuses a request that the coordinators could not copy as often as they must, about ten times.
+   */
   void checkSize(QueryRequest request) {
     long mostBytes = capacityBytes() / 6;
     if (request.bytes() > mostBytes) {

@@ -22,9 +22,10 @@ import org.accrete.core.query.FairShare;
 final class SubmissionIntake {
   private static final int MOST_UNFINISHED = 1_000;
 
-  
-
-  /** What the smallest request that is being compiled or explained counts as, which bounds their number. */
+  /**
+   * What the smallest request that is being compiled or explained counts as, which bounds their
+   * number.
+   */
   private static final long LEAST_REQUEST_BYTES = 16 << 10;
 
   /** Nobody can cancel an explanation, so it gets less time than a query's plan. */
@@ -102,10 +103,11 @@ final class SubmissionIntake {
   /** Compiles, and then goes on with {@code next}. The request counts until it has its reply. */
   private DeferredReply whileCompiling(
       Caller caller, QueryRequest request, Function<CompiledQuery, DeferredReply> next) {
-    budget.checkSize(request); String analyst = caller.analyst();
+    budget.checkSize(request);
+    String analyst = caller.analyst();
     long total = compilingByAnalyst.values().stream().mapToLong(Long::longValue).sum();
     long capacityBytes = workingState.state().view().catalogueBytes() / 4;
-if (!FairShare.allows(compilingByAnalyst.getOrDefault(analyst, 0L), total, capacityBytes)) {
+    if (!FairShare.allows(compilingByAnalyst.getOrDefault(analyst, 0L), total, capacityBytes)) {
       throw Refusal.unavailable("the leader is still compiling earlier requests; try again");
     }
     long bytes = Math.max(request.bytes(), LEAST_REQUEST_BYTES);

@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 public final class Catalogue {
   private final Map<EntryKind, NavigableMap<EntryKey, CatalogueEntry>> byKind =
       new EnumMap<>(EntryKind.class);
-  private @Nullable ClusterView view; private long heapBytes;
+  private @Nullable ClusterView view;
+  private long heapBytes;
 
   public void apply(CatalogueEdits edits) {
     edits.removals().forEach(this::remove);
@@ -24,14 +25,19 @@ public final class Catalogue {
 
   public void put(CatalogueEntry entry) {
     EntryKey key = entry.key();
-    CatalogueEntry old = changing(key).put(key, entry); heapBytes += entry.heapBytes() - (old == null ? 0 : old.heapBytes());
+    CatalogueEntry old = changing(key).put(key, entry);
+    heapBytes += entry.heapBytes() - (old == null ? 0 : old.heapBytes());
   }
 
   public void remove(EntryKey key) {
-    CatalogueEntry old = changing(key).remove(key); heapBytes -= old == null ? 0 : old.heapBytes(); }
+    CatalogueEntry old = changing(key).remove(key);
+    heapBytes -= old == null ? 0 : old.heapBytes();
+  }
 
-/** Roughly what all its entries take on the heap. */
-public long heapBytes() { return heapBytes; }
+  /** Roughly what all its entries take on the heap. */
+  public long heapBytes() {
+    return heapBytes;
+  }
 
   public CatalogueEdits everything() {
     return new CatalogueEdits(
@@ -104,7 +110,8 @@ public long heapBytes() { return heapBytes; }
 
   /** Roughly what a table's entries take on a coordinator's heap. */
   public long tableBytes(long table) {
-    return get(TableParts.class, table).heapBytes() + get(TableDescription.class, table).heapBytes();
+    return get(TableParts.class, table).heapBytes()
+        + get(TableDescription.class, table).heapBytes();
   }
 
   public boolean hasTable(long table) {

@@ -33,5 +33,7 @@ public sealed interface CatalogueEntry
   EntryKey key();
 
   /** Roughly what it takes on the heap. Entries that a user cannot make large count as nothing. */
-  default long heapBytes() { return 0; }
+  default long heapBytes() {
+    return 0;
+  }
 }

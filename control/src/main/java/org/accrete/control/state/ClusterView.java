@@ -87,11 +87,12 @@ public final class ClusterView {
   }
 
   /**
-   * What queries may keep in the catalogue, beside which data sets may keep half as much, and kept indexes a quarter. It follows the smallest node,
-   * since any may become a coordinator.
+   * What queries may keep in the catalogue, beside which data sets may keep half as much, and kept
+   * indexes a quarter. It follows the smallest node, since any may become a coordinator.
    */
   public long catalogueBytes() {
-    long memoryBytes = live.stream().mapToLong(member -> member.identity().memoryBytes()).min().orElse(0);
+    long memoryBytes =
+        live.stream().mapToLong(member -> member.identity().memoryBytes()).min().orElse(0);
     return Math.clamp(memoryBytes / 20, 16L << 20, 512L << 20);
   }
 

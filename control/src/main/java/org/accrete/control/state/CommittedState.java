@@ -68,9 +68,11 @@ public final class CommittedState implements Consensus.StateMachine {
     return this.version == version && this.author == author;
   }
 
-  public synchronized long heapBytes() { return catalogue.heapBytes(); }
+  public synchronized long heapBytes() {
+    return catalogue.heapBytes();
+  }
 
-/** How long ago the last change was applied here. */
+  /** How long ago the last change was applied here. */
   public synchronized long idleNanos() {
     return clock.nanos() - changedAt;
   }

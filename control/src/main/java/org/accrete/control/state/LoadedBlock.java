@@ -8,7 +8,8 @@ import org.accrete.core.wire.Tag;
 @Tag(8)
 public record LoadedBlock(@Tag(1) Part part, @Tag(2) Statistics statistics)
     implements CatalogueEntry {
-  @Override public long heapBytes() {
+  @Override
+  public long heapBytes() {
     return TableParts.HEAP_BYTES_EACH + statistics.heapBytes();
   }
 

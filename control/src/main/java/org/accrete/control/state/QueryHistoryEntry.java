@@ -65,7 +65,8 @@ public record QueryHistoryEntry(
         profile.plus(busyNanos, costs));
   }
 
-  @Override public long heapBytes() {
+  @Override
+  public long heapBytes() {
     long items = (long) profile.rules().size() + recoveries.size();
     for (QueryReport.Stage stage : stages) {
       items += 1L + stage.joinedByRule().size() + stage.rowsByRelation().size();

@@ -20,7 +20,8 @@ public record RequestReceipt(@Tag(1) String request, @Tag(2) long id, @Tag(3) lo
     return request.split(" ", 3)[1];
   }
 
-  @Override public long heapBytes() {
+  @Override
+  public long heapBytes() {
     return 150L + request.length();
   }
 

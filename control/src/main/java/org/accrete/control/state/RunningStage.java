@@ -1,6 +1,5 @@
 package org.accrete.control.state;
 
-import org.accrete.core.plan.Source;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -8,6 +7,7 @@ import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.accrete.core.plan.Seal;
+import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Table;
 import org.accrete.core.wire.Tag;
@@ -40,7 +40,7 @@ public record RunningStage(
   /** A stage that has run for this long will probably go on, and is costly to start again. */
   public static final long LONG_MILLIS = 10_000;
 
-private static final int BYTES_PER_STEP = 200;
+  private static final int BYTES_PER_STEP = 200;
 
   public boolean isLong(long nowMillis) {
     return nowMillis - startedAtMillis >= LONG_MILLIS;
@@ -80,9 +80,19 @@ private static final int BYTES_PER_STEP = 200;
         .mapToLong(store -> id + store);
   }
 
-  @Override public long heapBytes() { return plan.pipelines().stream().mapToLong(pipeline -> BYTES_PER_STEP * (1L + pipeline.steps().size()) + (pipeline.source() instanceof Source.Literal literal ? literal.block().length : 0)).sum(); }
+  @Override
+  public long heapBytes() {
+    return plan.pipelines().stream()
+        .mapToLong(pipeline ->
+            BYTES_PER_STEP * (1L + pipeline.steps().size())
+                + (pipeline.source() instanceof Source.Literal literal
+                    ? literal.block().length
+                    : 0))
+        .sum();
+  }
 
-@Override public EntryKey key() {
+  @Override
+  public EntryKey key() {
     return EntryKey.of(EntryKind.STAGE, query);
   }
 }

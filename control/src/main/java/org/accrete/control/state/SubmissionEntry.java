@@ -35,9 +35,13 @@ public record SubmissionEntry(
         query, caller, request.withoutFacts(), atMillis, wallMillis, Map.of(), outputs);
   }
 
-  @Override public long heapBytes() { return request.bytes(); }
+  @Override
+  public long heapBytes() {
+    return request.bytes();
+  }
 
-@Override public EntryKey key() {
+  @Override
+  public EntryKey key() {
     return EntryKey.of(EntryKind.SUBMISSION, query);
   }
 }

@@ -6,9 +6,13 @@ import org.accrete.core.wire.Tag;
 /** A finished table as the planner sees it. It goes with the {@link TableParts}. */
 @Tag(9)
 public record TableDescription(@Tag(1) Table table) implements CatalogueEntry {
-  @Override public long heapBytes() { return table.statistics().heapBytes(); }
+  @Override
+  public long heapBytes() {
+    return table.statistics().heapBytes();
+  }
 
-@Override public EntryKey key() {
+  @Override
+  public EntryKey key() {
     return EntryKey.of(EntryKind.DESCRIPTION, table.id());
   }
 }

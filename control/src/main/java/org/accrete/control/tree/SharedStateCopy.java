@@ -1,6 +1,5 @@
 package org.accrete.control.tree;
 
-import org.accrete.control.state.CatalogueEntry;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
@@ -10,6 +9,7 @@ import java.util.TreeMap;
 import org.accrete.control.message.ControlMessage;
 import org.accrete.control.port.HistoryPosition;
 import org.accrete.control.state.Catalogue;
+import org.accrete.control.state.CatalogueEntry;
 
 /**
  * A node's copy of the shared state. It only ever holds a committed version, and only moves to
@@ -19,13 +19,14 @@ import org.accrete.control.state.Catalogue;
 public final class SharedStateCopy {
   private static final int UPDATES_KEPT = 64;
 
-/** An update may hold the facts of a stage that has long ended. */
-private static final long KEPT_BYTES = 4 << 20;
+  /** An update may hold the facts of a stage that has long ended. */
+  private static final long KEPT_BYTES = 4 << 20;
 
   private final NavigableMap<Long, ControlMessage.Update> early = new TreeMap<>();
   private final Deque<ControlMessage.Update> recent = new ArrayDeque<>();
   private Catalogue state = new Catalogue();
-  private long recentBytes; private long version;
+  private long recentBytes;
+  private long version;
   private HistoryPosition position;
 
   /** Starts empty, on a folder that is at this position. */
@@ -59,7 +60,8 @@ private static final long KEPT_BYTES = 4 << 20;
         return applied;
       }
       state = new Catalogue();
-      recent.clear(); recentBytes = 0;
+      recent.clear();
+      recentBytes = 0;
       apply(update, applied);
     } else {
       early.put(update.from(), update);
@@ -69,13 +71,16 @@ private static final long KEPT_BYTES = 4 << 20;
         next != null && next.term() == position.term();
         next = early.remove(version)) {
       apply(next, applied);
-      recent.addLast(next); recentBytes += heapBytes(next);
+      recent.addLast(next);
+      recentBytes += heapBytes(next);
     }
     early.headMap(version).clear();
     while (early.size() > UPDATES_KEPT) {
       early.pollLastEntry();
     }
-    while (recent.size() > UPDATES_KEPT || recentBytes > KEPT_BYTES) { recentBytes -= heapBytes(recent.removeFirst()); }
+    while (recent.size() > UPDATES_KEPT || recentBytes > KEPT_BYTES) {
+      recentBytes -= heapBytes(recent.removeFirst());
+    }
     return applied;
   }
 
@@ -90,9 +95,11 @@ private static final long KEPT_BYTES = 4 << 20;
         : missed;
   }
 
-  private static long heapBytes(ControlMessage.Update update) { return update.edits().puts().stream().mapToLong(CatalogueEntry::heapBytes).sum(); }
+  private static long heapBytes(ControlMessage.Update update) {
+    return update.edits().puts().stream().mapToLong(CatalogueEntry::heapBytes).sum();
+  }
 
-private void apply(ControlMessage.Update update, List<ControlMessage.Update> applied) {
+  private void apply(ControlMessage.Update update, List<ControlMessage.Update> applied) {
     state.apply(update.edits());
     version = update.to();
     position = state.history().at(version);

@@ -27,7 +27,7 @@ public final class TreeRouter implements Network {
    * How many suspicions of its subtree a node passes on at a time. The rest are repeated until
    * these are settled, which mostly settles them too.
    */
-  private static final int MOST_CASES = 4;
+  private static final int MOST_FORWARDED = 4;
 
   private record ForwardedSuspicion(NodeId accuser, NodeId accused) {}
 
@@ -110,7 +110,7 @@ public final class TreeRouter implements Network {
   private boolean hasRoomFor(ForwardedSuspicion open) {
     long now = clock.nanos();
     passedAt.values().removeIf(at -> now - at > 3 * timings.heartbeatNanos());
-    if (passedAt.size() == MOST_CASES && !passedAt.containsKey(open)) {
+    if (passedAt.size() == MOST_FORWARDED && !passedAt.containsKey(open)) {
       return false;
     }
     passedAt.put(open, now);

@@ -40,7 +40,7 @@ class CatalogueGcTest {
   private final ManualClock clock = new ManualClock();
   private final WorkingState workingState = new WorkingState(context(), 1, _ -> {});
   private final Catalogue state = workingState.state();
-  private final CatalogueGc catalogGc = new CatalogueGc(workingState);
+  private final CatalogueGc catalogueGc = new CatalogueGc(workingState);
 
   @Test
   void aResultAndItsTableAreKeptForAWeekAndNoLonger() {
@@ -97,7 +97,7 @@ class CatalogueGcTest {
 
   private void sweepAfter(Duration wait) {
     clock.advance(wait.toMillis());
-    catalogGc.step();
+    catalogueGc.step();
   }
 
   private List<Long> results() {

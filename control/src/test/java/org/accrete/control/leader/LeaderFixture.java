@@ -198,9 +198,12 @@ final class LeaderFixture implements Consensus {
     putBlock(load, block, BlockOrigin.UNKNOWN, rows);
   }
 
-  void putBlock(long load, int block, BlockOrigin origin, long rows) { putBlock(load, block, origin, Statistics.counted(rows)); }
+  void putBlock(long load, int block, BlockOrigin origin, long rows) {
+    putBlock(load, block, origin, Statistics.counted(rows));
+  }
 
-void putBlock(long load, int block, BlockOrigin origin, Statistics statistics) { long rows = statistics.rows();
+  void putBlock(long load, int block, BlockOrigin origin, Statistics statistics) {
+    long rows = statistics.rows();
     LeaderRequest place =
         new LeaderRequest.PlaceBlock(ADA, load, "edge", block, origin, EDGE.types(), rows);
     if (ask(place, LeaderReply.class) instanceof LeaderReply.BlockPlacement placement) {
@@ -213,10 +216,7 @@ void putBlock(long load, int block, BlockOrigin origin, Statistics statistics) {
               .holders();
       ask(
           new LeaderRequest.RecordBlock(
-              load,
-              new LoadedBlock(part, statistics),
-              holders,
-              placement.holdersVersion()),
+              load, new LoadedBlock(part, statistics), holders, placement.holdersVersion()),
           LeaderReply.Done.class);
     }
   }

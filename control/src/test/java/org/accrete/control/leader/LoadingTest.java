@@ -1,7 +1,5 @@
 package org.accrete.control.leader;
 
-import java.util.Collections;
-import java.util.ArrayList;
 import static org.accrete.control.leader.LeaderFixture.ADA;
 import static org.accrete.control.leader.LeaderFixture.BOB;
 import static org.junit.jupiter.api.Assertions.assertEquals;
@@ -10,7 +8,9 @@ import static org.junit.jupiter.api.Assertions.assertInstanceOf;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -198,7 +198,9 @@ class LoadingTest {
   @Test
   void anAppendKeepsASampleInProportionToItsRows() {
     List<Statistics.Sampled> sample =
-        LongStream.range(0, 4096).mapToObj(i -> new Statistics.Sampled(i, new long[] {i, i})).toList();
+        LongStream.range(0, 4096)
+            .mapToObj(i -> new Statistics.Sampled(i, new long[] {i, i}))
+            .toList();
     Statistics statistics = new Statistics(1 << 20, 0, List.of(), sample);
     List<Integer> kept = new ArrayList<>();
 
@@ -220,7 +222,8 @@ class LoadingTest {
     Statistics wide = new Statistics(1, 0, Collections.nCopies(70_000, new byte[1]), List.of());
     cluster.putBlock(load, 0, BlockOrigin.UNKNOWN, wide);
     LeaderRequest next =
-        new LeaderRequest.PlaceBlock(ADA, load, "edge", 1, BlockOrigin.UNKNOWN, LeaderFixture.EDGE.types(), 1);
+        new LeaderRequest.PlaceBlock(
+            ADA, load, "edge", 1, BlockOrigin.UNKNOWN, LeaderFixture.EDGE.types(), 1);
 
     assertTrue(cluster.refusal(next).message().contains("your share"));
     LoadRequest another = new LoadRequest("his", "other", List.of(LeaderFixture.EDGE), false);

@@ -52,7 +52,7 @@ abstract class QueryScenario {
     return ((LeaderReply.Outputs) reply.get().orElseThrow()).result();
   }
 
-  void show(StageProgress.Phase phase, StageUsage loadStats, long effort, List<Hub> hubs) {
+  void show(StageProgress.Phase phase, StageUsage usage, long effort, List<Hub> hubs) {
     cluster.progress =
         Optional.of(
             new StageProgress(
@@ -67,7 +67,7 @@ abstract class QueryScenario {
                 List.of(),
                 List.of(),
                 List.of(),
-                loadStats,
+                usage,
                 hubs));
     cluster.pass(50);
   }

@@ -12,15 +12,19 @@ import org.accrete.core.rows.RowSource;
 public final class BlockBuilder {
   private static final int FIRST_CAPACITY = 1024;
 
-  /** For the dictionary, and for the text with its repeats, so that the encoded block is small too. */
-public static final int MOST_SYMBOL_BYTES = 8 << 20;
+  /**
+   * For the dictionary, and for the text with its repeats, so that the encoded block is small too.
+   */
+  public static final int MOST_SYMBOL_BYTES = 8 << 20;
 
   private final List<Type> types;
   private final Consumer<RowBlock> blocks;
   private final int mostRows;
   private int capacity;
   private long[][] columns;
-  private SymbolDictionary symbols = newDictionary(); private long dictionaryBytes; private long symbolBytes;
+  private SymbolDictionary symbols = newDictionary();
+  private long dictionaryBytes;
+  private long symbolBytes;
   private int rows;
 
   public BlockBuilder(List<Type> types, Consumer<RowBlock> blocks) {
@@ -50,15 +54,18 @@ public static final int MOST_SYMBOL_BYTES = 8 << 20;
     }
   }
 
-  private SymbolDictionary newDictionary() { return new SymbolDictionary(more -> dictionaryBytes += more); }
+  private SymbolDictionary newDictionary() {
+    return new SymbolDictionary(more -> dictionaryBytes += more);
+  }
 
-/** Hands on the rows so far, if there are any. */
+  /** Hands on the rows so far, if there are any. */
   public void flush() {
     if (rows > 0) {
       blocks.accept(new RowBlock(types, columns, rows, symbols));
       capacity = Math.min(FIRST_CAPACITY, mostRows);
       columns = new long[types.size()][capacity];
-      symbols = newDictionary(); dictionaryBytes = 0;
+      symbols = newDictionary();
+      dictionaryBytes = 0;
       symbolBytes = 0;
       rows = 0;
     }

@@ -57,7 +57,7 @@ final class ChannelSender implements AutoCloseable {
       RuntimeLimits limits,
       Memory memory,
       LongConsumer beforeGrowth) {
-    beforeGrowth.accept(VECTORS_OF_SCRATCH * limits.vectorRows() * bytesPerRow(channel));
+    beforeGrowth.accept((long) VECTORS_OF_SCRATCH * limits.vectorRows() * bytesPerRow(channel));
     this.beforeGrowth = beforeGrowth;
     this.number = number;
     this.channel = channel;

@@ -14,8 +14,6 @@ import org.accrete.core.plan.MatchPatterns;
 
 /** The operators on symbols, which are strings of bytes. */
 final class SymbolKernels {
-  /** A recursion can double a symbol at each step, and would fill any heap within forty. */
-
   /** A match cannot be suspended, and takes up to 20 ns for each byte and state. */
   private static final long MOST_MATCH_STEPS = 1 << 24;
 

@@ -27,7 +27,7 @@ public record StageProgress(
     List<PipelineStats> pipelines,
     List<Long> rowsByStore,
     List<NodeLoad> nodes,
-    StageUsage loadStats,
+    StageUsage usage,
     List<Hub> hubs) {
 
   /** Where the stage is in this epoch. */

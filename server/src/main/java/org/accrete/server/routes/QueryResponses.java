@@ -56,9 +56,9 @@ final class QueryResponses {
         stage.seconds(),
         stage.sealed(),
         stage.hubs(),
-        stage.loadStats().work(),
-        stage.loadStats().busiestWork(),
-        stage.loadStats().peakBytes(),
+        stage.usage().work(),
+        stage.usage().busiestWork(),
+        stage.usage().peakBytes(),
         rules(stage));
   }
 

@@ -36,8 +36,8 @@ public final class Download {
   }
 
   private static final int WINDOW_CHUNKS = 16;
-  private static final long SOURCE_PATIENCE_NANOS = SECOND;
-  private static final long WINDOW_PATIENCE_NANOS = 4 * SECOND;
+  private static final long SOURCE_TIMEOUT_NANOS = SECOND;
+  private static final long WINDOW_TIMEOUT_NANOS = 4 * SECOND;
 
   private final StorageIo io;
   private final ManifestView view;
@@ -163,14 +163,14 @@ public final class Download {
     }
     if (source != null && requested == received + unwritten.size()) {
       heardNanos = io.nanos();
-    } else if (source != null && silentNanos() > SOURCE_PATIENCE_NANOS) {
+    } else if (source != null && silentNanos() > SOURCE_TIMEOUT_NANOS) {
       searchAgain();
     }
     if (source != null) {
       return request(source, allowance);
     }
     search.advance();
-    if (silentNanos() > WINDOW_PATIENCE_NANOS) {
+    if (silentNanos() > WINDOW_TIMEOUT_NANOS) {
       closeWindow();
     }
     return 0;

@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
  * reading leaves nothing on this node's disk and works when that is full.
  */
 public final class PartReads {
-  private static final long PATIENCE_NANOS = 20 * SECOND;
+  private static final long TIMEOUT_NANOS = 20 * SECOND;
 
   private final LocalParts local;
   private final DownloadScheduler downloads;
@@ -56,7 +56,7 @@ public final class PartReads {
     /** Says whether the read is over. */
     boolean advance() {
       if (download != null) {
-        if (download.hasNoSource() || download.silentNanos() > PATIENCE_NANOS || outcome.isDone()) {
+        if (download.hasNoSource() || download.silentNanos() > TIMEOUT_NANOS || outcome.isDone()) {
           download.cancel(
               "no reachable node holds partition "
                   + part.partition()

@@ -34,7 +34,7 @@ public final class PartUpload {
   private static final int INLINE_DIVISOR = 4;
 
   /** By then a replica whose disk is full has been replaced, if the cluster can spare it. */
-  private static final long REFUSAL_PATIENCE_NANOS = 10 * SECOND;
+  private static final long REFUSAL_TIMEOUT_NANOS = 10 * SECOND;
 
   private record Refusal(String reason, long sinceNanos) {}
 
@@ -132,7 +132,7 @@ public final class PartUpload {
       return Optional.of("table " + part.table() + " is no longer wanted");
     }
     return refusals.entrySet().stream()
-        .filter(each -> io.nanos() - each.getValue().sinceNanos() > REFUSAL_PATIENCE_NANOS)
+        .filter(each -> io.nanos() - each.getValue().sinceNanos() > REFUSAL_TIMEOUT_NANOS)
         .findFirst()
         .map(
             each -> "node " + each.getKey() + " cannot store a table: " + each.getValue().reason());
