@@ -26,7 +26,8 @@ public enum BenchmarkData {
   FAMILIES("same-generation"),
   POINTERS("points-to"),
   CLASSES("call-graph call-graph-split"),
-  COMMUNITIES("triangles cliques");
+  COMMUNITIES("cliques"),
+  POWER_LAW("triangles squares");
 
   private static final long SNAPSHOTS = 64;
   private static final long PARTICLES_PER_HALO = 16;
@@ -52,6 +53,7 @@ public enum BenchmarkData {
       case FAMILIES -> generated("families", rows / 50);
       case POINTERS -> generated("pointers", rows / 10);
       case CLASSES -> SyntheticProgram.relations(rows / 20);
+      case POWER_LAW -> List.of(powerLaw(rows / 6));
       case COMMUNITIES -> List.of(communities(rows / 3));
     };
   }
@@ -176,6 +178,19 @@ public enum BenchmarkData {
     LongUnaryOperator to =
         row -> from.applyAsLong(row) + 1 + random(row + edges, row % 8 == 0 ? vertices : 64);
     return FormulaRelation.of("link from to", edges, from, to);
+  }
+
+  /** Edges to higher ids, whose ends are drawn as in the Chung-Lu model, so that hubs have both. */
+  private static RowSource powerLaw(long edges) {
+    long vertices = edges / 4;
+    LongUnaryOperator end =
+        seed ->
+            random((long) (vertices * Math.pow(random(seed, edges) / (double) edges, 2.5)), edges);
+    return FormulaRelation.of(
+        "link from to",
+        edges,
+        row -> Math.min(end.applyAsLong(row), end.applyAsLong(~row)),
+        row -> Math.max(end.applyAsLong(row), end.applyAsLong(~row)));
   }
 
   static long random(long seed, long bound) {

@@ -120,6 +120,15 @@ final class StagePrinter {
               .formatted(stage.inputName(table), named(key), names.get(equal.register()));
       case Step.Exists(long table, var key, int register) ->
           "%s = %s has (%s)".formatted(names.get(register), stage.inputName(table), named(key));
+      case Step.Count(long table, var key, int register) ->
+          "%s = rows of %s for (%s)"
+              .formatted(names.get(register), stage.inputName(table), named(key));
+      case Step.Select(int choice, var options, int register) ->
+          "%s = by %s, one of (%s)"
+              .formatted(names.get(register), names.get(choice), named(options));
+      case Step.ProbeOneOf(int choice, var probes) ->
+          "by %s, one of:".formatted(names.get(choice))
+              + probes.stream().map(probe -> "\n      " + describe(probe)).collect(joining());
       case Step.Compute(int register, var value) -> names.get(register) + " = " + describe(value);
       case Step.PartitionNumber(int register) -> names.get(register) + " = this partition";
       case Step.Filter(Expression test) -> "keep if " + describe(test);

@@ -15,7 +15,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
-import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
@@ -125,6 +125,19 @@ final class PlannerTest {
 
     load("a", LARGE, row -> row / 20);
     assertInstanceOf(Route.Hashed.class, stages(rules).getFirst().stores().getFirst().route());
+  }
+
+  @Test
+  void aCyclicJoinIntersectsOnlyIfItsListsAreSkewed() {
+    String triangles = "out(x, y) :- a(x, y), a(x, z), a(y, z).";
+    load("a", LARGE, row -> row / 20, row -> row % 5003);
+    assertEquals(List.of(), steps(stages(triangles).getLast(), Step.ProbeOneOf.class));
+
+    load("a", LARGE, row -> row % 4 == 0 ? 0 : row, row -> row % 4 == 1 ? 0 : row + 1);
+    assertEquals(2, steps(stages(triangles).getLast(), Step.ProbeOneOf.class).size());
+
+    String lookup = "out(z, z) :- a(7, z), a(8, z).";
+    assertEquals(List.of(), steps(stages(lookup).getLast(), Step.ProbeOneOf.class));
   }
 
   @Test
@@ -318,8 +331,15 @@ final class PlannerTest {
 
   /** The second column counts the rows. */
   private Table load(String relation, int rows, IntUnaryOperator first) {
-    long[] firsts = IntStream.range(0, rows).map(first).asLongStream().toArray();
-    Table table = table(new long[][] {firsts, LongStream.range(0, rows).toArray()});
+    return load(relation, rows, first, row -> row);
+  }
+
+  private Table load(String relation, int rows, IntUnaryOperator first, IntUnaryOperator second) {
+    Table table =
+        table(
+            Stream.of(first, second)
+                .map(column -> IntStream.range(0, rows).map(column).asLongStream().toArray())
+                .toArray(long[][]::new));
     stored.put(relation, List.of(table));
     return table;
   }

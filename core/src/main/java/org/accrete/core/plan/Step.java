@@ -27,6 +27,18 @@ public sealed interface Step {
   /** Sets the register to the number 1 if the table has the key, and to 0 if not. */
   record Exists(long table, List<Integer> key, int register) implements Step {}
 
+  /** Sets the register to the number of rows that the table has for the key. */
+  record Count(long table, List<Integer> key, int register) implements Step {}
+
+  /** Copies to the register that one of the options whose position is in {@code choice}. */
+  record Select(int choice, List<Integer> options, int register) implements Step {}
+
+  /**
+   * Takes each row through that one of the probes whose position is in {@code choice}. They all set
+   * the same registers.
+   */
+  record ProbeOneOf(int choice, List<Probe> probes) implements Step {}
+
   /** Sets the register. A row that fails is dropped, and the {@link EvaluationError} recorded. */
   record Compute(int register, Expression value) implements Step {}
 

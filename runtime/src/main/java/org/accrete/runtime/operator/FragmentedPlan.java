@@ -140,13 +140,18 @@ public final class FragmentedPlan {
     return plan.pipelines().stream()
         .flatMap(pipeline -> pipeline.steps().stream())
         .flatMap(step ->
-            step instanceof Step.Aggregate aggregate ? aggregate.steps().stream() : Stream.of(step))
+            switch (step) {
+              case Step.Aggregate aggregate -> aggregate.steps().stream();
+              case Step.ProbeOneOf oneOf -> oneOf.probes().stream();
+              default -> Stream.of(step);
+            })
         .anyMatch(step ->
             switch (step) {
               case Step.Probe probe -> plan.layers(probe.table()).contains(table);
               case Step.Seek seek -> plan.layers(seek.table()).contains(table);
               case Step.AntiSeek antiSeek -> plan.layers(antiSeek.table()).contains(table);
               case Step.Exists exists -> plan.layers(exists.table()).contains(table);
+              case Step.Count count -> plan.layers(count.table()).contains(table);
               default -> false;
             });
   }
@@ -305,6 +310,7 @@ public final class FragmentedPlan {
   private static boolean multiplies(Step step) {
     return step instanceof Step.Probe
         || step instanceof Step.ProbeStore
+        || (step instanceof Step.ProbeOneOf && !writes(step).isEmpty())
         || step instanceof Step.Range;
   }
 
@@ -334,9 +340,13 @@ public final class FragmentedPlan {
       }
       case Step.Probe probe -> probe.key();
       case Step.ProbeStore probe -> probe.key();
-      case Step.Seek seek -> with(seek.key(), seek.equal());
-      case Step.AntiSeek antiSeek -> with(antiSeek.key(), antiSeek.equal());
+      case Step.Seek seek -> with(seek.key(), seek.equal().register());
+      case Step.AntiSeek antiSeek -> with(antiSeek.key(), antiSeek.equal().register());
       case Step.Exists exists -> exists.key();
+      case Step.Count count -> count.key();
+      case Step.Select select -> with(select.options(), select.choice());
+      case Step.ProbeOneOf(int choice, List<Step.Probe> probes) ->
+          with(probes.stream().flatMap(probe -> probe.key().stream()).toList(), choice);
       case Step.Compute compute -> compute.value().registers();
       case Step.Filter filter -> filter.test().registers();
       case Step.Range range when range.step() == Step.Range.TOWARDS ->
@@ -350,8 +360,8 @@ public final class FragmentedPlan {
     };
   }
 
-  private static List<Integer> with(List<Integer> key, Binding equal) {
-    return Stream.concat(key.stream(), Stream.of(equal.register())).toList();
+  private static List<Integer> with(List<Integer> registers, int last) {
+    return Stream.concat(registers.stream(), Stream.of(last)).toList();
   }
 
   static List<Integer> writes(Step step) {
@@ -360,6 +370,9 @@ public final class FragmentedPlan {
       case Step.ProbeStore probe -> probe.bindings().stream().map(Binding::register).toList();
       case Step.Seek seek -> seek.bindings().stream().map(Binding::register).toList();
       case Step.Exists exists -> List.of(exists.register());
+      case Step.Count count -> List.of(count.register());
+      case Step.Select select -> List.of(select.register());
+      case Step.ProbeOneOf oneOf -> writes(oneOf.probes().getFirst());
       case Step.Compute compute -> List.of(compute.register());
       case Step.PartitionNumber partitionNumber -> List.of(partitionNumber.register());
       case Step.Range range -> List.of(range.register());

@@ -94,6 +94,16 @@ final class IndexLookup {
     }
   }
 
+  /** Runs, and adds to each row's total how many rows its key has. */
+  void addGroupSizes(PartitionContext partition, long[] totals) {
+    TableFile file = run(partition);
+    for (int row = 0; file != null && row < vector.rows; row++) {
+      if (groups[row] != TableFile.ABSENT) {
+        totals[row] += file.start(groups[row] + 1) - file.start(groups[row]);
+      }
+    }
+  }
+
   private boolean isWorthFiltering(TableFile file) {
     return keys.length == 1
         && file.groups() > 0

@@ -214,6 +214,10 @@ public final class OperatorChain {
               equal,
               List.of(),
               false);
+      case Step.ProbeOneOf oneOf -> probeOneOf(oneOf, input, output, carried, liveAfter);
+      case Step.Count count ->
+          count(lookups(count.table(), count.key(), input).toList(), input, count);
+      case Step.Select select -> select(select, input);
       case Step.ProbeStore probe -> new StoreJoin(input, output, carried, probe);
       case Step.Range range ->
           new RangeOperator(input, output, carried, range, types.get(range.register()));
@@ -234,12 +238,31 @@ public final class OperatorChain {
   private static boolean isJoin(Step step) {
     return step instanceof Step.Probe
         || step instanceof Step.ProbeStore
+        || step instanceof Step.ProbeOneOf
         || step instanceof Step.Seek;
   }
 
   /** Whether the step needs a vector of its own for its output. */
   private static boolean expands(Step step) {
     return isJoin(step) || step instanceof Step.Range || step instanceof Step.AntiSeek;
+  }
+
+  private VectorOperator probeOneOf(
+      Step.ProbeOneOf step,
+      RowVector input,
+      RowVector output,
+      NavigableSet<Integer> carried,
+      NavigableSet<Integer> liveAfter) {
+    NavigableSet<Integer> needed = new TreeSet<>(carried);
+    needed.addAll(FragmentedPlan.reads(step));
+    RowVector chosen = input.sibling();
+    List<VectorOperator> cases = new ArrayList<>();
+    for (Step.Probe probe : step.probes()) {
+      beforeGrowth.accept((2L + needed.size()) * input.capacity * Long.BYTES);
+      VectorOperator join = operator(probe, chosen, output, liveAfter);
+      cases.add(new CaseOperator(input, step.choice(), cases.size(), needed, chosen, join));
+    }
+    return UnionAllOperator.of(cases);
   }
 
   private VectorOperator aggregation(
@@ -293,6 +316,28 @@ public final class OperatorChain {
       for (IndexLookup search : searches) {
         search.run(partition);
         search.markFound(result);
+      }
+      return false;
+    };
+  }
+
+  private static VectorOperator count(
+      List<IndexLookup> searches, RowVector vector, Step.Count step) {
+    long[] result = vector.register(step.register());
+    return (partition, _) -> {
+      Arrays.fill(result, 0, vector.rows, 0);
+      searches.forEach(search -> search.addGroupSizes(partition, result));
+      return false;
+    };
+  }
+
+  private static VectorOperator select(Step.Select step, RowVector vector) {
+    long[] choices = vector.register(step.choice());
+    long[][] options = vector.select(step.options());
+    long[] result = vector.register(step.register());
+    return (_, _) -> {
+      for (int row = 0; row < vector.rows; row++) {
+        result[row] = options[(int) choices[row]][row];
       }
       return false;
     };

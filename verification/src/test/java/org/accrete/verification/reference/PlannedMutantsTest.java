@@ -39,6 +39,7 @@ class PlannedMutantsTest {
             "restricted",
             "context of",
             "intersections",
+            "ProbeOneOf",
             "narrowed",
             "condition of",
             "error check")) {
@@ -74,6 +75,10 @@ class PlannedMutantsTest {
         throw new AssertionError("seed " + seed + ": " + e + "\n" + example, e);
       }
       query.stages.forEach(stage -> titles.add(stage.title()));
+      query.stages.stream()
+          .flatMap(stage -> stage.pipelines().stream())
+          .flatMap(pipeline -> pipeline.steps().stream())
+          .forEach(step -> titles.add(step.getClass().getSimpleName()));
     }
   }
 

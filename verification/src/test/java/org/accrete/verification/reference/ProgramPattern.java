@@ -104,6 +104,14 @@ enum ProgramPattern {
       near(x, y), near(y, x) :- edge(x, y); edge(x, z), seed(z, y).
       four(a, b, c, d) :- near(a, b), near(a, c), near(a, d), near(b, c), near(b, d), near(c, d), a < b, b < c.
       """),
+  CYCLES(
+      """
+      .decl ring(a: ID, b: ID, s: number) .output ring
+      .decl rigid(x: ID, y: ID) .output rigid
+      ring(a, b, s + t) :- edge(a, b), member(b, s, c), member(c, t, a).
+      rigid(x, y) :- seed(x, y).
+      rigid(y, z) :- rigid(x, y), edge(x, z), edge(z, y), !start(z).
+      """),
   KEYED_COMPONENTS(
       """
       .decl cc(x: ID, s: number, min c: ID) .output cc

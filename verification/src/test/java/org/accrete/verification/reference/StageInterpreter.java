@@ -162,6 +162,13 @@ final class StageInterpreter {
         boolean found = !table(table).find(partition, pick(row, key)).isEmpty();
         yield List.of(with(row, register, Arithmetic.truth(found)));
       }
+      case Step.Count(long table, var key, int register) ->
+          List.of(
+              with(row, register, Value.of(table(table).find(partition, pick(row, key)).size())));
+      case Step.Select(int choice, var options, int register) ->
+          List.of(with(row, register, row.get(options.get((int) row.get(choice).encode(symbols)))));
+      case Step.ProbeOneOf(int choice, var probes) ->
+          apply(probes.get((int) row.get(choice).encode(symbols)), partition, row);
       case Step.Compute(int register, var value) ->
           List.of(with(row, register, evaluate(value, row)));
       case Step.PartitionNumber(int register) -> List.of(with(row, register, Value.of(partition)));

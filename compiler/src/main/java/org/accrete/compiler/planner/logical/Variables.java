@@ -10,10 +10,7 @@ import org.accrete.core.plan.Expression.Register;
 
 /** Numbers the variables of the clauses made from one rule, and remembers what to call them. */
 public final class Variables {
-  /** Stands for the outcome of looking a key up. */
-  public static final Register FOUND = new Register(0, Type.NUMBER);
-
-  private final List<String> names = new ArrayList<>(List.of("found"));
+  private final List<String> names = new ArrayList<>();
   private final Map<String, Register> written = new HashMap<>();
 
   public Register of(Term.Variable variable) {
@@ -21,7 +18,7 @@ public final class Variables {
   }
 
   public Register named(String name, Type type) {
-    names.add(name.contains("#") ? "_" + names.size() : name);
+    names.add(name.contains("#") ? "_" + (names.size() + 1) : name);
     return new Register(names.size() - 1, type);
   }
 

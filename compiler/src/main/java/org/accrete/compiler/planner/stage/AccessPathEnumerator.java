@@ -114,7 +114,12 @@ public final class AccessPathEnumerator {
 
   public List<PartialPlan> extensionsOf(PartialPlan partial) {
     List<PartialPlan> next = new ArrayList<>();
-    for (Goal goal : partial.remaining()) {
+    List<Goal> open = partial.remaining();
+    for (Intersection intersection : Intersection.worthwhile(partial, relations, indexes)) {
+      next.add(intersect(partial, intersection));
+      open = Lists.without(open, intersection.tooLongToJoin());
+    }
+    for (Goal goal : open) {
       switch (goal) {
         case Goal.Match match when !relations.containsKey(match.atom().relation()) ->
             next.add(joinGrowing(partial, match));
@@ -128,6 +133,18 @@ public final class AccessPathEnumerator {
       }
     }
     return next;
+  }
+
+  /** An atom with further columns is then joined as usual, on a key that holds the new variable. */
+  private PartialPlan intersect(PartialPlan before, Intersection intersection) {
+    PartialPlan partial = intersection.extend(before, partitions, this::buildCost);
+    for (Goal.Match match : intersection.atomsWithMoreColumns()) {
+      Atom atom = match.atom();
+      List<Integer> key = atom.only(partial::isBound).columns();
+      Index index = indexes.copiedOrHashed(statsOf(atom), atom.columns(), key, key);
+      partial = probe(partial, match, atom, index, index.isBuilt() ? 0 : buildCost(index));
+    }
+    return partial;
   }
 
   private List<PartialPlan> scans(Clause clause, Goal.Match match) {

@@ -17,7 +17,6 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Expressions;
 import org.accrete.compiler.planner.logical.Goal;
 import org.accrete.compiler.planner.logical.Lists;
-import org.accrete.compiler.planner.logical.Variables;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
@@ -40,7 +39,7 @@ final class PartialPlan {
   private final Clause clause;
   private final List<Goal> remaining;
   private final Map<Register, Register> registers;
-  private final List<Register> contents;
+  private final List<Slot> contents;
   private final List<Step> steps;
   private final List<Index> indexes;
   private final List<List<Goal>> cuts;
@@ -48,6 +47,9 @@ final class PartialPlan {
   private @Nullable List<Register> location;
   private List<Register> runs = List.of();
   private CostEstimate estimate;
+
+  /** What a register holds. */
+  private record Slot(String name, Type type) {}
 
   PartialPlan(Clause clause, CostEstimate cost) {
     this.clause = clause;
@@ -181,7 +183,7 @@ final class PartialPlan {
   /** Keeps the rows for which the index has the atom's key, or for a negation those without. */
   void check(Goal goal, Atom atom, Index index) {
     List<Integer> key = registersOf(atom.at(index.key()));
-    Register found = allocate(Variables.FOUND);
+    Register found = allocate("found", Type.NUMBER);
     steps.add(new Step.Exists(index.table().id(), key, found.index()));
     steps.add(
         new Step.Filter(
@@ -189,6 +191,16 @@ final class PartialPlan {
                 ? found
                 : Expressions.numeric(ScalarOperator.EQUAL, found, 0)));
     remaining.remove(goal);
+    evaluateReadyGoals();
+  }
+
+  void add(Step step) {
+    steps.add(step);
+  }
+
+  /** Says that the steps so far have put the variable in the register. */
+  void bind(Register variable, Register value) {
+    assign(variable, value);
     evaluateReadyGoals();
   }
 
@@ -232,7 +244,7 @@ final class PartialPlan {
     inner.evaluateRemainingGoals();
     contents.clear();
     contents.addAll(inner.contents);
-    int row = allocate(Variables.FOUND).index();
+    int row = allocate("found", Type.NUMBER).index();
     int value = subquery.value().map(variable -> inner.registerOf(variable).index()).orElse(row);
     Register result = allocate(subquery.result());
     List<Step> body =
@@ -256,8 +268,8 @@ final class PartialPlan {
     evaluateRemainingGoals();
     steps.add(new Step.Emit(store, registersOf(clause.head().variables())));
     indexes.forEach(stage::read);
-    List<Type> types = contents.stream().map(Register::type).toList();
-    List<String> names = contents.stream().map(clause.variables()::name).toList();
+    List<Type> types = contents.stream().map(Slot::type).toList();
+    List<String> names = contents.stream().map(Slot::name).toList();
     for (Source source : sources.apply(stage)) {
       stage.add(new Pipeline(clause.rule(), types, source, List.copyOf(steps)), names);
     }
@@ -293,7 +305,7 @@ final class PartialPlan {
     }
   }
 
-  private void exchange(Route route, double effort, @Nullable List<Register> newLocation) {
+  void exchange(Route route, double effort, @Nullable List<Register> newLocation) {
     steps.add(new Step.Exchange(route));
     estimate = estimate.addCostPerRow(effort * CostEstimate.EXCHANGE);
     location = newLocation;
@@ -378,15 +390,19 @@ final class PartialPlan {
   }
 
   private Register allocate(Register variable) {
-    contents.add(variable);
-    return new Register(contents.size() - 1, variable.type());
+    return allocate(clause.variables().name(variable), variable.type());
+  }
+
+  Register allocate(String name, Type type) {
+    contents.add(new Slot(name, type));
+    return new Register(contents.size() - 1, type);
   }
 
   private Register registerOf(Register variable) {
     return Objects.requireNonNull(registers.get(variable));
   }
 
-  private List<Integer> registersOf(List<Register> variables) {
+  List<Integer> registersOf(List<Register> variables) {
     return variables.stream().map(variable -> registerOf(variable).index()).toList();
   }
 }

@@ -79,7 +79,7 @@ public final class IndexCatalogue {
   public List<Index> candidates(
       RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> located) {
     List<Index> options = new ArrayList<>();
-    if (stats.rows() * (double) context.partitions() <= context.thresholds().broadcastRows()) {
+    if (isSmall(stats)) {
       options.add(Index.unbuilt(stats, columns, key, _ -> new Route.Everywhere()));
       return options;
     }
@@ -129,6 +129,16 @@ public final class IndexCatalogue {
             columns,
             key,
             in -> new Route.Sliced(in.apply(key), stats.hubs(key), in.apply(spread))));
+  }
+
+  /** As {@link #exactly}: copied if the relation is small, and otherwise hashed. */
+  public Index copiedOrHashed(
+      RelationStats stats, List<Integer> columns, List<Integer> key, List<Integer> route) {
+    return exactly(stats, columns, key, Optional.of(route).filter(_ -> !isSmall(stats)));
+  }
+
+  private boolean isSmall(RelationStats stats) {
+    return stats.rows() * (double) context.partitions() <= context.thresholds().broadcastRows();
   }
 
   public static Index hashed(
