@@ -52,7 +52,8 @@ final class PassListing {
   static String of(String pass, String text) {
     Program program = Compiler.compile(pass, text + INPUTS);
     PlanningContext context =
-        new PlanningContext(4, 1, TABLES, Map.of(), Map.of(), Set.of(), List.of(), THRESHOLDS);
+        new PlanningContext(
+            4, 1, TABLES, Map.of(), Map.of(), Set.of(), List.of(), Map.of(), THRESHOLDS);
     List<String> answers = program.outputs().stream().map(Relation::name).toList();
     ProgramLowering.Lowered lowered = ProgramLowering.lower(program, answers, context);
     int position = Optimizer.PASSES.stream().map(Pass::name).toList().indexOf(pass);

@@ -26,6 +26,7 @@ public enum BenchmarkData {
   FAMILIES("same-generation"),
   POINTERS("points-to"),
   CLASSES("call-graph call-graph-split"),
+  NETWORK("intrusion"),
   COMMUNITIES("cliques"),
   POWER_LAW("triangles squares");
 
@@ -53,6 +54,7 @@ public enum BenchmarkData {
       case FAMILIES -> generated("families", rows / 50);
       case POINTERS -> generated("pointers", rows / 10);
       case CLASSES -> SyntheticProgram.relations(rows / 20);
+      case NETWORK -> network(rows / 15);
       case POWER_LAW -> List.of(powerLaw(rows / 6));
       case COMMUNITIES -> List.of(communities(rows / 3));
     };
@@ -168,6 +170,24 @@ public enum BenchmarkData {
         SNAPSHOTS,
         row -> row,
         row -> bits((row + 1.0) / SNAPSHOTS));
+  }
+
+  /** Departments of 500 hosts and 50 users. Routes lead anywhere but to the last quarter. */
+  private static List<RowSource> network(long hosts) {
+    return List.of(
+        FormulaRelation.of("foothold host", 3, row -> random(~row, hosts)),
+        FormulaRelation.of(
+            "route from to", 4 * hosts, row -> row / 4, row -> random(row, hosts * 3 / 4)),
+        FormulaRelation.of(
+            "session host user",
+            10 * hosts,
+            row -> row / 10,
+            row -> row / 10 / 500 * 50 + random(row, 50)),
+        FormulaRelation.of(
+            "administers user host",
+            4 * hosts,
+            row -> row / 40,
+            row -> row / 40 / 50 * 500 + random(~row, 500)));
   }
 
   /** Edges to higher ids: most within a group of 64 vertices, and the rest from a few hubs. */

@@ -69,6 +69,18 @@ public final class Planner {
     return new NextAction.Done(tables);
   }
 
+  /**
+   * Whether the recursions of the next stage would cost far less in other join orders, given the
+   * rows that their stores have been seen to hold.
+   */
+  public static boolean isWorthReplanning(
+      Program program, PlanningContext context, Map<String, Long> observedRows) {
+    LogicalPlan plan = new LogicalPlan(program, context);
+    Worklist worklist = plan.worklist();
+    worklist.needAll(plan.answers());
+    return worklist.regret(observedRows).isGreat(context.thresholds());
+  }
+
   /** The stages that are left, as they would be if the estimates came true. */
   public static String explain(Program program, PlanningContext context) {
     try {

@@ -65,6 +65,7 @@ final class QueryExplainer {
             sealed,
             Set.of(),
             real.hubs(),
+            real.observedRows(),
             real.thresholds());
     LogicalPlan plan = new LogicalPlan(program, imagined);
     OptimizerPrinter optimizer = new OptimizerPrinter(program, plan);

@@ -30,6 +30,7 @@ import org.accrete.core.columns.Type;
 import org.accrete.core.memory.NativeMemory;
 import org.accrete.core.plan.EvaluationError;
 import org.accrete.core.plan.Hub;
+import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Source;
 import org.accrete.core.plan.StagePlan;
@@ -55,6 +56,7 @@ final class PlannerTest {
   private final List<Hub> met = new ArrayList<>();
   private final Map<String, Table> sealed = new HashMap<>();
   private final Set<EvaluationError> errors = new HashSet<>();
+  private final Map<String, Long> observed = new HashMap<>();
   private long nextTable;
 
   @Test
@@ -192,6 +194,38 @@ final class PlannerTest {
         stages("out(x, y) :- b(x, y). out(z, y) :- out(x, y), a(x, z), z != y.").getLast();
     assertInstanceOf(Route.Sliced.class, stage.stores().getFirst().route());
     assertEquals(2, steps(stage, Step.ProbeStore.class).size());
+  }
+
+  @Test
+  void aRecursionIsPlannedAgainOnlyIfItsRealSizesFavourAnotherOrder() {
+    load("a", LARGE, row -> row % 5000, row -> row / 200);
+    String rules =
+        """
+        .decl left, right(x: number)
+        left(x), right(x), out(x, x) :- a(x, 7); out(x, _).
+        out(z, z) :- left(x), a(x, y), a(z, y), right(z).
+        .pragma "disable-passes" "inline-relations"
+        """;
+    String guessed = startOfJoin(stages(rules).getLast());
+    String other = guessed.equals("left") ? "right" : "left";
+    Map<String, Long> asGuessed = Map.of(guessed, 5L, other, 5000L, "out", 5L);
+    Map<String, Long> opposite = Map.of(guessed, 5000L, other, 5L, "out", 5L);
+
+    assertFalse(Planner.isWorthReplanning(compile(rules), context(), asGuessed));
+    assertTrue(Planner.isWorthReplanning(compile(rules), context(), opposite));
+    observed.putAll(opposite);
+    assertEquals(other, startOfJoin(stages(rules).getLast()));
+  }
+
+  /** The store from whose facts the stage looks up tables. */
+  private static String startOfJoin(StagePlan stage) {
+    Pipeline join =
+        stage.pipelines().stream()
+            .filter(each -> each.source() instanceof Source.Fired)
+            .filter(each -> each.steps().stream().anyMatch(Step.Probe.class::isInstance))
+            .findFirst()
+            .orElseThrow();
+    return stage.stores().get(((Source.Fired) join.source()).store()).name();
   }
 
   @Test
@@ -390,7 +424,7 @@ final class PlannerTest {
 
   private PlanningContext context() {
     return new PlanningContext(
-        24, 4, stored, Map.of(), sealed, errors, met, PlannerThresholds.DEFAULT);
+        24, 4, stored, Map.of(), sealed, errors, met, observed, PlannerThresholds.DEFAULT);
   }
 
   private static Program compile(String rules) {

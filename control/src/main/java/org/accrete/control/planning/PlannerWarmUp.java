@@ -1,11 +1,7 @@
 package org.accrete.control.planning;
 
-import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import org.accrete.compiler.Compiler;
 import org.accrete.compiler.planner.Planner;
-import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.compiler.planner.context.PlanningContext;
 
 /**
@@ -28,9 +24,7 @@ public final class PlannerWarmUp {
   private PlannerWarmUp() {}
 
   public static void runOn(PlanningPool pool) {
-    PlanningContext nothing =
-        new PlanningContext(
-            1, 1, Map.of(), Map.of(), Map.of(), Set.of(), List.of(), PlannerThresholds.DEFAULT);
+    PlanningContext nothing = PlanningContext.withoutData(1, 1);
     var _ = pool.submit("", () -> Planner.explain(Compiler.compile("exercise", EXERCISE), nothing));
   }
 }

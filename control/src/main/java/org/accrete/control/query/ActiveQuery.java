@@ -31,6 +31,7 @@ final class ActiveQuery {
 
   final SubmissionEntry submission;
   final CompletableFuture<CompiledQuery> compiled;
+  final EstimateReview review = new EstimateReview();
   final QuerySpace space = new QuerySpace();
   final RemainingTimeEstimator timeLeft = new RemainingTimeEstimator();
 

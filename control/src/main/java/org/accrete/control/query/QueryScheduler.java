@@ -8,6 +8,7 @@ import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.accrete.compiler.planner.ClusteringPlanner;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.Planner;
@@ -149,8 +150,8 @@ final class QueryScheduler {
                 + run.adviceOnTimeLimit(stage.map(RunningStage::plan)));
       } else if (stage.isPresent()) {
         historyRecorder.observe(run, stage.get());
-        if (!requeueIfHeavy(run, stage.get())) {
-          replanIfSkewed(run, stage.get());
+        if (!requeueIfHeavy(run, stage.get()) && !replanIfSkewed(run, stage.get())) {
+          replanIfMisestimated(run, stage.get());
         }
       } else if (run.admitted) {
         advance(run);
@@ -184,32 +185,35 @@ final class QueryScheduler {
         sealed,
         work.errors(),
         work.hubs(),
+        work.observedRows(),
         context
             .thresholds()
             .withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
   }
 
-  /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
+  /** Not if it has been shown in a snapshot, has met a fault, or has run for long. */
+  private boolean isCheapToRepeat(RunningStage stage) {
+    return !stages.isShown(stage)
+        && stage.rewinds().size() == 1
+        && !stage.isLong(workingState.millis());
+  }
+
   private boolean requeueIfHeavy(ActiveQuery run, RunningStage stage) {
     if (run.heavy
         || context.progress().apply(stage.id()).filter(ServiceClass::hasProvedHeavy).isEmpty()) {
       return false;
     }
-    boolean cheapToRepeat =
-        !stages.isShown(stage)
-            && stage.rewinds().size() == 1
-            && !stage.isLong(workingState.millis());
-    boolean requeues = QueryAdmission.mustRequeue(run, cheapToRepeat, runs.values());
+    boolean requeues = QueryAdmission.mustRequeue(run, isCheapToRepeat(stage), runs.values());
     if (requeues) {
       stages.abandon(run, "it has proved heavy, and must wait for a place");
     }
     return requeues;
   }
 
-  private void replanIfSkewed(ActiveQuery run, RunningStage stage) {
+  private boolean replanIfSkewed(ActiveQuery run, RunningStage stage) {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
     if (progress.isEmpty() || progress.get().hubs().isEmpty() || stages.isShown(stage)) {
-      return;
+      return false;
     }
     SealedWork work = state.get(SealedWork.class, run.id());
     int workers = state.view().live().stream().mapToInt(each -> each.identity().workers()).sum();
@@ -221,6 +225,36 @@ final class QueryScheduler {
       workingState.put(work.withHubs(hubs));
       stages.abandon(run, "it met a hub in " + hubs.getFirst().relation());
     }
+    return !hubs.isEmpty();
+  }
+
+  private void replanIfMisestimated(ActiveQuery run, RunningStage stage) {
+    Optional<StageProgress> progress = context.progress().apply(stage.id());
+    if (progress.isEmpty()
+        || run.compiled.state() != Future.State.SUCCESS
+        || !isCheapToRepeat(stage)) {
+      return;
+    }
+    SealedWork work = state.get(SealedWork.class, run.id());
+    if (run.review.isDue(stage, progress.get(), work, context.thresholds())) {
+      CompiledQuery compiled = run.compiled.resultNow();
+      PlanningContext situation = situation(compiled, run.submission.stored(), work);
+      run.review.start(
+          stage,
+          progress.get(),
+          rows ->
+              context
+                  .planningPool()
+                  .submit(
+                      run.analyst(),
+                      () -> Planner.isWorthReplanning(compiled.program(), situation, rows)));
+    }
+    run.review
+        .sizesToReplanWith(stage)
+        .ifPresent(rows -> {
+          workingState.put(work.withObservedRows(rows));
+          stages.abandon(run, "its relations' sizes favour another join order");
+        });
   }
 
   /** Comes last in a step, so that a place that is freed goes to the first in line. */

@@ -123,7 +123,7 @@ final class StageLifecycle {
     }
     Set<EvaluationError> all = new LinkedHashSet<>(work.errors());
     all.addAll(errors);
-    workingState.put(new SealedWork(run.id(), tables, all, work.hubs()));
+    workingState.put(new SealedWork(run.id(), tables, all, work.hubs(), work.observedRows()));
     end(run, stage, true);
   }
 

@@ -86,7 +86,15 @@ final class PlannedQueriesTest {
     for (int stages = 0; ; stages++) {
       PlanningContext context =
           new PlanningContext(
-              PARTITIONS, NODES, Map.of(), Map.of(), sealed, errors, List.of(), thresholds);
+              PARTITIONS,
+              NODES,
+              Map.of(),
+              Map.of(),
+              sealed,
+              errors,
+              List.of(),
+              Map.of(),
+              thresholds);
       switch (Planner.next(program, context)) {
         case NextAction.Run next -> {
           cluster.coordinators.start(next.stage(), Long.MAX_VALUE);

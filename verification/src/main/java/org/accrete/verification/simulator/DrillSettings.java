@@ -1,5 +1,6 @@
 package org.accrete.verification.simulator;
 
+import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.port.NodeTuning;
 import org.accrete.runtime.port.RuntimeLimits;
 import org.accrete.verification.simulator.world.LatencyModel;
@@ -44,6 +45,19 @@ public record DrillSettings(
         shape,
         latencies,
         ScaledTunings.forDrills(tuning.limits().generationNanos(), rows, Integer.BYTES * rows),
+        budgetBytes);
+  }
+
+  /** So few rows count as many, for the planner. */
+  public DrillSettings withLargeRows(long rows) {
+    PlannerThresholds usual = tuning.planner();
+    PlannerThresholds lowered =
+        new PlannerThresholds(0, usual.hubRows(), 0, 0, rows, usual.maxRequiredRatio());
+    return new DrillSettings(
+        shape,
+        latencies,
+        new NodeTuning(
+            tuning.timings(), lowered, tuning.storage(), tuning.routing(), tuning.limits()),
         budgetBytes);
   }
 

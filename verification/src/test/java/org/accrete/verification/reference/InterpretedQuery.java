@@ -43,8 +43,9 @@ final class InterpretedQuery {
   private final Map<String, Table> sealed = new TreeMap<>();
   private final Set<EvaluationError> errors = new HashSet<>();
   private final List<Hub> hubs = new ArrayList<>();
+  private final Map<String, Long> observedRows = new HashMap<>();
 
-  /** So many stages are given up for keys that are picked at random and called hubs. */
+  /** So many stages are given up, for hubs and observed sizes that are picked at random. */
   int replannings;
 
   /** The stages of the last run. */
@@ -77,7 +78,8 @@ final class InterpretedQuery {
   }
 
   PlanningContext context() {
-    return new PlanningContext(partitions, 1, stored, supplied, sealed, errors, hubs, thresholds);
+    return new PlanningContext(
+        partitions, 1, stored, supplied, sealed, errors, hubs, observedRows, thresholds);
   }
 
   /** Or a component's relation, such as {@code reach.joined0}, could be taken for the planner's. */
@@ -116,6 +118,7 @@ final class InterpretedQuery {
     sealed.keySet().removeIf(name -> !name.startsWith("kept:"));
     errors.clear();
     hubs.clear();
+    observedRows.clear();
     joined = 0;
   }
 
@@ -138,6 +141,7 @@ final class InterpretedQuery {
       List<Hub> keys = interpreter.keys();
       Collections.shuffle(keys, random);
       hubs.addAll(keys.subList(0, Math.min(keys.size(), 1 + random.nextInt(12))));
+      stage.stores().forEach(store -> observedRows.put(store.name(), 1L << random.nextInt(20)));
       return;
     }
     errors.addAll(interpreter.errors);

@@ -17,6 +17,7 @@ import org.accrete.core.plan.Table;
  * @param sealed by {@code Seal} name, this query's intact tables and those kept by any query
  * @param errors all that this query's sealed stages have reported
  * @param hubs those for which one of its stages was given up
+ * @param observedRows by store, the rows of a recursion that was given up as badly estimated
  */
 public record PlanningContext(
     int partitions,
@@ -26,6 +27,7 @@ public record PlanningContext(
     Map<String, Table> sealed,
     Set<EvaluationError> errors,
     List<Hub> hubs,
+    Map<String, Long> observedRows,
     PlannerThresholds thresholds) {
 
   /** A cluster with no data, for explaining a program by itself. */
@@ -38,6 +40,7 @@ public record PlanningContext(
         Map.of(),
         Set.of(),
         List.of(),
+        Map.of(),
         PlannerThresholds.DEFAULT);
   }
 

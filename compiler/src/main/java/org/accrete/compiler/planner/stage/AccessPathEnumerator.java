@@ -66,9 +66,9 @@ public final class AccessPathEnumerator {
   }
 
   /** The same, knowing what can be estimated of the recursion that it is to plan. */
-  AccessPathEnumerator forRecursion(List<Definition> group) {
+  AccessPathEnumerator forRecursion(List<Definition> group, Map<String, Long> observedRows) {
     AccessPathEnumerator informed = new AccessPathEnumerator(relations, indexes, partitions);
-    informed.growing = new GrowingSizes(group, relations, growingRows);
+    informed.growing = new GrowingSizes(group, relations, growingRows, observedRows);
     return informed;
   }
 
@@ -97,6 +97,12 @@ public final class AccessPathEnumerator {
     nothing.startFromNothing();
     starts.add(nothing);
     return JoinOrder.cheapest(starts, this);
+  }
+
+  /** For a clause that is fired by whichever of these growing atoms is best. */
+  PartialPlan bestFrom(Clause clause, List<Goal.Match> starts) {
+    return JoinOrder.cheapest(
+        starts.stream().map(match -> fired(clause, match, -1, List.of())).toList(), this);
   }
 
   /** Starts from each new fact of a store with this route. */

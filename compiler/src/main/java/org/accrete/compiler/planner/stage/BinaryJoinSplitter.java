@@ -24,8 +24,9 @@ final class BinaryJoinSplitter {
   private final Map<String, Definition> relations = new LinkedHashMap<>();
   private final List<ClauseTrigger> firings = new ArrayList<>();
 
-  BinaryJoinSplitter(List<Definition> group, AccessPathEnumerator accessPaths) {
-    this.accessPaths = accessPaths.forRecursion(group);
+  BinaryJoinSplitter(
+      List<Definition> group, AccessPathEnumerator accessPaths, Map<String, Long> observedRows) {
+    this.accessPaths = accessPaths.forRecursion(group, observedRows);
     group.forEach(definition -> relations.put(definition.name(), definition));
     group.forEach(definition -> definition.clauses().forEach(clause -> split(testOnce(clause))));
   }
@@ -84,9 +85,7 @@ final class BinaryJoinSplitter {
               : new ClauseTrigger.Linear(clause, growing.getFirst()));
       return;
     }
-    List<PartialPlan> starts =
-        growing.stream().map(match -> accessPaths.fired(clause, match, -1, List.of())).toList();
-    List<List<Goal>> cuts = JoinOrder.cheapest(starts, accessPaths).cuts();
+    List<List<Goal>> cuts = accessPaths.bestFrom(clause, growing).cuts();
     List<Goal> done = Lists.without(clause.body(), cuts.getFirst());
     Goal.Match left = growing.stream().filter(done::contains).findFirst().orElseThrow();
     if (!joinsDirectly(left, done, (Goal.Match) cuts.getFirst().getFirst())) {

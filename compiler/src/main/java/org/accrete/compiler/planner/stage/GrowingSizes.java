@@ -19,7 +19,7 @@ import org.accrete.core.query.Cancellation;
  * field's name, on which a join would pair everything with everything.
  */
 final class GrowingSizes {
-  static final GrowingSizes UNKNOWN = new GrowingSizes(List.of(), Map.of(), 1);
+  static final GrowingSizes UNKNOWN = new GrowingSizes(List.of(), Map.of(), 1, Map.of());
 
   /** A relation is taken to have this many rows for each value of its most varied column. */
   private static final double ROWS_PER_VALUE = 2;
@@ -28,12 +28,19 @@ final class GrowingSizes {
 
   private final Map<String, RelationStats> finished;
   private final double computedValues;
+  private final Map<String, Long> observedRows;
   private final Map<String, double[]> domains = new HashMap<>();
 
   /**
    * @param computedValues how many values a computed column is taken to have
+   * @param observedRows by store, what an earlier attempt at the recursion had derived
    */
-  GrowingSizes(List<Definition> group, Map<String, RelationStats> finished, double computedValues) {
+  GrowingSizes(
+      List<Definition> group,
+      Map<String, RelationStats> finished,
+      double computedValues,
+      Map<String, Long> observedRows) {
+    this.observedRows = observedRows;
     this.finished = finished;
     this.computedValues = computedValues;
     group.forEach(relation -> domains.put(relation.name(), new double[relation.types().size()]));
@@ -69,6 +76,11 @@ final class GrowingSizes {
   }
 
   double rows(String relation) {
+    Long observed =
+        observedRows.isEmpty() ? null : observedRows.get(StageBuilder.displayName(relation));
+    if (observed != null) {
+      return (double) Math.max(1, observed);
+    }
     double[] columns = domains.getOrDefault(relation, new double[] {computedValues});
     double combinations = Arrays.stream(columns).reduce(1, (a, b) -> a * Math.max(1, b));
     return Math.min(combinations, ROWS_PER_VALUE * Arrays.stream(columns).reduce(1, Math::max));

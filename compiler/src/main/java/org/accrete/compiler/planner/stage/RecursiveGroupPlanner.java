@@ -9,6 +9,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import org.accrete.compiler.planner.context.Heuristics;
+import org.accrete.compiler.planner.context.PlanningContext;
 import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
@@ -17,7 +18,6 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.statistics.Index;
 import org.accrete.compiler.planner.statistics.IndexCatalogue;
 import org.accrete.core.columns.Type;
-import org.accrete.core.plan.Hub;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Source;
@@ -42,16 +42,17 @@ public final class RecursiveGroupPlanner {
 
   private RecursiveGroupPlanner(
       List<Definition> group,
-      List<Hub> hubs,
+      PlanningContext context,
       AccessPathEnumerator accessPaths,
       IndexCatalogue indexes,
       int firstStore) {
     this.accessPaths = accessPaths;
     this.indexes = indexes;
     this.firstStore = firstStore;
-    BinaryJoinSplitter splitter = new BinaryJoinSplitter(group, accessPaths);
+    BinaryJoinSplitter splitter =
+        new BinaryJoinSplitter(group, accessPaths, context.observedRows());
     StoreRoutes routes = new StoreRoutes(splitter.relations(), splitter.firings(), accessPaths);
-    placement = new SkewJoinRewrite(splitter, routes, hubs);
+    placement = new SkewJoinRewrite(splitter, routes, context.hubs());
     relations = placement.relations();
     firings = placement.firings();
     for (String name : relations.keySet()) {
@@ -70,12 +71,12 @@ public final class RecursiveGroupPlanner {
   public static void plan(
       List<Definition> group,
       Set<String> wanted,
-      List<Hub> hubs,
+      PlanningContext context,
       AccessPathEnumerator accessPaths,
       IndexCatalogue indexes,
       StageBuilder stage) {
     RecursiveGroupPlanner plan =
-        new RecursiveGroupPlanner(group, hubs, accessPaths, indexes, stage.nextStore());
+        new RecursiveGroupPlanner(group, context, accessPaths, indexes, stage.nextStore());
     if (plan.partials.stream()
         .flatMap(partial -> partial.indexes().stream())
         .allMatch(Index::isBuilt)) {

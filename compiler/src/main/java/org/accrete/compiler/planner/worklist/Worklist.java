@@ -19,6 +19,7 @@ import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.stage.ClauseEstimate;
+import org.accrete.compiler.planner.stage.JoinOrderRegret;
 import org.accrete.compiler.planner.stage.RecursiveGroupPlanner;
 import org.accrete.compiler.planner.stage.StageBuilder;
 import org.accrete.compiler.planner.statistics.Index;
@@ -189,13 +190,22 @@ public final class Worklist {
         .toList();
   }
 
+  /** Of the recursions that the stage would derive, if their stores have these rows. */
+  public JoinOrderRegret regret(Map<String, Long> observedRows) {
+    return jobs.values().stream()
+        .map(job -> JoinOrderRegret.of(job.group(), accessPaths(job, indexes), observedRows))
+        .reduce(JoinOrderRegret.NONE, JoinOrderRegret::plus);
+  }
+
+  private AccessPathEnumerator accessPaths(Job job, IndexCatalogue available) {
+    return new AccessPathEnumerator(job.inputs(), available, context.partitions());
+  }
+
   public StageBuilder stage() {
     StageBuilder stage = new StageBuilder();
     for (Job job : jobs.values()) {
-      AccessPathEnumerator accessPaths =
-          new AccessPathEnumerator(job.inputs(), indexes, context.partitions());
       RecursiveGroupPlanner.plan(
-          job.group(), job.wanted(), context.hubs(), accessPaths, indexes, stage);
+          job.group(), job.wanted(), context, accessPaths(job, indexes), indexes, stage);
     }
     handPlanned.values().forEach(layout -> layout.accept(stage));
     indexes.requested().forEach(stage::build);
@@ -268,8 +278,7 @@ public final class Worklist {
   }
 
   private List<Definition> cutPrefixes(Job job, List<String> growing) {
-    AccessPathEnumerator accessPaths =
-        new AccessPathEnumerator(job.inputs(), new IndexCatalogue(context), context.partitions());
+    AccessPathEnumerator accessPaths = accessPaths(job, new IndexCatalogue(context));
     UnaryOperator<Clause> cut =
         clause ->
             clause.matches(growing).isEmpty()

@@ -50,6 +50,8 @@ public enum Drill {
   RISING_COUNT(DrillSettings.of(3), EfficiencyDrills::joinsBehindACount),
   RISING_COUNT_OF_A_COMPUTED_GROUP(
       DrillSettings.of(3), EfficiencyDrills::joinsBehindACountOfAComputedGroup),
+  REPLANNED_RECURSION(
+      DrillSettings.slow(5).withLargeRows(500), EfficiencyDrills::joinsOfAMisestimatedRecursion),
   SLOW_BACKUP(DrillSettings.slow(4), EfficiencyDrills::checkpointsForASlowBackup),
   MANY_LINKS(
       DrillSettings.of(24).at(LatencyModel.SLOW_WAVES), EfficiencyDrills::packetsAmongManyNodes),

@@ -1,11 +1,19 @@
 package org.accrete.verification.simulator.drills;
 
+import static org.accrete.verification.simulator.world.Timeline.SECOND;
+
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.LongUnaryOperator;
+import java.util.stream.LongStream;
+import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.Network.Traffic;
+import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.reference.Value;
 import org.accrete.verification.simulator.DrillCluster;
+import org.accrete.verification.simulator.FaultType;
 import org.accrete.verification.simulator.world.Bottleneck;
 
 /** Work, queues and packets that must stay in proportion to what a query needs. */
@@ -41,6 +49,57 @@ final class EfficiencyDrills {
     edges.addAll(DrillPrograms.star(vertices));
     long joined = cluster.finish(cluster.submit(DrillPrograms.over(edges, rules))).tuplesJoined();
     cluster.assertAtMost("tuples joined for each edge", (double) joined / edges.size(), 3);
+  }
+
+  /**
+   * Many hosts are reached and few are controlled, where the estimates say the opposite. The query
+   * runs calmly, then with a crash, and then with snapshots, at about the time that it is
+   * replanned.
+   */
+  static void joinsOfAMisestimatedRecursion(DrillCluster cluster) {
+    String text =
+        """
+        .decl route, session, administers(x: number, y: number)
+        .input route, session, administers
+        .decl reached, controlled(host: number) .output reached, controlled
+        controlled(0).
+        reached(y) :- (controlled(x); reached(x)), route(x, y).
+        controlled(y) :- controlled(x), session(x, u), administers(u, y), reached(y).
+        """;
+    Map<String, List<List<Value>>> network =
+        Map.of(
+            "route", pairs(800, row -> row / 2, row -> 1 + row % 200),
+            "session", pairs(400, host -> host, host -> (host + 198) / 200),
+            "administers", pairs(400, host -> (host + 198) / 200, host -> host));
+    QueryReport calm =
+        cluster.finish(cluster.submit(Example.of(text, network, ExampleSize.COMPONENTS)));
+    List<QueryReport.Stage> givenUp =
+        calm.stages().stream().filter(each -> !each.sealed()).toList();
+    cluster.assertAtMost("stages given up, other than one", Math.abs(givenUp.size() - 1), 0);
+    cluster.assertAtMost("tuples joined", calm.tuplesJoined(), 10_000);
+
+    QueryReport.Stage first = givenUp.getFirst();
+    for (boolean crashes : List.of(true, false)) {
+      long query = cluster.submitAgain(calm.id());
+      double seconds = first.seconds() * cluster.random().between(0, 20) / 10;
+      cluster.advance((long) (seconds * SECOND));
+      if (crashes) {
+        cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), SECOND);
+      }
+      for (int snapshot = 0; snapshot < 3 && !crashes; snapshot++) {
+        cluster.takeSnapshot(query);
+      }
+      cluster.finish(query);
+      cluster.settle();
+    }
+  }
+
+  private static List<List<Value>> pairs(
+      int rows, LongUnaryOperator first, LongUnaryOperator second) {
+    return LongStream.range(0, rows)
+        .mapToObj(
+            row -> List.of(Value.of(first.applyAsLong(row)), Value.of(second.applyAsLong(row))))
+        .toList();
   }
 
   /** A chunk takes seconds to reach one backup, so its owners hear nothing for long. */
