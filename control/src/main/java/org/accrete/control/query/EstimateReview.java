@@ -1,14 +1,19 @@
 package org.accrete.control.query;
 
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.accrete.compiler.planner.context.PlannerThresholds;
 import org.accrete.control.state.RunningStage;
 import org.accrete.control.state.SealedWork;
+import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Step;
 import org.accrete.runtime.port.StageProgress;
 
@@ -23,18 +28,31 @@ final class EstimateReview {
   private Map<String, Long> rows = Map.of();
   private Future<Boolean> verdict = CompletableFuture.completedFuture(false);
 
-  /** Only a join of two growing relations has an order that their sizes could change. */
+  /** Not unless most of the work so far is of the kind that another order might save. */
   boolean isDue(
       RunningStage stage, StageProgress progress, SealedWork work, PlannerThresholds thresholds) {
     long earlierJoins = stage.id() == reviewedStage ? reviewedJoins : 0;
     return verdict.isDone()
+        && progress.phase() == StageProgress.Phase.RUNNING
         && sizesToReplanWith(stage).isEmpty()
         && progress.joined() > Math.max(thresholds.largeRows(), 2 * earlierJoins)
         && stage.plan().stores().stream()
             .noneMatch(store -> work.observedRows().containsKey(store.name()))
-        && stage.plan().pipelines().stream()
-            .flatMap(pipeline -> pipeline.steps().stream())
-            .anyMatch(Step.ProbeStore.class::isInstance);
+        && 2 * joinsOfNonLinearRules(stage, progress) > progress.joined();
+  }
+
+  /** Only a rule that joins growing relations has an order that their sizes could change. */
+  private static long joinsOfNonLinearRules(RunningStage stage, StageProgress progress) {
+    List<Pipeline> pipelines = stage.plan().pipelines();
+    Set<Integer> rules =
+        pipelines.stream()
+            .filter(each -> each.steps().stream().anyMatch(Step.ProbeStore.class::isInstance))
+            .map(Pipeline::rule)
+            .collect(Collectors.toSet());
+    return IntStream.range(0, progress.pipelines().size())
+        .filter(at -> rules.contains(pipelines.get(at).rule()))
+        .mapToLong(at -> progress.pipelines().get(at).joined())
+        .sum();
   }
 
   void start(

@@ -191,19 +191,17 @@ final class QueryScheduler {
             .withPartitionBytes(memoryBytes / Math.max(1, rebalancer.partitions())));
   }
 
-  /** Not if it has been shown in a snapshot, has met a fault, or has run for long. */
-  private boolean isCheapToRepeat(RunningStage stage) {
-    return !stages.isShown(stage)
-        && stage.rewinds().size() == 1
-        && !stage.isLong(workingState.millis());
-  }
-
+  /** A stage that has been shown in a snapshot, or has met a fault, is never given up. */
   private boolean requeueIfHeavy(ActiveQuery run, RunningStage stage) {
     if (run.heavy
         || context.progress().apply(stage.id()).filter(ServiceClass::hasProvedHeavy).isEmpty()) {
       return false;
     }
-    boolean requeues = QueryAdmission.mustRequeue(run, isCheapToRepeat(stage), runs.values());
+    boolean cheapToRepeat =
+        !stages.isShown(stage)
+            && stage.rewinds().size() == 1
+            && !stage.isLong(workingState.millis());
+    boolean requeues = QueryAdmission.mustRequeue(run, cheapToRepeat, runs.values());
     if (requeues) {
       stages.abandon(run, "it has proved heavy, and must wait for a place");
     }
@@ -228,11 +226,12 @@ final class QueryScheduler {
     return !hubs.isEmpty();
   }
 
+  /** Whatever the stage's age or faults, or a crash could leave it in the slower order for good. */
   private void replanIfMisestimated(ActiveQuery run, RunningStage stage) {
     Optional<StageProgress> progress = context.progress().apply(stage.id());
     if (progress.isEmpty()
         || run.compiled.state() != Future.State.SUCCESS
-        || !isCheapToRepeat(stage)) {
+        || stages.isShown(stage)) {
       return;
     }
     SealedWork work = state.get(SealedWork.class, run.id());
