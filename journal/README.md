@@ -38,7 +38,7 @@ started from. They are not in this repository, and figures from them are marked 
 | [replacing coordinators](replacing-coordinators.md) | A worker takes a lost coordinator's place, and nodes find it |
 | [cluster identity](cluster-identity.md) | Empty, old and foreign folders; a schema for the log |
 | [failure detection](failure-detection.md) | Noticing a lost node without blaming a healthy one |
-| [one of each](one-of-each.md) | Policies that the control plane did without, and those that it kept |
+| [one of each](one-of-each.md) | Mechanisms that were switched off, those that were kept, and each module's size |
 | [placement](placement.md) | How many partitions, and where their backups go |
 | [storage](storage.md) | Keeping every part on two hosts |
 | [checksums](checksums.md) | Verifying what each query reads, block by block |

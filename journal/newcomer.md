@@ -49,7 +49,7 @@ worked at once, even where it left a relation with no clause. It was not kept. T
 | `PartialPartitions` | faults of the network, and nothing to do with hash partitions | `PartialNetworkPartitions` |
 | `DenseOption` | an index's keys, beside which a store may keep its values | `DenseKeys` |
 
-These were left, since their first comment explains them: `Trend`, `Rounds`, `OffsetLine`, `HubGoals`, `GrowingSizes`,
+Five of the following were [renamed later](renaming.md#a-second-reading). These were left, since their first comment explains them: `Trend`, `Rounds`, `OffsetLine`, `HubGoals`, `GrowingSizes`,
 `PassProgress` (not an optimiser's pass), `RelayPartitions`, `SealedWork`, `Tuning` beside `Timings`, `WorkIsItsOwners`,
 `ExplainedTime`, `Rewind.ahead`, `Stratum.isPlain` and `ProgramStatistics.covering`. Among the documents, `sharing.md`,
 `one-of-each.md` and `strict-checks.md` need their line in the contents, and `simulations.md` is easily taken for `simulator.md`.

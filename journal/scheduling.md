@@ -73,7 +73,7 @@ What went wrong on the way:
   of up to 12 ms, which made the large grid take 3.3 to 3.8 s.
 - Waste shows only afterwards, too late for a small graph that explodes. So for half a second the firings of one wave
   may only grow by half. That costs a power-law graph of 64 million edges about 0.03 s in 0.95. Clusters of more than 32
-  nodes, whose waves are slower, start with no horizon and get one if they see waste; that case was not measured.
+  nodes, whose waves are slower, start with no horizon and get one if they see waste; that case was not measured. Now [every cluster starts so](one-of-each.md#small-mechanisms-switched-off).
 
 At first it applied only where lengths are added. Labels that are handed on unchanged would be spread one window after another,
 each through the graph's whole depth. It is dropped if the front keeps moving back, as with negative lengths, and does not

@@ -43,25 +43,4 @@ file belonged to an older table. `snapshot-refused-in-a-lost-wave` showed that b
 To see that behaviour had not changed, we ran 60 seeds with faults and 40 with ambushes before and after. All the simulator's totals were
 equal, the 8,342,172 events among them.
 
-## Lines and thresholds
-
-`bin/code-size 0106c5a` and `bin/code-size 0209b8d7` print these. Lines are of main sources, with comments. Thresholds are named numeric
-constants, of which some are only tags or offsets; numbers that are written in place, or in a record of settings, are not counted.
-
-| module (and its old name) | lines before | after | thresholds before | after |
-| --- | --- | --- | --- | --- |
-| `core` (`base`) | 4,339 | 7,071 | 34 | 61 |
-| `compiler` (`language`) | 12,319 | 18,354 | 74 | 101 |
-| `runtime` (`engine`) | 12,021 | 14,548 | 122 | 140 |
-| `storage` | 4,097 | 4,267 | 78 | 79 |
-| `control` | 8,999 | 12,692 | 106 | 146 |
-| `server` and `client` (`cluster`) | 6,806 | 10,136 | 74 | 113 |
-| `cli` | 5,117 | 5,379 | 45 | 27 |
-| `formats` | 2,743 | 4,995 | 34 | 65 |
-| `workloads` | 1,711 | 2,203 | 22 | 35 |
-| `verification` | 10,083 | 12,316 | 42 | 45 |
-| `benchmarks` | 2,068 | 2,322 | 21 | 22 |
-| all | 70,303 | 94,283 | 652 | 834 |
-
-**Every module grew,** the whole by a third. Some code only moved (the plan's records and storage's ports to `core`, the Java client from `cli` to
-`client`), longer names wrap more lines, and features were added in the same commits. The redesign did not make the code smaller.
+Each module's lines and thresholds, before and after the redesign, are in [one of each](one-of-each.md#lines-and-thresholds).

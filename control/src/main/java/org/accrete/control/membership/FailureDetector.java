@@ -35,7 +35,7 @@ final class FailureDetector {
 
   private static final int MOST_PARTIES = 32;
 
-  /** Room for a large host and the children of a relay on it. */
+  /** Room for a large host and the children of one node on it. */
   private static final int MOST_BYSTANDERS = 64;
 
   /**

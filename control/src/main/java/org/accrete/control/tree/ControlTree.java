@@ -11,7 +11,7 @@ import org.accrete.core.routing.SpanningTree;
 
 /**
  * The live members as a tree under the leader. The other coordinators come first, so that they hear
- * the leader directly and know when it fell silent. The other relays are on as many hosts as can
+ * the leader directly and know when it fell silent. The other parents are on as many hosts as can
  * be, so that a host that is lost or slow takes few subtrees with it.
  */
 public final class ControlTree {

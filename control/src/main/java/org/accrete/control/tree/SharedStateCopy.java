@@ -13,7 +13,7 @@ import org.accrete.control.state.CatalogueEntry;
 
 /**
  * A node's copy of the shared state. It only ever holds a committed version, and only moves to
- * later ones, whichever leader or relay they come from. It ignores any state whose {@link
+ * later ones, whichever leader or parent they come from. It ignores any state whose {@link
  * ClusterHistory} does not include the last one that this node acted on, also before it started.
  */
 public final class SharedStateCopy {

@@ -23,7 +23,7 @@ import org.accrete.core.routing.SpanningTree;
  * size of the cluster.
  *
  * <p>Each node passes an update on by the tree that the update itself describes. So the change that
- * evicts a dead relay goes round it, and its subtree is never waited for or blamed.
+ * evicts a dead parent goes round it, and its subtree is never waited for or blamed.
  */
 public final class TreeNode {
   private static final int HEARTBEATS_BETWEEN_CATCH_UPS = 3;

@@ -18,7 +18,7 @@ import org.accrete.core.wire.Codec;
  * Carries requests and suspicions up the tree, and replies back down, so that a coordinator hears
  * from the top of the tree alone.
  *
- * <p>It may lose any message, because each is repeated for as long as it matters. A dead relay
+ * <p>It may lose any message, because each is repeated for as long as it matters. A dead ancestor
  * holds nothing up for long: its own parent accuses it by a way that does not lead through it, and
  * its children, out of touch, go round it until they have a new one.
  */
