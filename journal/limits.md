@@ -34,6 +34,11 @@ A deadline alone lets twenty hostile rules hold one thread for twenty deadlines.
 the leader's cores and heap. Only the third option was built: a feedback queue on three threads (`PlanningPool`). A plan is
 a pure function, so it can be stopped and started again, and an uncontended one never is.
 
+That contained slow plans, but did not cure them. Nine tenths of their time went on join orders, whose effort was bounded for each clause and not for
+their number, and which tried every remaining atom at every step. A group of over 64 clauses now shares the effort of 64, and a rule that cannot afford every move tries
+24 atoms that join with what it has. On a busy machine, in one run each, the rule of 1,024 alternatives ran in 11 s in place of 58, and that of 600 atoms in 9 s, where it had
+failed after 60. Smaller programs get the plans that they had.
+
 Time limits count the gaps between checks, each capped, since a paused leader must not fail a query.
 
 ## Regular expressions
@@ -63,7 +68,8 @@ What the relatives found, after the findings themselves passed:
 
 One leader exited without a word during a run with 99,000 facts as text, and did not in six more, three of them with two
 thirds of the heap. A full heap could then end a node silently, which it no longer can. But a second copy of our script
-was killing nodes by process ids that may have been reused, so we do not know.
+was killing nodes by process ids that may have been reused, so we do not know. We have since seen the same
+work fill a small leader's heap with copies of the facts, which [is now bounded](#one-budget-for-the-heap). That is the likely cause, but not a proven one.
 
 ## One budget for the heap
 
@@ -107,6 +113,11 @@ bounded them. So an analyst can have only about three queries with 7 MB of facts
 | **a token bound to the address and a nonce of the process** | one more round trip for each node; a stolen one is good nowhere |
 
 Only the last was built. It keeps the token safe, but does not stop the impostor from forging answers.
+
+## Cancelling a seal
+
+Sorting and writing a table ran to its end on the node's compute threads, which other queries need for their own seals. With 20 million rows in a partition, two
+nodes stayed busy for 2 s after `cancel`, and it grew with the size. The writers now check between blocks of rows, and the nodes were idle within 0.5 s.
 
 ## Stuck threads
 

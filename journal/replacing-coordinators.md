@@ -47,6 +47,15 @@ its longest timeout, which was 2 s, and a follower answers only after its fsync.
 We cannot show that this is what happened on those machines. The coordinators also use the same adaptive timeout as everyone
 else now, in place of a fixed 1.2 s. The price is 0.3 s more to notice a silent leader, and a slower retry after a split vote.
 
+## A restart while the leader is paused
+
+The restarted coordinator cannot vote, so the cluster waits for the leader to resume. We found no sound way round that with three: the leader and
+the restarted one may have committed entries that the third lacks, and only the leader can say.
+
+But the stall went on after the leader had resumed. In four trials of four, the restarted coordinator was elected and deposed within 50 ms, and once the next vote split, which cost 2.5 s more.
+Its first epoch said that it had restarted, so the others closed their links to its old process, and took those broken links for its death.
+Now only a refused connection or silence counts. There was no second election in four more trials.
+
 ## Still open
 
 While the cluster is degraded, a restart of a second coordinator stalls it until the first returns or the operator vouches for

@@ -83,13 +83,20 @@ function queryTable(queries, whenEmpty) {
   return table(["query", "state", "data set", "owner", "#time", "#joined", ""], rows, whenEmpty);
 }
 
+function rowCount(relation) {
+  if (relation.exact) return exact(relation.rows);
+  return relation.rows === relation.loaded_rows
+    ? h("span", exact(relation.rows), " loaded")
+    : h("span", "at most ", exact(relation.rows));
+}
+
 function datasetTable(datasets) {
   const rows = datasets.flatMap((dataset) =>
     dataset.relations.map((relation, i) => [
       i === 0 && h("a", { href: `#/datasets/${dataset.name}` }, dataset.name),
       i === 0 && dataset.owner,
       h("code", declaration(relation)),
-      relation.exact ? exact(relation.rows) : h("span", "at most ", exact(relation.rows)),
+      rowCount(relation),
       bytes(relation.bytes),
     ]),
   );

@@ -90,7 +90,12 @@ public final class TextReports {
             + ".";
   }
 
-  public static String datasets(List<DatasetInfo> datasets) {
+  /** Repeats are not counted in a large relation, but the same rows appended again are noticed. */
+private static String rows(DatasetInfo.Stored relation) {
+if (relation.exact()) { return Long.toString(relation.rows()); }
+return relation.rows() == relation.loadedRows() ? relation.rows() + " loaded" : "at most " + relation.rows(); }
+
+public static String datasets(List<DatasetInfo> datasets) {
     TextTable grid = new TextTable().row("DATA SET", "OWNER", "ROWS", "SIZE", "RELATION");
     for (DatasetInfo dataset : datasets) {
       for (DatasetInfo.Stored relation : dataset.relations()) {
@@ -101,7 +106,7 @@ public final class TextReports {
         grid.row(
             dataset.name(),
             dataset.owner(),
-            (relation.exact() ? "" : "at most ") + relation.rows(),
+            rows(relation),
             Units.bytes(relation.bytes()),
             columns);
       }

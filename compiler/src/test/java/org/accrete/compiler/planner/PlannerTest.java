@@ -236,6 +236,19 @@ final class PlannerTest {
   }
 
   @Test
+  void aRuleTooLongForEveryMoveToBeTriedStillJoinsOnKeys() {
+    load("a", 1000, row -> row);
+    List<String> atoms =
+        IntStream.range(0, 61)
+            .map(i -> i * 29 % 61)
+            .mapToObj(i -> "a(x%d, x%d)".formatted(i, i + 1))
+            .toList();
+    String text =
+        Planner.explain(compile("out(x0, x61) :- " + String.join(", ", atoms) + "."), context());
+    assertFalse(text.contains("cross product"), text);
+  }
+
+  @Test
   void aRelationInManyPiecesIsExplainedOnce() {
     stored.put(
         "a", IntStream.range(0, 50).mapToObj(piece -> load("b", 100, row -> row + piece)).toList());

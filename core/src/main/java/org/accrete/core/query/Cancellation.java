@@ -4,7 +4,8 @@ import java.util.function.Supplier;
 
 /**
  * Lets a long computation be stopped from outside, without a parameter in each of its methods. The
- * compiler and the planner call {@link #check} in every loop that a program can make long.
+ * compiler, the planner and the writers of tables call {@link #check} in every loop that a program
+ * can make long.
  */
 public final class Cancellation {
   private static final ScopedValue<Runnable> CURRENT = ScopedValue.newInstance();

@@ -5,6 +5,7 @@ import java.util.List;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.RowList;
+import org.accrete.core.query.Cancellation;
 
 /**
  * Puts rows in a table's order: no repeats, equal keys together, keys in order of {@link
@@ -77,7 +78,11 @@ public final class RowGrouper implements AutoCloseable {
         return;
       }
       rows.forEachBlock(
-          rows instanceof SortedRunBuffer buffer ? buffer.sortedRows() : 0, remainder::append);
+          rows instanceof SortedRunBuffer buffer ? buffer.sortedRows() : 0,
+          (columns, count) -> {
+            Cancellation.check();
+            remainder.append(columns, count);
+          });
       remainder.flushRun();
       runs.addAll(remainder.runs());
       int step = 1 << (BinnedRun.BIN_BITS - grouper.binBits);
@@ -121,6 +126,7 @@ public final class RowGrouper implements AutoCloseable {
   }
 
   private void addToBin(long[][] columns, int count) {
+    Cancellation.check();
     bin.add(columns, 0, count);
     bucketKey.hashAll(columns, count, hashes);
     KeyColumns.bucketAll(hashes, count, binBits + bucketBits, bucketBits, buckets);

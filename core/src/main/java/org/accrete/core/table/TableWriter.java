@@ -12,6 +12,7 @@ import org.accrete.core.columns.SymbolDictionary;
 import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.RowList;
+import org.accrete.core.query.Cancellation;
 
 /**
  * Lays rows out as {@link TableHeader} describes, each column in as few bytes as its range needs.
@@ -95,6 +96,7 @@ public final class TableWriter implements RowList.Sink, AutoCloseable {
   }
 
   private void measure(long[][] columns, int count) {
+    Cancellation.check();
     collector.add(new RowBlock(types, columns, count, symbols));
     int found = findGroupStarts(columns, count);
     for (int i = 0; i < key.size(); i++) {

@@ -9,6 +9,7 @@ import org.accrete.core.memory.Rows;
 import org.accrete.core.plan.Reduction;
 import org.accrete.core.plan.Seal;
 import org.accrete.core.plan.Store;
+import org.accrete.core.query.Cancellation;
 import org.accrete.core.table.RowGrouper;
 import org.accrete.core.table.TableFile;
 import org.accrete.core.table.TableImage;
@@ -45,11 +46,16 @@ public record PartBuilder(Memory memory, SymbolDictionary symbols) {
             : store.merge().ofFacts();
     ScratchBuffers scratch = new ScratchBuffers(memory, symbols, RowList.BLOCK_ROWS);
     try (StoreState merged = StoreState.of(merge, store.readTypes(), false, scratch)) {
-      facts.forEachBlock(0, merged::merge);
+      RowList.Sink sink =
+          (columns, count) -> {
+            Cancellation.check();
+            merged.merge(columns, count);
+          };
+      facts.forEachBlock(0, sink);
       for (TableFile file : previous) {
         for (int first = 0; first < file.rows(); first += RowList.BLOCK_ROWS) {
           int count = Math.min(RowList.BLOCK_ROWS, file.rows() - first);
-          merged.merge(file.read(first, count).columns(), count);
+          sink.add(file.read(first, count).columns(), count);
         }
       }
       return write(merged.facts(), store.readTypes(), List.of(), merge != Store.Merge.COLLECT);

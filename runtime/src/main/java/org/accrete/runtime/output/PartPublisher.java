@@ -8,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
+import org.accrete.core.query.Cancellation;
 import org.accrete.core.storage.DurablePart;
 import org.accrete.core.storage.PartStorage;
 import org.accrete.core.table.Checksums;
@@ -19,7 +20,7 @@ import org.accrete.runtime.port.StageDecisions.WrittenTable;
  * Builds table files off the workers' threads, and sees them onto two disks.
  *
  * @param fewRows so small a file is built at once, or a lookup would queue behind others' sealing
- * @param wanted false once the partition has been given up, after which no more files are begun
+ * @param wanted false once the partition has been given up, after which its files are too
  */
 public record PartPublisher(
     PartStorage parts, Executor compute, SealQueue queue, int fewRows, BooleanSupplier wanted) {
@@ -34,7 +35,7 @@ public record PartPublisher(
     SealQueue.Reservation memory = queue.reserve(2 * bytes);
     return memory
         .granted
-        .thenApplyAsync(_ -> ifWanted(build), rows <= fewRows ? Runnable::run : compute)
+        .thenApplyAsync(_ -> whileWanted(build), rows <= fewRows ? Runnable::run : compute)
         .thenCompose(image -> {
           memory.resize(image.bytes().byteSize());
           return parts
@@ -45,11 +46,15 @@ public record PartPublisher(
         .whenComplete((_, _) -> memory.resize(0));
   }
 
-  private TableImage ifWanted(Supplier<TableImage> build) {
+  private TableImage whileWanted(Supplier<TableImage> build) {
+    requireWanted();
+    return Cancellation.run(this::requireWanted, build);
+  }
+
+  private void requireWanted() {
     if (!wanted.getAsBoolean()) {
       throw new CancellationException();
     }
-    return build.get();
   }
 
   /** Makes a part durable again, unless this node's copy cannot be read yet. */

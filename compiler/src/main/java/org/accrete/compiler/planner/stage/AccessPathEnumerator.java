@@ -50,14 +50,17 @@ public final class AccessPathEnumerator {
   private final Map<String, RelationStats> relations;
   private final IndexCatalogue indexes;
   private final int partitions;
+  private final int clauses;
 
   /** Stands for the size of a recursive relation, which nothing tells in advance. */
   private final double growingRows;
 
   private GrowingSizes growing = GrowingSizes.UNKNOWN;
 
+  /** For a group of so many clauses. */
   public AccessPathEnumerator(
-      Map<String, RelationStats> relations, IndexCatalogue indexes, int partitions) {
+      Map<String, RelationStats> relations, IndexCatalogue indexes, int partitions, int clauses) {
+    this.clauses = clauses;
     this.relations = relations;
     this.indexes = indexes;
     this.partitions = partitions;
@@ -67,9 +70,14 @@ public final class AccessPathEnumerator {
 
   /** The same, knowing what can be estimated of the recursion that it is to plan. */
   AccessPathEnumerator forRecursion(List<Definition> group, Map<String, Long> observedRows) {
-    AccessPathEnumerator informed = new AccessPathEnumerator(relations, indexes, partitions);
+    AccessPathEnumerator informed =
+        new AccessPathEnumerator(relations, indexes, partitions, clauses);
     informed.growing = new GrowingSizes(group, relations, growingRows, observedRows);
     return informed;
+  }
+
+  int clauses() {
+    return clauses;
   }
 
   double growingRows() {
@@ -118,9 +126,9 @@ public final class AccessPathEnumerator {
     return partial;
   }
 
-  public List<PartialPlan> extensionsOf(PartialPlan partial) {
+  public List<PartialPlan> extensionsOf(PartialPlan partial, List<Goal> goals) {
     List<PartialPlan> next = new ArrayList<>();
-    List<Goal> open = partial.remaining();
+    List<Goal> open = goals;
     for (Intersection intersection : Intersection.worthwhile(partial, relations, indexes)) {
       next.add(intersect(partial, intersection));
       open = Lists.without(open, intersection.tooLongToJoin());

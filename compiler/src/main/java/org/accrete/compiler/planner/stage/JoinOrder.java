@@ -23,6 +23,9 @@ final class JoinOrder {
    */
   private static final long EFFORT = 1536;
 
+  /** A group of more clauses than this, as a few {@code ;} expand to, shares their effort. */
+  private static final int CLAUSES_AT_FULL_EFFORT = 64;
+
   private JoinOrder() {}
 
   private record Progress(List<Goal> remaining, Optional<List<Register>> location) {}
@@ -32,7 +35,10 @@ final class JoinOrder {
         Comparator.comparingDouble(partial -> partial.estimate().totalCost());
     TreeMap<Long, Map<Progress, PartialPlan>> byMovesLeft = new TreeMap<>();
     long length = movesLeft(starts.getFirst()) + 1;
-    long kept = Math.clamp(EFFORT / (length * length), 1, MOST_PARTIAL_PLANS);
+    long effort =
+        EFFORT * CLAUSES_AT_FULL_EFFORT / Math.max(CLAUSES_AT_FULL_EFFORT, accessPaths.clauses());
+    long kept = Math.clamp(effort / (length * length), 1, MOST_PARTIAL_PLANS);
+    boolean affordsEveryMove = length * length <= effort;
     List<PartialPlan> made = starts;
     while (true) {
       Cancellation.check();
@@ -50,8 +56,28 @@ final class JoinOrder {
       if (furthestBehind.getKey() == 0) {
         return best.getFirst();
       }
-      made = best.stream().flatMap(partial -> accessPaths.extensionsOf(partial).stream()).toList();
+      made =
+          best.stream()
+              .flatMap(partial -> extensions(partial, accessPaths, affordsEveryMove).stream())
+              .toList();
     }
+  }
+
+  /** With too little effort for every move, it tries a few goals that join with what it has. */
+  private static List<PartialPlan> extensions(
+      PartialPlan partial, AccessPathEnumerator accessPaths, boolean affordsEveryMove) {
+    if (!affordsEveryMove) {
+      List<Goal> joining =
+          partial.remaining().stream()
+              .filter(goal -> goal.variables().stream().anyMatch(partial::isBound))
+              .limit(MOST_PARTIAL_PLANS)
+              .toList();
+      List<PartialPlan> few = accessPaths.extensionsOf(partial, joining);
+      if (!few.isEmpty()) {
+        return few;
+      }
+    }
+    return accessPaths.extensionsOf(partial, partial.remaining());
   }
 
   private static long movesLeft(PartialPlan partial) {

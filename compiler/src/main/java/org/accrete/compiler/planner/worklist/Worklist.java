@@ -63,7 +63,11 @@ public final class Worklist {
 
   /** A group whose inputs are all there, and those of its relations that are needed. */
   private record Job(
-      List<Definition> group, Map<String, RelationStats> inputs, Set<String> wanted) {}
+      List<Definition> group, Map<String, RelationStats> inputs, Set<String> wanted) {
+    int clauses() {
+      return group.stream().mapToInt(relation -> relation.clauses().size()).sum();
+    }
+  }
 
   public Worklist(PlanningContext context) {
     this.context = context;
@@ -165,7 +169,7 @@ public final class Worklist {
       inputs.put(name, stats.get());
     }
     AccessPathEnumerator accessPaths =
-        new AccessPathEnumerator(inputs, new IndexCatalogue(context), context.partitions());
+        new AccessPathEnumerator(inputs, new IndexCatalogue(context), context.partitions(), 1);
     return Optional.of(
         Simplifier.simplify(clause, inputs)
             .map(accessPaths::estimate)
@@ -198,7 +202,7 @@ public final class Worklist {
   }
 
   private AccessPathEnumerator accessPaths(Job job, IndexCatalogue available) {
-    return new AccessPathEnumerator(job.inputs(), available, context.partitions());
+    return new AccessPathEnumerator(job.inputs(), available, context.partitions(), job.clauses());
   }
 
   public StageBuilder stage() {
