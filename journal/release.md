@@ -58,7 +58,15 @@ Maven fork would also have worked, but needed a new option in `cluster start` an
 JVM for every 6 cores and 16 GB, with the static checks and the Python tests beside them. A small machine runs everything in turn, as before.
 No test's workload or limits changed.
 
-The first run took 503 s, without the real data, on a machine that others were also loading.
+Two runs on 32 cores, which others were also loading, took 503 s without the real data and 672 s with it.
+
+**Two cores leave little margin under 90 minutes.** The second run used 8,200 s of processor time. Four classes that were then pinned to two
+cores took 0.57 s for each second of processor time that they had used on 32, which suggests about 80 minutes. The whole suite has not been run
+that way. On two cores of the busy machine, `FaultRunTest` took 786 s, `SimulationTest` 634 s and `PlantedFlawsTest` 198 s. `bin/lint` took 177 s,
+and 98 s with only the quick JIT compiler, which it now uses. Each of those is one run.
+
+That run of `FaultRunTest` failed `RefusesOnlyWithCause`. The cluster was right: the test's client repeated a slow query, to time it without
+faults, after it had dropped a relation that the query reads.
 
 ## The examples in the documents
 
