@@ -21,6 +21,7 @@ import org.accrete.core.plan.Store;
 import org.accrete.verification.programs.Example;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What one query keeps makes the next one cheaper, and never changes how it ends. */
@@ -192,6 +193,25 @@ class PlannedIndexesTest {
         """;
     run(given(text, "member", members(), 905), 1);
     assertEquals(1, keptTables(_ -> true));
+  }
+
+  @ParameterizedTest
+  @CsvSource({"1000000, 2", "1000, 1"})
+  void indexesShareAStageOnlyIfTheyFitInMemoryTogether(long partitionBytes, int inFirstStage) {
+    String text =
+        """
+        .decl halo(id: number, next: number) .input halo
+        .decl start(id: number) .input start
+        .decl tied(id: number) .output tied
+        tied(h) :- start(h).
+        tied(h) :- tied(n), halo(h, n), h != 53.
+        tied(n) :- tied(h), halo(h, n).
+        """;
+    PlannerThresholds thresholds = PlannerThresholds.DEFAULT.withPartitionBytes(partitionBytes);
+    query = new InterpretedQuery(3, thresholds, new Random(1));
+    run(given(text, "halo", chainsOfTen(2_000), 59), 1);
+    assertEquals(inFirstStage, query.stages.getFirst().stores().size());
+    assertEquals(2, keptTables(_ -> true));
   }
 
   @Test

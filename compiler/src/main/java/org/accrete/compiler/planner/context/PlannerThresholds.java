@@ -13,7 +13,7 @@ package org.accrete.compiler.planner.context;
  * @param maxRequiredRatio caps the ratios that single passes require of the data, such as rows for
  *     each key; by default it caps none
  * @param partitionBytes the nodes' memory for each partition, by which a large graph is cut into
- *     slices
+ *     slices, and large indexes are built one after another
  */
 public record PlannerThresholds(
     long broadcastRows,

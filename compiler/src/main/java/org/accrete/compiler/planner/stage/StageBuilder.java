@@ -142,14 +142,26 @@ public final class StageBuilder {
   }
 
   public void build(Index index) {
+    copy(
+        index.table().types(),
+        index.columns(),
+        bindings -> scan(index.stats().name(), index.ownRowSources(), bindings),
+        add(storeOf(index), index.rows()));
+  }
+
+  /** A stage with no other work has room for any index. */
+  public boolean hasRoomFor(Index index, double memoryBytes) {
+    return stores.isEmpty() || state.plus(storeOf(index), index.rows()).memoryBytes() <= memoryBytes;
+  }
+
+  private static Store storeOf(Index index) {
     RelationStats stats = index.stats();
     Table table = index.table();
     Seal.Role role =
         stats.isShared()
             ? new Seal.Cached(stats.sources(), index.base().isEmpty())
             : new Seal.Temporary();
-    Store store =
-        new Store(
+    return        new Store(
             "index of " + displayName(stats.name()),
             table.types(),
             index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows()
@@ -158,11 +170,6 @@ public final class StageBuilder {
             table.route(),
             List.of(),
             Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
-    copy(
-        table.types(),
-        index.columns(),
-        bindings -> scan(stats.name(), index.ownRowSources(), bindings),
-        add(store, index.rows()));
   }
 
   public StagePlan plan() {

@@ -212,7 +212,13 @@ public final class Worklist {
           job.group(), job.wanted(), context, accessPaths(job, indexes), indexes, stage);
     }
     handPlanned.values().forEach(layout -> layout.accept(stage));
-    indexes.requested().forEach(stage::build);
+    double memoryBytes = (double) context.thresholds().partitionBytes() * context.partitions();
+    for (Index index : indexes.requested()) {
+      // One that is left out is requested again for the next stage.
+      if (stage.hasRoomFor(index, memoryBytes)) {
+        stage.build(index);
+      }
+    }
     return stage;
   }
 
