@@ -129,10 +129,10 @@ public final class FragmentedPlan {
     return isOnePass() && plan.inputs().stream().noneMatch(table -> probes(table.id()));
   }
 
-  /** Links that meet in a store are only passed on to another. */
+  /** Facts that never change, in a shallow recursion, are read once and in order like any input. */
   private boolean recurs(Source source) {
     return source instanceof Source.Fired fired
-        && plan.stores().get(fired.store()).merge() != Store.Merge.LINK;
+        && (!isShallow() || channels.get(fired.store()).improves());
   }
 
   /** Whether the stage looks up keys in the table, and so reads it in no order. */
@@ -156,12 +156,21 @@ public final class FragmentedPlan {
             });
   }
 
+  /**
+   * Whether its recursions, if any, have few steps. No fact can then improve often, and facts are
+   * quicker to fire in the order in which they lie than best first.
+   */
+  public boolean isShallow() {
+    return plan.recovery() == StagePlan.Recovery.RECOMPUTE;
+  }
+
   /** Whether the order in which facts fire decides how many of them there are. */
   public boolean firesBestFirst() {
-    return IntStream.range(0, plan.stores().size())
-        .filter(this::fires)
-        .mapToObj(store -> plan.stores().get(store).merge())
-        .anyMatch(merge -> merge == Store.Merge.MIN || merge == Store.Merge.MAX);
+    return !isShallow()
+        && IntStream.range(0, plan.stores().size())
+            .filter(this::fires)
+            .mapToObj(store -> plan.stores().get(store).merge())
+            .anyMatch(merge -> merge == Store.Merge.MIN || merge == Store.Merge.MAX);
   }
 
   /** Whether any pipeline starts from this store's facts. */

@@ -114,6 +114,12 @@ public final class DeltaScheduler {
         if (ComputedValues.feed(fragmentedPlan.plan(), fromStore.store())) {
           partitions.forEach(
               partition -> windowedQueues.add((FiringQueue) partition.firingSources().get(number)));
+        } else if (fragmentedPlan.isShallow()) {
+          for (Partition partition : partitions) {
+            if (partition.firingSources().get(number) instanceof FiringQueue queue) {
+              queue.orderByAge();
+            }
+          }
         }
       } else {
         int width = source.bindings().stream().mapToInt(Binding::column).max().orElse(-1) + 1;

@@ -190,7 +190,10 @@ final class ForestLabelling {
         take);
   }
 
-  /** The pipelines run in order, so only one slice's labels are being probed at a time. */
+  /**
+   * The pipelines run in order, so only one slice's labels are being probed at a time. The last
+   * slice has most, and goes first, while the answer takes little memory.
+   */
   private void labelAll(ComponentsStageBuilder plan) {
     ComponentsStageBuilder.Shape shape =
         plan.labels(problem.labels().name()).as(problem.labels().role());
@@ -205,7 +208,7 @@ final class ForestLabelling {
             : plan.store(shape, Merge.COLLECT, BY_VERTEX, FIRST, rows);
     Step take = emit(labels, VERTEX, LABEL);
 
-    for (VertexSlice slice : slices) {
+    for (VertexSlice slice : slices.reversed()) {
       for (VertexSlice below : slice.thisAndEarlier()) {
         plan.pipe(
             plan.stats(parents(below)),
