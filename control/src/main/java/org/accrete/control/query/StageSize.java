@@ -3,11 +3,13 @@ package org.accrete.control.query;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.accrete.compiler.planner.NextAction;
 import org.accrete.compiler.planner.stage.StateEstimate;
 import org.accrete.control.state.Catalogue;
 import org.accrete.core.columns.ColumnCodec;
+import org.accrete.core.columns.Type;
 import org.accrete.core.plan.Binding;
 import org.accrete.core.plan.Pipeline;
 import org.accrete.core.plan.Source;
@@ -23,7 +25,7 @@ import org.accrete.core.table.Statistics;
  *
  * @param expected the planner's estimate
  * @param leastBytes that its sealed tables must take on disk, in one copy. Only rows that pass from
- *     a scan to a store with no join or filter on the way are that certain.
+ *     a scan to a store with no join or filter on the way are that certain, and spanning forests.
  */
 record StageSize(StateEstimate expected, long leastBytes) {
   /** Leaves room for the error of a count of distinct values, and for better packing. */
@@ -33,16 +35,30 @@ record StageSize(StateEstimate expected, long leastBytes) {
     StagePlan plan = next.stage();
     Map<Integer, Double> leastByStore = new HashMap<>();
     for (Pipeline pipeline : plan.pipelines()) {
-      for (Step.Emit emit : unconditionalEmits(pipeline)) {
-        if (pipeline.source() instanceof Source.Scan scan && keepsAll(scan, emit, plan)) {
-          Table table =
-              plan.inputs().stream().filter(in -> in.id() == scan.table()).findAny().orElseThrow();
-          leastByStore.merge(emit.store(), leastBytes(scan, table, state), Math::max);
+      for (Source source : pipeline.source().underlying()) {
+        if (source instanceof Source.Scan scan) {
+          for (int store : storesThatKeepAll(pipeline, plan)) {
+            leastByStore.merge(store, leastBytes(scan, plan, state), Math::max);
+          }
         }
       }
     }
     double least = leastByStore.values().stream().mapToDouble(bytes -> bytes).sum();
     return new StageSize(next.state(), (long) least);
+  }
+
+  /** A forest has a row for each vertex, once the stages of all its slices have run. */
+  private static List<Integer> storesThatKeepAll(Pipeline pipeline, StagePlan plan) {
+    return switch (pipeline.source()) {
+      case Source.LocalComponents _ when pipeline.steps().getLast() instanceof Step.Emit forest ->
+          List.of(forest.store());
+      case Source.Scan scan ->
+          unconditionalEmits(pipeline).stream()
+              .filter(emit -> keepsAll(scan, emit, plan))
+              .map(Step.Emit::store)
+              .toList();
+      default -> List.of();
+    };
   }
 
   private static List<Step.Emit> unconditionalEmits(Pipeline pipeline) {
@@ -65,7 +81,9 @@ record StageSize(StateEstimate expected, long leastBytes) {
   }
 
   /** Loaded rows may repeat, so only the values of one column are sure to be there. */
-  private static double leastBytes(Source.Scan scan, Table table, Catalogue state) {
+  private static double leastBytes(Source.Scan scan, StagePlan plan, Catalogue state) {
+    Table table =
+        plan.inputs().stream().filter(in -> in.id() == scan.table()).findAny().orElseThrow();
     Statistics statistics = table.statistics();
     if (statistics.sketches().isEmpty() || statistics.rows() == 0) {
       return 0;
@@ -73,10 +91,21 @@ record StageSize(StateEstimate expected, long leastBytes) {
     List<Integer> columns = scan.bindings().stream().map(Binding::column).distinct().toList();
     long rows = columns.stream().mapToLong(statistics::distinct).max().orElse(0);
     long storedBytes = state.parts(table.id()).stream().mapToLong(Part::bytes).sum();
-    double rowBytes =
-        columns.size() == table.types().size()
-            ? (double) storedBytes / statistics.rows()
-            : ColumnCodec.width(rows);
-    return SAFETY_FACTOR * rows * rowBytes;
+    double unreadBytes =
+        IntStream.range(0, table.types().size())
+            .filter(column -> !columns.contains(column))
+            .mapToDouble(column -> mostBytesPerValue(table, column))
+            .sum();
+    double readBytes = (double) storedBytes / statistics.rows() - unreadBytes;
+    return SAFETY_FACTOR
+        * rows
+        * (unreadBytes == 0 ? readBytes : Math.max(readBytes, ColumnCodec.width(rows)));
+  }
+
+  private static double mostBytesPerValue(Table table, int column) {
+    List<Statistics.ColumnBounds> bounds = table.statistics().bounds();
+    return table.types().get(column) == Type.NUMBER && column < bounds.size()
+        ? ColumnCodec.width(bounds.get(column).greatest() - bounds.get(column).least())
+        : Double.POSITIVE_INFINITY;
   }
 }

@@ -36,7 +36,7 @@ final class RemainingTimeEstimatorTest {
   void aQuickFirstPipelineIsSoonForgotten() {
     timeLeft.observe(stage, progress(1, 100_000), 0);
     for (int second = 1; second <= 20; second++) {
-      timeLeft.observe(stage, progress(1, 1000 - 10 * second), 1000 * second);
+      timeLeft.observe(stage, progress(1, 1000 - 10L * second), 1000L * second);
     }
     assertEquals(Optional.of(80.0), timeLeft.secondsOf(stage));
   }

@@ -5,6 +5,7 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import org.accrete.compiler.Compiler;
 import org.accrete.control.api.Caller;
@@ -114,13 +115,22 @@ final class DiskDrills {
 
   /** The input fits, but its index cannot. */
   static void tooSmallForAnIndex(DrillCluster cluster) {
-    List<List<Value>> edges = DrillPrograms.tree(cluster.random(), 20_000, 20_000);
+    tooSmallFor(cluster, DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 20_000, 20_000), 1));
+  }
+
+  /** The input fits, but its spanning forest cannot. */
+  static void tooSmallForComponents(DrillCluster cluster) {
+    tooSmallFor(cluster, DrillPrograms.component(cluster.random(), 20_000));
+  }
+
+  private static void tooSmallFor(DrillCluster cluster, Example job) {
+    List<List<Value>> edges = Objects.requireNonNull(job.inputs().get("edge"));
     long first = cluster.submit(DrillPrograms.over(edges, ".decl none(x: number) .output none"));
     cluster.finish(first);
     cluster.limitDisks(cluster.mostBytesUsed() * 11 / 10);
     cluster.expectShortage();
     cluster.advance(2 * SECOND);
-    QueryReport ended = cluster.finish(cluster.submitOver(first, DrillPrograms.paths(edges, 1)));
+    QueryReport ended = cluster.finish(cluster.submitOver(first, job));
     require(cluster, "it is told what it needs", ended.reason().contains("needs at least"));
     cluster.assertAtMost("stages that it ran first", ended.stages().size(), 0);
   }

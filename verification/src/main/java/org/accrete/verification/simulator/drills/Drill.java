@@ -28,6 +28,7 @@ public enum Drill {
   DISKS_FILLED_BY_INDEXES(DrillSettings.slow(4), DiskDrills::filledByIndexes),
   DISKS_SHARED_BY_EIGHT(DrillSettings.slow(4), DiskDrills::sharedByEightQueries),
   DISKS_TOO_SMALL(DrillSettings.of(4), DiskDrills::tooSmallForAnIndex),
+  DISKS_TOO_SMALL_FOR_COMPONENTS(DrillSettings.of(4), DiskDrills::tooSmallForComponents),
 
   GROWN_AND_SHRUNK(DrillSettings.of(3).withPartitionsFollowingSize(), ResizeDrills::grownAndShrunk),
 
