@@ -229,6 +229,29 @@ final class PlannerTest {
   }
 
   @Test
+  void repeatsAreRemovedBeforeTheyMultiply() {
+    load("a", 4 * LARGE, row -> row % 100);
+    load("b", 4 * LARGE, row -> row);
+    List<StagePlan> once = stages("out(z, z) :- b(x, _), a(g, x), a(g, z).");
+    assertTrue(once.stream().anyMatch(stage -> stage.title().startsWith("first joins")));
+
+    String recursion = "out(x, x) :- b(x, 7). out(z, z) :- out(x, _), a(g, x), a(g, z).";
+    assertEquals(List.of(Type.NUMBER), stages(recursion).getLast().stores().getLast().types());
+    assertEquals(1, stages(recursion.replace("out(z, z)", "out(z, x)")).getLast().stores().size());
+  }
+
+  @Test
+  void aClosureOfAllPairsIsNamedUnlessItIsTheAnswer() {
+    load("a", LARGE, row -> row + 1);
+    String closure = "R(x, y) :- a(x, y). R(x, z) :- R(x, y), a(y, z).";
+    String least = ".decl r(x: number, y: number) out(x, m) :- r(x, _), m = min y : { r(x, y) }.";
+    assertTrue(
+        stages(least + closure.replace("R", "r")).stream()
+            .anyMatch(stage -> stage.title().contains("is a closure of all pairs")));
+    assertEquals("out", stages(closure.replace("R", "out")).getLast().title());
+  }
+
+  @Test
   void aRunningStageNamesItsCrossProduct() {
     load("a", LARGE, row -> row);
     String title = stages("out(x, y) :- a(x, _), a(y, _).").getLast().title();

@@ -26,7 +26,7 @@ class PlannedMutantsTest {
   void agreeWithTheReference() {
     Set<String> titles = Collections.synchronizedSet(new TreeSet<>());
     int first = Integer.getInteger("plans.first", 0);
-    IntStream.range(first, first + Integer.getInteger("plans.count", 720))
+    IntStream.range(first, first + Integer.getInteger("plans.count", 880))
         .parallel()
         .forEach(seed -> check(seed, titles));
     for (String rewrite :
@@ -41,6 +41,9 @@ class PlannedMutantsTest {
             "intersections",
             "ProbeOneOf",
             "narrowed",
+            "projected",
+            "filtered",
+            "first joins",
             "condition of",
             "error check")) {
       assertTrue(

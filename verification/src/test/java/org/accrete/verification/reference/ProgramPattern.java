@@ -112,6 +112,35 @@ enum ProgramPattern {
       rigid(x, y) :- seed(x, y).
       rigid(y, z) :- rigid(x, y), edge(x, z), edge(z, y), !start(z).
       """),
+  UNUSED_COLUMNS(
+      """
+      .decl reach(g: ID, x: ID)
+      .decl far(g: ID, x: ID, min d: number)
+      .decl found(x: ID) .output found
+      .decl nearest(x: ID, min d: number) .output nearest
+      reach(g, x) :- start(g), edge(g, x).
+      reach(g, y) :- reach(g, x), edge(x, y).
+      found(x) :- start(g), reach(g, x).
+      far(g, x, 0) :- seed(g, x).
+      far(g, y, d + 1) :- far(g, x, d), edge(x, y).
+      nearest(x, d) :- far(_, x, d).
+      """),
+  FILTERED_READER(
+      """
+      .decl since(s: number, x: ID, y: ID)
+      .decl found(s: number, x: ID) .output found
+      since(s, x, y) :- member(x, s, y).
+      since(s, x, z) :- since(s, x, y), edge(y, z).
+      found(s, y) :- since(s, x, y), s > 1, x < y.
+      """),
+  REPEATS(
+      """
+      .decl met(x: ID) .output met
+      .decl far(x: ID) .output far
+      met(x) :- start(x).
+      met(z) :- met(x), member(x, s, _), member(y, s, _), edge(y, z).
+      far(z) :- edge(_, x), member(x, s, _), member(y, s, _), seed(y, z).
+      """),
   KEYED_COMPONENTS(
       """
       .decl cc(x: ID, s: number, min c: ID) .output cc

@@ -79,6 +79,34 @@ public final class ExpensiveShapes {
               + " derive the aggregate in a rule of its own.");
     } else if (clause.joins() > 1) {
       examineJoin(clause, stratum);
+      if (stratum.isRecursive(clause) && definition.form() instanceof Definition.Free) {
+        examineClosure(clause, definition, stratum);
+      }
+    }
+  }
+
+  /** A recursion that starts from every link, and keeps apart what it reaches from each. */
+  private void examineClosure(Clause step, Definition closure, LogicalProgram.Stratum stratum) {
+    List<Clause> starts =
+        closure.clauses().stream().filter(each -> !stratum.isRecursive(each)).toList();
+    boolean startsEverywhere =
+        starts.stream()
+            .anyMatch(start ->
+                !start.atoms().isEmpty()
+                    && start.body().stream().noneMatch(Goal.Test.class::isInstance)
+                    && step.relationsRead().containsAll(start.relationsRead()));
+    if (startsEverywhere
+        && closure.keyColumns().size() > 1
+        && !stratum.invariantColumns().isEmpty()
+        && statistics.rows(closure.name()) >= NOTABLE_ROWS) {
+      add(
+          step,
+          "a closure of all pairs",
+          "it pairs every start with all that can be reached from it, whatever is read later"
+              + (statistics.mayFail(closure) ? ", because its arithmetic might fail" : "")
+              + ". Name the starts that matter in the rule that begins it. If only the least or"
+              + " greatest value for each is wanted, pass that along the links in a min or max"
+              + " column.");
     }
   }
 

@@ -150,6 +150,12 @@ public record Clause(int rule, Variables variables, Atom head, List<Goal> body) 
     return Goal.boundBy(done).stream().filter(needed::contains).toList();
   }
 
+  /** The goals that come before these, deriving the variables that are still needed. */
+  public Clause prefix(String relation, List<Goal> later) {
+    List<Goal> done = Lists.without(body, later);
+    return with(Atom.of(relation, liveVariables(done, later)), done);
+  }
+
   /** The atoms that are matched against any of these relations. */
   public List<Goal.Match> matches(Collection<String> relations) {
     return Lists.ofKind(Goal.Match.class, body).stream()

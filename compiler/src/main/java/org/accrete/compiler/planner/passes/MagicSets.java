@@ -42,7 +42,7 @@ final class MagicSets implements Pass {
     int copies = 0;
     for (LogicalProgram.Stratum stratum : original.strata().reversed()) {
       Cancellation.check();
-      List<Use> outside = usesFromOutside(stratum, uses);
+      List<Use> outside = Use.fromOutside(stratum, uses);
       if (!outside.isEmpty()
           && copies + outside.size() <= MOST_COPIES
           && canRestrict(stratum, outside, statistics)) {
@@ -56,14 +56,6 @@ final class MagicSets implements Pass {
       }
     }
     return program;
-  }
-
-  private static List<Use> usesFromOutside(
-      LogicalProgram.Stratum stratum, Map<String, List<Use>> uses) {
-    return stratum.names().stream()
-        .flatMap(name -> uses.getOrDefault(name, List.of()).stream())
-        .filter(use -> !stratum.contains(use.reader().name()))
-        .toList();
   }
 
   private static boolean canRestrict(
@@ -127,6 +119,13 @@ final class MagicSets implements Pass {
   record Use(LogicalProgram.Stratum stratum, Definition reader, Clause clause, Goal goal) {
     Atom atom() {
       return goal.tableAtom().orElseThrow();
+    }
+
+    static List<Use> fromOutside(LogicalProgram.Stratum stratum, Map<String, List<Use>> uses) {
+      return stratum.names().stream()
+          .flatMap(name -> uses.getOrDefault(name, List.of()).stream())
+          .filter(use -> !stratum.contains(use.reader().name()))
+          .toList();
     }
 
     /** By the relation read. What an operator or a subquery reads counts as read whole. */

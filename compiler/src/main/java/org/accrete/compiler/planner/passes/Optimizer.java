@@ -38,6 +38,8 @@ public final class Optimizer {
           new LinearizeClosures(),
           new MatchComponents(),
           new MagicSets(),
+          new PushDownFilters(),
+          new RemoveUnusedColumns(),
           new SpeculativeTop1(),
           new HoistInvariantJoins(),
           new MaterializeViews(),

@@ -25,7 +25,7 @@ import org.accrete.core.plan.Table;
  */
 public final class AccessPathEnumerator {
   /** What it costs to put one row in an index, where reading a row costs 1. */
-  private static final double BUILD_COST = 8;
+  static final double BUILD_COST = 8;
 
   /**
    * The same for an index that is kept. It serves later queries too, so it is preferred to a scan.
@@ -133,11 +133,18 @@ public final class AccessPathEnumerator {
       next.add(intersect(partial, intersection));
       open = Lists.without(open, intersection.tooLongToJoin());
     }
+    Optional<PartialPlan> stored =
+        isLinearAndEstimated(partial.clause())
+            ? EarlyDeduplication.of(partial, indexes.thresholds())
+            : Optional.empty();
     for (Goal goal : open) {
       switch (goal) {
         case Goal.Match match when !relations.containsKey(match.atom().relation()) ->
             next.add(joinGrowing(partial, match));
-        case Goal.Match(Atom atom) -> next.addAll(probes(partial, goal, atom));
+        case Goal.Match(Atom atom) -> {
+          next.addAll(probes(partial, goal, atom));
+          stored.ifPresent(each -> next.addAll(probes(each.cutBefore(goal), goal, atom)));
+        }
         case Goal.Absent(Atom atom) when partial.isReady(goal) ->
             next.addAll(probes(partial, goal, atom));
         case Goal.Range range when partial.isReady(goal) -> next.add(enumeration(partial, range));
@@ -159,6 +166,13 @@ public final class AccessPathEnumerator {
       partial = probe(partial, match, atom, index, index.isBuilt() ? 0 : buildCost(index));
     }
     return partial;
+  }
+
+  /** Whether it reads at most one growing relation, and that has an estimate of its own. */
+  private boolean isLinearAndEstimated(Clause clause) {
+    List<String> unfinished =
+        Lists.without(clause.atoms().stream().map(Atom::relation).toList(), relations.keySet());
+    return unfinished.size() <= 1 && unfinished.stream().allMatch(growing::knows);
   }
 
   private List<PartialPlan> scans(Clause clause, Goal.Match match) {
@@ -280,10 +294,8 @@ public final class AccessPathEnumerator {
     if (before.joinsDone() < 2 || before.estimate().rows() * BUILD_COST > rows) {
       return probe(before, goal, atom, index, rows * BUILD_COST + STAGE_COST);
     }
-    PartialPlan cut = before.copy();
-    cut.cutBefore(goal);
     return probe(
-        cut,
+        before.cutBefore(goal),
         goal,
         atom,
         index,

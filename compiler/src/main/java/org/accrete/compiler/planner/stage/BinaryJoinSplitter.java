@@ -78,14 +78,15 @@ final class BinaryJoinSplitter {
 
   private void split(Clause clause) {
     List<Goal.Match> growing = clause.matches(relations.keySet());
-    if (growing.size() <= 1) {
-      firings.add(
-          growing.isEmpty()
-              ? new ClauseTrigger.Once(clause)
-              : new ClauseTrigger.Linear(clause, growing.getFirst()));
+    if (growing.isEmpty()) {
+      firings.add(new ClauseTrigger.Once(clause));
       return;
     }
     List<List<Goal>> cuts = accessPaths.bestFrom(clause, growing).cuts();
+    if (growing.size() == 1) {
+      splitLinear(clause, growing.getFirst(), cuts);
+      return;
+    }
     List<Goal> done = Lists.without(clause.body(), cuts.getFirst());
     Goal.Match left = growing.stream().filter(done::contains).findFirst().orElseThrow();
     if (!joinsDirectly(left, done, (Goal.Match) cuts.getFirst().getFirst())) {
@@ -104,6 +105,20 @@ final class BinaryJoinSplitter {
       left = new Goal.Match(head);
       done = List.of(left);
     }
+  }
+
+  /** Such a clause is cut only to remove repeats. */
+  private void splitLinear(Clause clause, Goal.Match start, List<List<Goal>> cuts) {
+    Goal.Match fired = start;
+    List<Goal> body = clause.body();
+    for (List<Goal> later : cuts) {
+      List<Goal> done = Lists.without(body, later);
+      Atom stored = supplement(clause, done, later);
+      firings.add(new ClauseTrigger.Linear(clause.with(stored, done), fired));
+      fired = new Goal.Match(stored);
+      body = Lists.concat(List.of(fired), later);
+    }
+    firings.add(new ClauseTrigger.Linear(clause.with(clause.head(), body), fired));
   }
 
   /** Whether the first atom can be stored as it is, with the tests on it made at each firing. */

@@ -3,7 +3,6 @@ package org.accrete.compiler.planner.stage;
 import java.util.List;
 import java.util.Map;
 import org.accrete.compiler.planner.context.PlannerThresholds;
-import org.accrete.compiler.planner.logical.Atom;
 import org.accrete.compiler.planner.logical.Clause;
 import org.accrete.compiler.planner.logical.Definition;
 import org.accrete.compiler.planner.logical.Goal;
@@ -47,7 +46,7 @@ public record JoinOrderRegret(double asPlanned, double atBest) {
         growing.stream().filter(each -> !cuts.getFirst().contains(each)).toList();
     double dearestPrefix =
         cuts.stream()
-            .map(later -> clause.with(Atom.of(""), Lists.without(clause.body(), later)))
+            .map(later -> clause.prefix("", later))
             .mapToDouble(prefix -> informed.bestFrom(prefix, first).estimate().totalCost())
             .max()
             .orElseThrow();

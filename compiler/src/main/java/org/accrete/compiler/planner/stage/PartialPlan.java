@@ -204,13 +204,20 @@ final class PartialPlan {
     evaluateReadyGoals();
   }
 
-  void cutBefore(Goal goal) {
+  /** A copy in which the rows so far become a relation, which is then joined with the goal. */
+  PartialPlan cutBefore(Goal goal) {
+    PartialPlan cut = copy();
+    cut.addCut(goal);
+    return cut;
+  }
+
+  private void addCut(Goal goal) {
     cuts.add(Lists.concat(List.of(goal), Lists.minus(remaining, goal)));
   }
 
   /** Joins with what a store in this partition holds under the key, which is its only lookup. */
   void probeStore(Goal.Match match, int store, List<Integer> key) {
-    cutBefore(match);
+    addCut(match);
     List<Integer> keyRegisters = registersOf(match.atom().at(key));
     location = match.atom().at(key);
     read(match, key, bindings -> steps.add(new Step.ProbeStore(store, 0, keyRegisters, bindings)));

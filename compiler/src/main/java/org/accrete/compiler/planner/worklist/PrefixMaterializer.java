@@ -10,30 +10,28 @@ import org.accrete.compiler.planner.logical.Lists;
 import org.accrete.compiler.planner.logical.StructuralIdentity;
 import org.accrete.compiler.planner.stage.AccessPathEnumerator;
 import org.accrete.compiler.planner.stage.StageBuilder;
-import org.accrete.core.plan.Expression.Register;
 import org.accrete.core.plan.Store.Merge;
 
 /**
  * Cuts a clause where it would otherwise build an index only to read a large part of it. What has
- * been joined so far becomes a small relation, and the large one is scanned against that.
+ * been joined so far becomes a small relation, and the large one is scanned against that. It also
+ * cuts where what has been joined has many repeats.
  */
 final class PrefixMaterializer {
   private PrefixMaterializer() {}
 
   /** Defines the part that it cuts off, if it does. The clause reads only finished relations. */
   static Clause cut(Clause clause, AccessPathEnumerator accessPaths, Worklist worklist) {
-    Optional<List<Goal>> cut = clause.joins() > 2 ? accessPaths.cut(clause) : Optional.empty();
+    Optional<List<Goal>> cut = clause.joins() > 1 ? accessPaths.cut(clause) : Optional.empty();
     if (cut.isEmpty()) {
       return clause;
     }
     List<Goal> later = cut.get();
-    List<Goal> done = Lists.without(clause.body(), later);
-    List<Register> passed = clause.liveVariables(done, later);
+    Clause done = clause.prefix("", later);
     // Another query's index can move the cut, so the name depends on what the table holds.
     String label = "first joins of " + StageBuilder.displayName(clause.head().relation());
-    Atom prefix =
-        Atom.of(StructuralIdentity.of(label, clause.with(Atom.of("", passed), done)), passed);
-    worklist.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done))));
+    Atom prefix = Atom.of(StructuralIdentity.of(label, done), done.head().variables());
+    worklist.define(Definition.of(Merge.SET, List.of(clause.with(prefix, done.body()))));
     return clause.with(clause.head(), Lists.plus(later, new Goal.Match(prefix)));
   }
 }
