@@ -79,6 +79,17 @@ enum ProgramPattern {
       step(x, y) :- reach(x), link(x, y).
       reach(y) :- step(_, y).
       """),
+  GUARDED_WALK(
+      """
+      .decl seen(x: ID)
+      .decl step(x: ID, y: ID) .output step
+      .decl path(s: ID, x: ID) .output path
+      seen(x) :- start(x).
+      seen(y) :- step(_, y).
+      step(x, y) :- seen(x), edge(x, y), y != 2.
+      path(x, x) :- start(x).
+      path(s, y) :- path(s, x), step(x, y).
+      """),
   SHARED_PREFIX(
       """
       .decl found(z: ID) .output found

@@ -43,7 +43,8 @@ public final class Optimizer {
           new SpeculativeTop1(),
           new HoistInvariantJoins(),
           new MaterializeViews(),
-          INLINE);
+          INLINE,
+          new DropImpliedGuards());
 
   /** What one pass made of the program. */
   public record Application(String pass, LogicalProgram before, LogicalProgram after) {}
