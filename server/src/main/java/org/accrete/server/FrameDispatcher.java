@@ -45,9 +45,6 @@ final class FrameDispatcher implements Network.Receiver, LinkListener {
     return node.router().nextHop(peer).equals(peer);
   }
 
-  /**
-   * While the workers have time to spare, a query is waiting for hops, and nothing is held back.
-   */
   @Override
   public boolean limitsPackets() {
     return node.isCrowded() || threads.workersAreBusy();

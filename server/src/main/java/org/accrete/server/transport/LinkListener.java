@@ -16,9 +16,9 @@ public interface LinkListener {
   /** Whether a link to the peer should stay open while it is idle. */
   boolean isNeighbour(NodeId peer);
 
-  /** Whether this node must for now keep to a budget of packets. */
+  /** Whether this node needs its processors for rows, so that packets must be few. */
   boolean limitsPackets();
 
-  /** The longest that facts may be held back, to share a packet with others. */
+  /** The longest that facts may be held back to share a packet; 0 in a cluster without relays. */
   long longestRestNanos();
 }

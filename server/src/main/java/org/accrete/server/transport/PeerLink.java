@@ -130,14 +130,27 @@ final class PeerLink {
       carriedFrames = true;
       wroteAtNanos = System.nanoTime();
       if (lane == TrafficClass.FACTS) {
-        long debtNanos = shared.watcher().limitsPackets() ? shared.budget().spend(wroteAtNanos) : 0;
-        coalescer.wrote(bytes.readableBytes(), debtNanos, shared.watcher().longestRestNanos());
+        restAfter(bytes.readableBytes());
       }
       shared.bytesSent().add(bytes.readableBytes());
       open.writeAndFlush(bytes, open.voidPromise());
     }
     if (open.isWritable() && !queue.isEmpty()) {
       scheduleFlush();
+    }
+  }
+
+  /**
+   * While the workers have time to spare, a query is waiting for hops. Then facts are held back
+   * only in a cluster with so many links that their packets would take the processors, and only for
+   * the budget.
+   */
+  private void restAfter(int bytes) {
+    long longestNanos = shared.watcher().longestRestNanos();
+    if (shared.watcher().limitsPackets()) {
+      coalescer.wrote(bytes, shared.budget().spend(wroteAtNanos), longestNanos);
+    } else {
+      coalescer.wrote(bytes, longestNanos > 0 ? shared.budget().spendHalf(wroteAtNanos) : 0, 0);
     }
   }
 

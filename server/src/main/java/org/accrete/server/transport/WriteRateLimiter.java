@@ -27,11 +27,19 @@ final class WriteRateLimiter {
 
   /** Pays for one write, and says how long its link should wait. */
   long spend(long nowNanos) {
+    return spend(nowNanos, nanosPerWrite);
+  }
+
+  /** The same for a node whose workers have time to spare, which can afford twice the writes. */
+  long spendHalf(long nowNanos) {
+    return spend(nowNanos, nanosPerWrite / 2);
+  }
+
+  private long spend(long nowNanos, long costNanos) {
     long paidUntil =
         paidUntilNanos.updateAndGet(before ->
             nowNanos
-                + Math.clamp(
-                    before - nowNanos + nanosPerWrite, -SAVINGS_NANOS, LONGEST_REST_NANOS));
+                + Math.clamp(before - nowNanos + costNanos, -SAVINGS_NANOS, LONGEST_REST_NANOS));
     return Math.max(0, paidUntil - nowNanos);
   }
 }

@@ -24,6 +24,15 @@ class WriteRateLimiterTest {
   }
 
   @Test
+  void aNodeWithTimeToSpareMayWriteTwiceAsOften() {
+    int writes = 0;
+    for (long now = 0; now < 10 * SECOND; writes++) {
+      now += Math.max(MILLISECOND / 20, budget.spendHalf(now));
+    }
+    assertEquals(20_000, writes, 200);
+  }
+
+  @Test
   void neitherATrickleNorABurstAfterItIsHeldBack() {
     for (long now = 0; now < SECOND; now += 2 * MILLISECOND) {
       assertEquals(0, budget.spend(now));
