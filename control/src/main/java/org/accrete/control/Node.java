@@ -247,7 +247,7 @@ public final class Node implements Network.Receiver {
       case ControlMessage.Probe _ ->
           sender.send(
               from,
-              new ControlMessage.ProbeReply(self.incarnation(), treeNode.sharedState().position()));
+              new ControlMessage.ProbeReply(self.incarnation(), treeNode.sharedState().position(), committedState.idleNanos()));
 
       case ControlMessage.ProbeReply reply -> {
         if (treeNode.sharedState().state().view().isLive(from, reply.incarnation())) {

@@ -4,7 +4,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.List;
 import java.util.Map;
+import org.accrete.control.state.PublishedSnapshot;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
@@ -103,9 +105,19 @@ public final class WorkingState {
     return time.millis();
   }
 
-  /** Time that the clock skipped when this term began, and that may not really have passed. */
-  public long guessedMillis() {
-    return time.guessedMillis();
+  /** See {@link ClusterClock#boundOutage}. */
+  public void boundOutage(long idleNanos) {
+    time.boundOutage(idleNanos);
+  }
+
+  /** Once, with the term's first epoch. The time that is skipped may not really have passed. */
+  public void skipOutage() {
+    long skipped = time.skipOutage();
+    // A wrong wall clock must not shorten a snapshot's life.
+    for (PublishedSnapshot published :
+        skipped > 0 ? state.all(PublishedSnapshot.class) : List.<PublishedSnapshot>of()) {
+      put(new PublishedSnapshot(published.query(), published.sequence(), published.atMillis() + skipped, published.tables()));
+    }
   }
 
   /** When an earlier term last committed anything. */

@@ -120,6 +120,7 @@ public final class MembershipManager {
       detector.refused(from);
     } else if (state.view().isLive(from, incarnation)) {
       detector.heard(from);
+      workingState.boundOutage(reply.idleNanos());
 
     } else {
       if (detector.isSuspected(from)) {
@@ -227,6 +228,7 @@ public final class MembershipManager {
       joiners.add(context.self());
     }
     change(losses, joiners);
+    workingState.skipOutage();
     awaitingMembers = false;
   }
 

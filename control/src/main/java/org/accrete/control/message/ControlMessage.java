@@ -57,8 +57,12 @@ public sealed interface ControlMessage {
   /** Asks for an {@link ProbeReply}. Only a round trip shows that a link works both ways. */
   record Probe() implements ControlMessage {}
 
-  /** The answer to a {@link Probe}, with the latest state that the node has acted on. */
-  record ProbeReply(long incarnation, HistoryPosition position) implements ControlMessage {}
+  /**
+   * The answer to a {@link Probe}, with the latest state that the node has acted on.
+   *
+   * @param idleNanos since it last applied a change from the log, or else since it started
+   */
+  record ProbeReply(long incarnation, HistoryPosition position, long idleNanos) implements ControlMessage {}
 
   /** To the leader: the sender has trouble with a peer. Repeated while the trouble lasts. */
   record Suspicion(NodeId peer, Symptom symptom, long epoch, long forNanos)

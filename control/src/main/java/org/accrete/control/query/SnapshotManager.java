@@ -58,17 +58,6 @@ final class SnapshotManager {
     this.state = workingState.state();
     this.replicaTracker = replicaTracker;
     this.stages = stages;
-    // A wrong wall clock must not shorten a snapshot's life.
-    long guessed = workingState.guessedMillis();
-    for (PublishedSnapshot published :
-        guessed > 0 ? state.all(PublishedSnapshot.class) : List.<PublishedSnapshot>of()) {
-      workingState.put(
-          new PublishedSnapshot(
-              published.query(),
-              published.sequence(),
-              published.atMillis() + guessed,
-              published.tables()));
-    }
   }
 
   /** Has the running stage write its outputs, if it has any, and then serves them. */

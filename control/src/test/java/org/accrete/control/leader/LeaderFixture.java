@@ -294,7 +294,7 @@ final class LeaderFixture implements Consensus {
           .probeAnswered(
               to,
               new ControlMessage.ProbeReply(
-                  node.incarnation(), folders.getOrDefault(to, HistoryPosition.NONE)));
+                  node.incarnation(), folders.getOrDefault(to, HistoryPosition.NONE), 0));
     }
   }
 
