@@ -130,8 +130,8 @@ end:
        messageGeneration[PASSING] = 0
      }
   :: d_step {
-       /* Cut a checkpoint, if a fault can still come to use it. */
-       RUNNING(p) && covers[p] > savedCovers[p] && epoch < FAULTS ->
+       /* Cut a checkpoint, even before the rewind, if a fault can still come to use it. */
+       covers[p] > savedCovers[p] && epoch < FAULTS ->
        forFactsOf(p, savedFact, fact[i]);
        savedCovers[p] = covers[p]; savedAttempt[p] = attempt[p]
      }

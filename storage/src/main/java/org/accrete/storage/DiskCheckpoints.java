@@ -13,6 +13,7 @@ import java.util.NavigableMap;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BooleanSupplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -46,6 +47,7 @@ final class DiskCheckpoints implements CheckpointStorage {
 
   private final Disk disk;
   private final FileWriter writer;
+  private final BooleanSupplier partsNeedRoom;
   private final BackgroundSync backgroundSync;
   private final byte[] build;
 
@@ -56,7 +58,8 @@ final class DiskCheckpoints implements CheckpointStorage {
               .thenComparingInt(Stream::partition)
               .thenComparingLong(Stream::id));
 
-  DiskCheckpoints(Disk disk, FileWriter writer, BackgroundSync backgroundSync, String build) {
+  DiskCheckpoints(Disk disk, FileWriter writer, BooleanSupplier partsNeedRoom, BackgroundSync backgroundSync, String build) {
+    this.partsNeedRoom = partsNeedRoom;
     this.build = build.getBytes(UTF_8);
     this.backgroundSync = backgroundSync;
     this.disk = disk;
@@ -120,6 +123,11 @@ final class DiskCheckpoints implements CheckpointStorage {
       // The stream stays listed, so the next call to retain tries again.
       ends.replace(stream, CLOSED);
     }
+  }
+
+  @Override
+  public boolean mustMakeRoom() {
+    return partsNeedRoom.getAsBoolean();
   }
 
   @Override

@@ -34,7 +34,7 @@ class DiskCheckpointsTest {
   void appendThreeChunks() throws IOException {
     disk = new FlakyDisk(folder);
     backgroundSync = new BackgroundSync(disk, () -> nowNanos, background::add);
-    checkpoints = new DiskCheckpoints(disk, disk::write, backgroundSync, "this");
+    checkpoints = new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "this");
     for (String chunk : List.of("first", "", "third")) {
       checkpoints.append(STREAM, chunk.getBytes(UTF_8));
     }
@@ -45,7 +45,7 @@ class DiskCheckpointsTest {
     Stream earlier = new Stream(5, 3, 9);
     checkpoints.append(earlier, new byte[1]);
     checkpoints.append(new Stream(5, 4, 1), new byte[1]);
-    checkpoints = new DiskCheckpoints(disk, disk::write, backgroundSync, "this");
+    checkpoints = new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "this");
     assertEquals(List.of(earlier, STREAM), checkpoints.streams(5, 3));
     assertEquals(List.of("first", "", "third"), chunks());
     assertThrows(IOException.class, () -> checkpoints.append(STREAM, new byte[1]));
@@ -74,17 +74,17 @@ class DiskCheckpointsTest {
     assertEquals(List.of(later), checkpoints.streams(5, 3));
     assertEquals(
         List.of(STREAM, later),
-        new DiskCheckpoints(disk, disk::write, backgroundSync, "this").streams(5, 3));
+        new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "this").streams(5, 3));
     background.forEach(Runnable::run);
     assertEquals(
         List.of(later),
-        new DiskCheckpoints(disk, disk::write, backgroundSync, "this").streams(5, 3));
+        new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "this").streams(5, 3));
     assertFalse(disk.unsynced.contains(disk.list("checkpoints").getFirst()));
   }
 
   @Test
   void anotherBuildReadsNothing() {
-    checkpoints = new DiskCheckpoints(disk, disk::write, backgroundSync, "next");
+    checkpoints = new DiskCheckpoints(disk, disk::write, () -> false, backgroundSync, "next");
     assertEquals(List.of(), chunks());
   }
 

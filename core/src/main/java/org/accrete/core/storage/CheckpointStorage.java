@@ -28,6 +28,9 @@ public interface CheckpointStorage {
   /** The partition's earlier streams go, but a power cut must not take this one with them. */
   void supersedeEarlier(Stream stream);
 
+  /** Whether the disk has just refused a part, which matters more than any checkpoint. */
+  boolean mustMakeRoom();
+
   /** Deletes the streams of every other stage. */
   void retain(Set<Long> stages);
 }

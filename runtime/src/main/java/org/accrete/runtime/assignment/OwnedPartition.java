@@ -97,7 +97,7 @@ public final class OwnedPartition implements AutoCloseable {
     takenOver = !assignment.mayFire();
 
     if (takenOver) {
-      restorer = new CheckpointRestorer(context.checkpoints(), stage, partition);
+      restorer = CheckpointRestorer.of(context.checkpoints(), stage, partition);
     } else {
       partition.moveTo(PartitionState.RUNNING);
       originalBackups.addAll(placedBackups());
@@ -201,9 +201,9 @@ public final class OwnedPartition implements AutoCloseable {
     return partition.state() != PartitionState.RESTORING;
   }
 
-  /** Restores a chunk, if any is left. */
+  /** Restores about a full chunk's bytes, if any are left. */
   public void restore() {
-    if (restorer != null && !restorer.step()) {
+    if (restorer != null && !restorer.step(context.limits().checkpointChunkBytes())) {
       restorer = null;
       partition.moveTo(PartitionState.RUNNING);
       disableCheckpointsIfRecomputed();

@@ -21,6 +21,8 @@ import org.accrete.core.plan.Step;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Table;
 import org.accrete.runtime.exchange.Channel;
+import org.accrete.runtime.operator.PlanFragment.MaterializationPoint;
+import org.accrete.runtime.operator.PlanFragment.RangeSplit;
 
 /**
  * A stage's plan, cut at its exchanges into fragments that channels join. Every node works out the
@@ -40,7 +42,7 @@ public final class FragmentedPlan {
   private final StagePlan plan;
   private final List<Channel> channels = new ArrayList<>();
   private final Map<Integer, PlanFragment> fragmentsByExchange = new LinkedHashMap<>();
-  private final Map<Integer, PlanFragment> fragmentsByMaterializationPoint = new LinkedHashMap<>();
+  private final Map<Integer, PlanFragment> fragmentsByParkingChannel = new LinkedHashMap<>();
   private final List<FiringSource> firingSources = new ArrayList<>();
 
   public FragmentedPlan(StagePlan plan) {
@@ -58,7 +60,7 @@ public final class FragmentedPlan {
       }
     }
     fragmentsByExchange.forEach(this::addIntermediateSource);
-    fragmentsByMaterializationPoint.forEach(this::addIntermediateSource);
+    fragmentsByParkingChannel.forEach(this::addIntermediateSource);
   }
 
   private Pipeline withAntiSeekForEachLayer(Pipeline pipeline) {
@@ -97,6 +99,11 @@ public final class FragmentedPlan {
    */
   public boolean isIntermediate(int channel) {
     return channel >= plan.stores().size();
+  }
+
+  /** The channels under which long firings park their rows. Nothing is sent on them. */
+  public Set<Integer> parkingChannels() {
+    return fragmentsByParkingChannel.keySet();
   }
 
   /** The fragment that each exchange's channel leads to, those nearest to a store first. */
@@ -253,9 +260,9 @@ public final class FragmentedPlan {
         continue;
       }
       List<Integer> carried = at < 0 ? List.of() : List.copyOf(live.get(at));
-      List<Binding> entry = at < 0 ? pipeline.source().bindings() : inOrder(carried);
+      List<Binding> entry = at < 0 ? pipeline.source().bindings() : PlanFragment.inOrder(carried);
       PlanFragment fragment =
-          withMaterializationPoint(
+          withParking(
               new PlanFragment(
                   number,
                   pipeline,
@@ -265,6 +272,7 @@ public final class FragmentedPlan {
                   live.subList(at + 1, end),
                   exit,
                   level,
+                  Optional.empty(),
                   Optional.empty()));
       if (at < 0) {
         return fragment;
@@ -291,29 +299,54 @@ public final class FragmentedPlan {
   }
 
   /**
-   * Gives a fragment a materialization point before the second step that multiplies rows. A range
-   * comes before none, since only a join's rows are sure to be few enough to keep.
+   * Gives a fragment the places where a long firing parks its rows. The first step that multiplies
+   * rows is split if it is a range, and what it has made is parked before the second.
    */
-  private PlanFragment withMaterializationPoint(PlanFragment whole) {
+  private PlanFragment withParking(PlanFragment whole) {
     List<Step> steps = whole.steps();
     int[] multiplying =
         IntStream.range(0, steps.size()).filter(at -> multiplies(steps.get(at))).toArray();
-    if (multiplying.length < 2 || steps.get(multiplying[0]) instanceof Step.Range) {
+    if (multiplying.length == 0) {
       return whole;
     }
-    int step = multiplying[1];
-    List<Integer> carried = List.copyOf(whole.liveAfter().get(step - 1));
-    int channel = channels.size();
+    boolean isRange = steps.get(multiplying[0]) instanceof Step.Range;
+    Optional<RangeSplit> split = rangeSplit(whole, multiplying[0]);
+    // Only a join's rows, or a range that can be stopped, are sure to be few enough to keep.
+    Optional<MaterializationPoint> point =
+        multiplying.length > 1 && (split.isPresent() || !isRange)
+            ? Optional.of(
+                new MaterializationPoint(multiplying[1], channels.size() + (isRange ? 1 : 0)))
+            : Optional.empty();
+    PlanFragment parking = whole.with(point, split);
+    split.ifPresent(_ -> addParkingChannel(parking.forPieces()));
+    point.ifPresent(at -> {
+      List<Integer> carried = List.copyOf(whole.liveAfter().get(at.step() - 1));
+      PlanFragment rest = whole.from(at.step(), PlanFragment.inOrder(carried));
+      // Entered before the channels further on, whose rows must fire first.
+      addParkingChannel(rest);
+      fragmentsByParkingChannel.put(at.channel(), withParking(rest));
+    });
+    return parking;
+  }
+
+  /** A range of floats has none, since only adding up every step tells where a piece begins. */
+  private Optional<RangeSplit> rangeSplit(PlanFragment fragment, int step) {
+    if (!(fragment.steps().get(step) instanceof Step.Range range)
+        || fragment.pipeline().registers().get(range.register()) == Type.FLOAT) {
+      return Optional.empty();
+    }
+    Set<Integer> carried = new TreeSet<>(fragment.liveAfter().get(step));
+    carried.remove(range.register());
+    if (range.step() != Step.Range.TOWARDS) {
+      carried.add(range.step());
+    }
+    return Optional.of(new RangeSplit(step, channels.size(), List.copyOf(carried)));
+  }
+
+  private void addParkingChannel(PlanFragment fragment) {
+    fragmentsByParkingChannel.put(channels.size(), fragment);
     channels.add(
-        new Channel(
-            carried.stream().map(whole.pipeline().registers()::get).toList(),
-            new Route.Anywhere(),
-            Store.Merge.COLLECT));
-    PlanFragment rest = whole.from(step, inOrder(carried));
-    // Entered before the materialization points further on, whose rows must fire first.
-    fragmentsByMaterializationPoint.put(channel, rest);
-    fragmentsByMaterializationPoint.put(channel, withMaterializationPoint(rest));
-    return whole.with(new PlanFragment.MaterializationPoint(step, channel));
+        new Channel(fragment.entryTypes(), new Route.Anywhere(), Store.Merge.COLLECT));
   }
 
   private static boolean multiplies(Step step) {
@@ -388,12 +421,6 @@ public final class FragmentedPlan {
       case Step.Aggregate aggregate -> List.of(aggregate.register());
       case Step.AntiSeek _, Step.Filter _, Step.Exchange _, Step.Emit _ -> List.of();
     };
-  }
-
-  private static List<Binding> inOrder(List<Integer> registers) {
-    return IntStream.range(0, registers.size())
-        .mapToObj(column -> new Binding(column, registers.get(column)))
-        .toList();
   }
 
   /** Restates a route over registers as one over the columns that carry them. */

@@ -45,6 +45,9 @@ public final class OperatorChain {
   /** The step before which rows are materialized, if they are; otherwise past the last. */
   private int materializeBefore;
 
+  /** The range that parks its pieces instead of listing them, if one does; otherwise -1. */
+  private int splitAt;
+
   /** {@code beforeGrowth} hears roughly how much heap each operator is about to take. */
   public OperatorChain(
       StagePlan plan,
@@ -95,6 +98,7 @@ public final class OperatorChain {
     entry.rows = count;
     partition = where;
     materializeBefore = operators.length;
+    splitAt = -1;
     if (operators.length > 0) {
       depth = 0;
       operators[0].open(where);
@@ -112,10 +116,11 @@ public final class OperatorChain {
   }
 
   /**
-   * Has the rest of the batch go no further than the materialization point, if there is one. What
-   * the vector that was past it had already led to is done twice.
+   * Has the rest of the batch go no further than the range split or the materialization point, if
+   * there is one. What the vector that was past that point had already led to is done twice.
    */
-  public void materializeRemainder() {
+  public void parkRemainder() {
+    fragment.rangeSplit().ifPresent(split -> splitAt = split.step());
     fragment
         .materializationPoint()
         .ifPresent(materializationPoint -> {
@@ -127,6 +132,10 @@ public final class OperatorChain {
           }
         });
   }
+
+  public boolean splitsRange() {
+ return fragment.rangeSplit().isPresent();
+ }
 
   public boolean isDone() {
     return depth < 0;
@@ -144,6 +153,10 @@ public final class OperatorChain {
         && depth >= 0
         && work < budgetRows
         && outbox.hasCredit(fragment.exitLevel())) {
+      if (depth == splitAt) {
+        work += splitRange(here);
+        continue;
+      }
       unfinished[depth] = operators[depth].advance(here, generation);
       int rows = operators[depth].hasOutput() ? outputs[depth].rows : 0;
       if (rows > 0) {
@@ -171,10 +184,20 @@ public final class OperatorChain {
   private void materialize() {
     RowVector rows = outputs[depth];
     requireNonNull(partition)
-        .appendToBacklog(
+        .park(
             fragment.materializationPoint().orElseThrow().channel(),
             rows.select(fragment.liveAfter().get(depth)),
             rows.rows);
+  }
+
+  /** Returns the work, which is a few vectors of pieces. */
+  private int splitRange(PartitionContext here) {
+    PlanFragment.RangeSplit split = fragment.rangeSplit().orElseThrow();
+    ((RangeOperator) operators[depth])
+        .splitRest(split.carried(), (pieces, count) -> here.park(split.channel(), pieces, count));
+    unfinished[depth] = false;
+    backtrack();
+    return entry.capacity;
   }
 
   private void backtrack() {

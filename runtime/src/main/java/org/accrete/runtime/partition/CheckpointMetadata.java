@@ -11,6 +11,7 @@ import org.accrete.runtime.state.SequentialPending;
  * @param attempt the last of the stage's rewinds that the partition has undergone
  * @param covers every consequence of a firing up to this generation that was meant for the
  *     partition is in it
+ * @param checkpointedEverywhere every partition had a checkpoint that covered this generation
  * @param discardedUpTo rows of exchanges that were fired up to this generation are missing
  * @param marks of each firing source that has a cursor, in order
  * @param merged for each store, how many of its backlog's rows in this stream no longer wait
@@ -18,6 +19,7 @@ import org.accrete.runtime.state.SequentialPending;
 public record CheckpointMetadata(
     int attempt,
     int covers,
+    int checkpointedEverywhere,
     int discardedUpTo,
     Set<EvaluationError> errors,
     List<List<SequentialPending.Mark>> marks,

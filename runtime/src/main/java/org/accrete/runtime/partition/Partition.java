@@ -1,14 +1,18 @@
 package org.accrete.runtime.partition;
 
+import static java.util.Objects.requireNonNull;
+
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.accrete.core.columns.RowBlock;
 import org.accrete.core.columns.SymbolDictionary;
+import org.accrete.core.columns.Type;
 import org.accrete.core.memory.Memory;
 import org.accrete.core.memory.NativeArray;
 import org.accrete.core.memory.Rows;
@@ -52,6 +56,9 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   private final PartitionBacklogs backlogs;
 
+  /** By channel, the rows that long firings have left for later. */
+  private final Map<Integer, StoreState> parked = new TreeMap<>();
+
   private final List<List<StoreIndex>> indexes = new ArrayList<>();
   private final List<Optional<HeavyHitterSketch>> sketches = new ArrayList<>();
   private final List<PendingFacts> firingSources = new ArrayList<>();
@@ -63,6 +70,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private PartitionState state = PartitionState.RESTORING;
   private int attempt;
   private int covers = Rewind.NOTHING;
+  private int checkpointedEverywhere = Rewind.NOTHING;
   private int discardedUpTo = Rewind.NOTHING;
 
   /** An empty partition, with all its input pending. Its backlogs have a memory of their own. */
@@ -92,13 +100,20 @@ public final class Partition implements PartitionContext, AutoCloseable {
               .toList());
     }
     backlogs = new PartitionBacklogs(fragmentedPlan, backlogMemory, scratch);
+    for (int channel : fragmentedPlan.parkingChannels()) {
+      List<Type> types = fragmentedPlan.channels().get(channel).types();
+      parked.put(channel, StoreState.of(Store.Merge.SET, types, true, scratch));
+    }
     for (FragmentedPlan.FiringSource firingSource : fragmentedPlan.firingSources()) {
       firingSources.add(
-          firingSource.source() instanceof Source.Fired fired
-                  && !fragmentedPlan.isIntermediate(fired.store())
-              ? stores.get(fired.store()).pending()
-              : new SequentialPending(
-                  factSource(firingSource.source(), firingSource.deferred(), scratch, symbols)));
+          switch (firingSource.source()) {
+            case Source.Fired(int store, _) when store < stores.size() ->
+                stores.get(store).pending();
+            case Source.Fired(int channel, _) when parked.containsKey(channel) ->
+                parked.get(channel).pending();
+            case Source other ->
+                new SequentialPending(factSource(other, firingSource.deferred(), scratch, symbols));
+          });
     }
   }
 
@@ -126,7 +141,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
         forests.add(new SpanningForestSource(localComponents, links, scratch));
         yield forests.getLast();
       }
-      case Source.Fired parked -> backlogs.byChannel().get(parked.store());
+      case Source.Fired exchange -> backlogs.byChannel().get(exchange.store());
     };
   }
 
@@ -146,8 +161,10 @@ public final class Partition implements PartitionContext, AutoCloseable {
   }
 
   @Override
-  public void appendToBacklog(int channel, long[][] columns, int count) {
-    backlogs.byChannel().get(channel).add(columns, count);
+  public void park(int channel, long[][] columns, int count) {
+    if (count > 0) {
+      requireNonNull(parked.get(channel)).merge(columns, count);
+    }
   }
 
   public PartitionBacklogs backlogs() {
@@ -257,13 +274,19 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return isFinished() ? covers : Math.min(covers, earliestMissedRewind(rewinds));
   }
 
+  /** No single crash can now rewind past this generation. */
+  public void allHaveCheckpointed(int generation) {
+    checkpointedEverywhere = Math.max(checkpointedEverywhere, generation);
+  }
+
   /**
-   * Drops the backlogs' rows that were fired up to this generation. A rewind to an earlier point
-   * would need them again, and so must go back to the start, which has them sent again.
+   * Drops the backlogs' rows that were fired before every partition's checkpoint. A rewind to an
+   * earlier point would need them again, and so must go back to the start, which has them sent
+   * again.
    */
-  public void discardFiredRows(int generation) {
+  public void discardFiredRows() {
     for (SequentialPending cursor : cursors()) {
-      discardedUpTo = Math.max(discardedUpTo, cursor.discardFired(generation));
+      discardedUpTo = Math.max(discardedUpTo, cursor.discardFired(checkpointedEverywhere));
     }
   }
 
@@ -311,7 +334,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
    * must be saved by its store.
    */
   public List<Checkpointed> checkpointed() {
-    return Stream.<Checkpointed>concat(backlogs.byChannel().stream(), stores.stream()).toList();
+    return Stream.<Checkpointed>concat(backlogs.byChannel().stream(), storesAndParked()).toList();
   }
 
   /** Whether most of the rows in its checkpoint have been merged, and would be restored in vain. */
@@ -325,6 +348,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     return new CheckpointMetadata(
         attempt,
         covers,
+        checkpointedEverywhere,
         discardedUpTo,
         new LinkedHashSet<>(errors),
         cursors().stream().map(SequentialPending::marks).toList(),
@@ -334,6 +358,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   public void restore(CheckpointMetadata metadata) {
     attempt = metadata.attempt();
     covers = metadata.covers();
+    checkpointedEverywhere = metadata.checkpointedEverywhere();
     discardedUpTo = metadata.discardedUpTo();
     errors.addAll(metadata.errors());
     List<SequentialPending> cursors = cursors();
@@ -345,7 +370,11 @@ public final class Partition implements PartitionContext, AutoCloseable {
 
   /** The size of the facts and backlogs alone. */
   public long factBytes() {
-    return stores.stream().mapToLong(store -> store.facts().bytes()).sum() + backlogs.bytes();
+    return storesAndParked().mapToLong(store -> store.facts().bytes()).sum() + backlogs.bytes();
+  }
+
+  private Stream<StoreState> storesAndParked() {
+    return Stream.concat(stores.stream(), parked.values().stream());
   }
 
   private List<SequentialPending> cursors() {
@@ -366,7 +395,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   @Override
   public void close() {
     arrays.forEach(NativeArray::close);
-    stores.forEach(StoreState::close);
+    storesAndParked().forEach(StoreState::close);
     backlogs.close();
     forests.forEach(SpanningForestSource::close);
     indexes.forEach(each -> each.forEach(StoreIndex::close));

@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It takes chunks only from a partition's present owner, which fences an old one. It keeps the
  * previous stream until the next has closed a checkpoint, so starting afresh never leaves it with
- * less.
+ * less. Only a full disk does.
  */
 public final class CheckpointReceiver implements Agent {
 
@@ -42,6 +42,7 @@ public final class CheckpointReceiver implements Agent {
     final Stream stream;
     final Map<Integer, Chunk> early = new HashMap<>();
     int stored;
+    boolean refused;
 
     Incoming(Stream stream) {
       this.stream = stream;
@@ -97,6 +98,9 @@ public final class CheckpointReceiver implements Agent {
       return 0;
     }
     Set<Long> stages = apply(current);
+    if (checkpoints.mustMakeRoom()) {
+      dropStreams(current);
+    }
     Arrival arrival = arrivals.poll();
     if (arrival == null) {
       return 0;
@@ -134,6 +138,20 @@ public final class CheckpointReceiver implements Agent {
     return stages;
   }
 
+  /**
+   * A stream can be several times the size of its partition, and on a full disk it can be neither
+   * extended nor replaced. Its owner begins another once it is refused.
+   */
+  private void dropStreams(ClusterOrders current) {
+    incoming.forEach((slot, stream) -> {
+      if (isBackupOf(current, slot.partition())) {
+        stream.refused = true;
+        caughtUp.remove(slot);
+        checkpoints.streams(slot.stage(), slot.partition()).forEach(checkpoints::delete);
+      }
+    });
+  }
+
   private boolean isBackupOf(ClusterOrders current, int partition) {
     return current.placement().get(partition).backups().contains(self);
   }
@@ -161,14 +179,16 @@ public final class CheckpointReceiver implements Agent {
       current = new Incoming(stream);
       incoming.put(slot, current);
     }
-    if (chunk.number() >= current.stored) {
+    if (current.refused) {
+ return new CheckpointMessage.Refused(stream);
+ } else if (chunk.number() >= current.stored) {
       current.early.put(chunk.number(), chunk);
     }
     try {
       appendInOrder(slot, current);
       return new CheckpointMessage.Stored(stream, current.stored);
     } catch (IOException e) {
-      incoming.remove(slot);
+      current.refused = true;
       return new CheckpointMessage.Refused(stream);
     }
   }

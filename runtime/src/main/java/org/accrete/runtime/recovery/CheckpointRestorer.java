@@ -11,19 +11,30 @@ public final class CheckpointRestorer {
   private final Partition partition;
   private final Iterator<byte[]> chunks;
 
-  public CheckpointRestorer(CheckpointStorage checkpoints, long stage, Partition partition) {
+  CheckpointRestorer(Iterator<byte[]> chunks, Partition partition) {
+    this.chunks = chunks;
     this.partition = partition;
-    // A stream outlives the start of its successor only until the successor closes a checkpoint.
-    List<CheckpointStorage.Stream> streams = checkpoints.streams(stage, partition.number());
-    chunks = streams.isEmpty() ? Collections.emptyIterator() : checkpoints.read(streams.getFirst());
   }
 
-  /** Applies one chunk, or returns false when there are no more. */
-  public boolean step() {
-    if (!chunks.hasNext()) {
-      return false;
+  public static CheckpointRestorer of(
+      CheckpointStorage checkpoints, long stage, Partition partition) {
+    // A stream outlives the start of its successor only until the successor closes a checkpoint.
+    List<CheckpointStorage.Stream> streams = checkpoints.streams(stage, partition.number());
+    return new CheckpointRestorer(
+        streams.isEmpty() ? Collections.emptyIterator() : checkpoints.read(streams.getFirst()),
+        partition);
+  }
+
+  /**
+   * Applies about so many bytes, and says whether any are left. Each checkpoint ends a chunk, so
+   * the stream of a partition that changes slowly has a great many small ones.
+   */
+  public boolean step(int budgetBytes) {
+    for (int bytes = 0; bytes < budgetBytes && chunks.hasNext(); ) {
+      byte[] chunk = chunks.next();
+      IncrementalCheckpoint.apply(chunk, partition);
+      bytes += chunk.length;
     }
-    IncrementalCheckpoint.apply(chunks.next(), partition);
-    return true;
+    return chunks.hasNext();
   }
 }

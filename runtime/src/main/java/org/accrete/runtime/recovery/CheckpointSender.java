@@ -1,6 +1,5 @@
 package org.accrete.runtime.recovery;
 
-import java.util.Collection;
 import java.util.List;
 import java.util.function.BiConsumer;
 import org.accrete.core.columns.ByteSink;
@@ -27,7 +26,9 @@ import org.jspecify.annotations.Nullable;
  *                    replaying the stream would take much longer than reading the state once
  * </pre>
  *
- * A new backup or a refusal leads from any state back to {@code NO_STREAM}.
+ * A new main backup or a refusal leads from any state back to {@code NO_STREAM}. A further backup
+ * only prepares a handover. It needs a new stream too, but waits for {@code CONFIRMED}, so that the
+ * main backup is never left with half of a checkpoint for its sake.
  */
 public final class CheckpointSender {
   private static final long RETRY_NANOS = 2_000_000_000L;
@@ -61,6 +62,9 @@ public final class CheckpointSender {
   private State state = State.NO_STREAM;
   private long epoch;
 
+  /** The main one first. Those that are not in the window wait for the next stream. */
+  private List<NodeId> backups = List.of();
+
   /** The present stream, or in {@code NO_STREAM} the last. */
   private Stream stream;
 
@@ -72,7 +76,6 @@ public final class CheckpointSender {
   private int checkpointCovers;
   private long checkpointStartNanos;
   private int confirmedCovers = Rewind.NOTHING;
-  private int checkpointedEverywhere = Rewind.NOTHING;
 
   /** A fault took every backup, and their replacements have had only full checkpoints since. */
   private boolean replacesBackup;
@@ -91,12 +94,15 @@ public final class CheckpointSender {
     stream = new Stream(stage, partition.number(), 0);
   }
 
-  public void setBackups(long currentEpoch, List<NodeId> backups, boolean afterFault) {
+  public void setBackups(long currentEpoch, List<NodeId> placed, boolean afterFault) {
     epoch = currentEpoch;
+    backups = placed;
     window.retainBackups(backups);
     replacesBackup |= afterFault && window.backups().isEmpty();
-    if (window.backups().size() < backups.size() || backups.isEmpty()) {
-      abandonStream(backups);
+    if (state == State.NO_STREAM
+        || backups.isEmpty()
+        || !window.backups().contains(backups.getFirst())) {
+      abandonStream();
     }
     noteConfirmation();
   }
@@ -111,7 +117,7 @@ public final class CheckpointSender {
       case CheckpointMessage.Stored stored -> window.receive(from, stored, nowNanos);
       case CheckpointMessage.Missing missing -> window.receive(from, missing, nowNanos);
       default -> {
-        abandonStream(window.backups());
+        abandonStream();
         postpone(nowNanos, RETRY_NANOS);
       }
     }
@@ -127,7 +133,7 @@ public final class CheckpointSender {
   public void skipFullCheckpoints() {
     gate.allowOnlyChanges();
     if (state == State.WRITING_ALL) {
-      abandonStream(window.backups());
+      abandonStream();
     }
   }
 
@@ -151,13 +157,6 @@ public final class CheckpointSender {
   }
 
   /**
-   * No single crash can now rewind past this generation, so a new stream leaves out its history.
-   */
-  public void allHaveCheckpointed(int generation) {
-    checkpointedEverywhere = Math.max(checkpointedEverywhere, generation);
-  }
-
-  /**
    * Whether a checkpoint has been under way for so long that firing should wait for it. It does not
    * wait for a lost backup to be replaced, or a crash would cost more the more there is to copy.
    */
@@ -167,7 +166,7 @@ public final class CheckpointSender {
 
   /** Whether the next step would save the whole partition, for a backup that has none of it. */
   public boolean needsFullCheckpoint(long nowNanos) {
-    return state == State.NO_STREAM && checkpointIsDue(nowNanos);
+    return (state == State.NO_STREAM || hasNewBackup()) && checkpointIsDue(true, nowNanos);
   }
 
   /** Whether a fault has taken its backups, so that another would now lose its progress. */
@@ -181,9 +180,19 @@ public final class CheckpointSender {
 
   /** Sends at most one new chunk, using {@code out} to build it, and says whether it did. */
   public boolean step(ByteSink out, long nowNanos) {
+    if (needsFullCheckpoint(nowNanos) || (changesAreDue(nowNanos) && isStreamTooLong())) {
+      beginStream();
+      beginCheckpoint(State.WRITING_ALL, nowNanos);
+    }
+    return continueStream(out, nowNanos);
+  }
+
+  /** As {@link #step}, but begins no new stream. */
+  public boolean continueStream(ByteSink out, long nowNanos) {
     window.checkSilence(nowNanos);
-    if (!isUnderWay() && checkpointIsDue(nowNanos)) {
-      beginCheckpoint(nowNanos);
+    if (changesAreDue(nowNanos)) {
+      replacesBackup = false;
+      beginCheckpoint(State.WRITING_CHANGES, nowNanos);
     }
     if (checkpoint == null || window.isFull()) {
       return false;
@@ -199,23 +208,26 @@ public final class CheckpointSender {
     return state != State.NO_STREAM && state != State.CONFIRMED;
   }
 
-  private boolean checkpointIsDue(long nowNanos) {
-    boolean isFull = state == State.NO_STREAM;
-    int saved = isFull ? Rewind.NOTHING : checkpointCovers;
-    return partition.covers() > saved
-        && !window.backups().isEmpty()
-        && gate.allows(isFull, nowNanos);
+  private boolean hasNewBackup() {
+    return state == State.CONFIRMED && window.backups().size() < backups.size();
   }
 
-  private void beginCheckpoint(long nowNanos) {
+  private boolean changesAreDue(long nowNanos) {
+    return state == State.CONFIRMED && checkpointIsDue(false, nowNanos);
+  }
+
+  private boolean checkpointIsDue(boolean isFull, long nowNanos) {
+    int saved = isFull ? Rewind.NOTHING : checkpointCovers;
+    return partition.covers() > saved && !backups.isEmpty() && gate.allows(isFull, nowNanos);
+  }
+
+  private boolean isStreamTooLong() {
     long allowance = MAX_STREAM_TO_STATE * partition.factBytes() + 64L * chunkBytes;
-    if (state == State.NO_STREAM || streamBytes > allowance || partition.hasOutlivedCheckpoint()) {
-      beginStream();
-      state = State.WRITING_ALL;
-    } else {
-      replacesBackup = false;
-      state = State.WRITING_CHANGES;
-    }
+    return streamBytes > allowance || partition.hasOutlivedCheckpoint();
+  }
+
+  private void beginCheckpoint(State writing, long nowNanos) {
+    state = writing;
     checkpoint = new IncrementalCheckpoint(partition);
     checkpointCovers = partition.covers();
     checkpointStartNanos = nowNanos;
@@ -226,8 +238,8 @@ public final class CheckpointSender {
     long id = Math.max(stream.id() + 1, epoch << STREAMS_PER_EPOCH_BITS);
     stream = new Stream(stage, partition.number(), id);
     streamBytes = 0;
-    window.reset(window.backups());
-    partition.discardFiredRows(checkpointedEverywhere);
+    window.reset(backups);
+    partition.discardFiredRows();
     partition.checkpointed().forEach(Checkpointed::markAllDirty);
   }
 
@@ -247,7 +259,7 @@ public final class CheckpointSender {
     }
   }
 
-  private void abandonStream(Collection<NodeId> backups) {
+  private void abandonStream() {
     state = State.NO_STREAM;
     checkpoint = null;
     window.reset(backups);

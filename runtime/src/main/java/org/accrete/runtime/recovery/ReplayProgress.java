@@ -1,7 +1,7 @@
 package org.accrete.runtime.recovery;
 
-import java.util.ArrayDeque;
-import java.util.Deque;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * How many facts one worker must fire to make up for each rewind of a stage. Firings count towards
@@ -12,7 +12,7 @@ public final class ReplayProgress {
   private record Replay(long afterEpoch, long due) {}
 
   /** At most one for each of the stage's rewinds. */
-  private final Deque<Replay> replays = new ArrayDeque<>();
+  private final List<Replay> replays = new ArrayList<>();
 
   private long factsFired;
 
@@ -22,6 +22,11 @@ public final class ReplayProgress {
       replays.add(
           new Replay(afterEpoch, (replays.isEmpty() ? factsFired : replays.getLast().due) + facts));
     }
+  }
+
+  /** The worker's other partitions have moved away, and taken their share of every replay along. */
+  public void keep(double fraction) {
+    replays.replaceAll(replay -> new Replay(replay.afterEpoch, factsFired + (long) (fraction * (replay.due - factsFired))));
   }
 
   public void fired(long facts) {

@@ -30,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * consequences are fired a few at a time, in good order.
  */
 public final class DeltaScheduler {
+  /** A range's pieces fire one at a time, so it is split only after this many times as long. */
+  private static final int RANGE_PATIENCE = 5;
+
   private static final class SourceState {
     final int number;
     final List<PlanFragment> fragments;
@@ -39,6 +42,7 @@ public final class DeltaScheduler {
 
     final long[][] facts;
     int limit = 1;
+    int mostAtOnce = Integer.MAX_VALUE;
     @Nullable HotKeyDebouncer debouncer;
 
     SourceState(int number, List<PlanFragment> fragments, long[][] facts) {
@@ -104,6 +108,10 @@ public final class DeltaScheduler {
       if (source instanceof Source.Fired parked && fragmentedPlan.isIntermediate(parked.store())) {
         inputs.addFirst(
             new SourceState(number, started, new long[parked.bindings().size()][vectorRows]));
+        if (started.getFirst().listsPieces(parked.store())) {
+          // A piece that was parked again whole would be taken for one that has been fired.
+          inputs.getFirst().mostAtOnce = 1;
+        }
       } else if (source instanceof Source.Fired fromStore) {
         List<Type> types = fragmentedPlan.plan().stores().get(fromStore.store()).readTypes();
         stores.add(new SourceState(number, started, new long[types.size()][vectorRows]));
@@ -207,7 +215,7 @@ public final class DeltaScheduler {
         source.fragments.stream().map(chainOf).forEach(source.chains::add);
       }
       PendingFacts pending = best.firingSources().get(source.number);
-      int facts = pending.take(source.limit, source.facts);
+      int facts = pending.take(Math.min(source.limit, source.mostAtOnce), source.facts);
       if (debouncer != null && pending instanceof FiringQueue firingQueue) {
         facts = debouncer.deferHotKeys(best, firingQueue, source.facts, facts);
       }
@@ -220,13 +228,13 @@ public final class DeltaScheduler {
    * A firing is stamped only at its end, so a new epoch repeats all of it. One that goes on and on
    * is therefore cut short, by parking its half-joined rows.
    */
-  private boolean isOverdue(Firing current) {
+  private boolean isOverdue(Firing current, OperatorChain chain) {
     if (current.work < 2L * firingRows || current.partition.isFinished()) {
       return false;
     }
     long nowNanos = clock.getAsLong();
     current.heavySinceNanos = OptionalLong.of(current.heavySinceNanos.orElse(nowNanos));
-    return nowNanos - current.heavySinceNanos.getAsLong() >= overdueNanos;
+    return nowNanos - current.heavySinceNanos.getAsLong() >= overdueNanos * (chain.splitsRange() ? RANGE_PATIENCE : 1);
   }
 
   /** Takes the firing through its source's chains, one after another. */
@@ -241,8 +249,8 @@ public final class DeltaScheduler {
       int work = chains.get(current.started - 1).run(outbox.generation(), budgetRows);
       outbox.restrictToRestored(false);
       current.work += work;
-      if (work > 0 && isOverdue(current)) {
-        chains.get(current.started - 1).materializeRemainder();
+      if (work > 0 && isOverdue(current, chains.get(current.started - 1))) {
+        chains.get(current.started - 1).parkRemainder();
       }
       return work;
     } else if (current.started < chains.size() && current.facts > 0) {

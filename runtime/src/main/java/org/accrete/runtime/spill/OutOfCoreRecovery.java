@@ -84,7 +84,7 @@ public final class OutOfCoreRecovery {
     if (owned.checkpointSender.needsFullCheckpoint(nowNanos) && isShort()) {
       if (partitions.stream()
           .anyMatch(each -> goesFirst(each.checkpointSender, owned.checkpointSender, nowNanos))) {
-        return false;
+        return owned.checkpointSender.continueStream(buffer, nowNanos);
       }
       owned.workingSet.prefetch();
     }

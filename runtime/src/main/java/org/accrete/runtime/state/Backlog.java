@@ -117,10 +117,6 @@ public final class Backlog implements FactSource, Checkpointed, AutoCloseable {
     last.endRow = size;
   }
 
-  public void add(long[][] columns, int count) {
-    add(count, ByteBuffer.wrap(pack(columns, count)));
-  }
-
   @Override
   public long size() {
     return size;

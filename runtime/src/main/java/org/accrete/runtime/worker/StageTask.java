@@ -97,7 +97,10 @@ final class StageTask implements AutoCloseable {
     partitions.values().stream()
         .filter(owned -> !assigned.contains(owned.partition.number()))
         .forEach(OwnedPartition::close);
-    return partitions.keySet().retainAll(assigned);
+    int before = partitions.size();
+    boolean any = partitions.keySet().retainAll(assigned);
+    replay.keep(any ? (double) partitions.size() / before : 1);
+    return any;
   }
 
   /** Whether the stage is young and has done little here, as a lookup has. */
@@ -164,7 +167,7 @@ final class StageTask implements AutoCloseable {
     if (recovery.restore()) {
       return context.limits().stepRows();
     } else if (!isReady() || !assignment.mayFire()) {
-      return 0;
+      return continueCheckpoints();
     }
     List<Rewind> rewinds = assignment.order.rewinds();
     replay.rewound(rewinds.get(Math.max(0, rewinds.size() - 2)).epoch(), recovery.rewind(rewinds));
@@ -193,6 +196,19 @@ final class StageTask implements AutoCloseable {
     }
     work += current.step(budgetRows, !lagging);
     assignment.heap.check();
+    return work;
+  }
+
+  /**
+   * While other workers restore their partitions, this one has time for checkpoints. It begins no
+   * stream, since that may discard rows which the coming rewind needs.
+   */
+  private int continueCheckpoints() {
+    int work = 0;
+    for (OwnedPartition owned : partitions.values()) {
+      boolean sent = owned.checkpointSender.continueStream(buffer, context.scheduler().nanos());
+      work += sent ? context.limits().stepRows() : 0;
+    }
     return work;
   }
 

@@ -59,7 +59,7 @@ final class WaveHandler {
 
   private static void advanceCheckpoints(OwnedPartition owned, Wave wave) {
     owned.partition.drained(wave.drained());
-    owned.checkpointSender.allHaveCheckpointed(wave.checkpointed());
+    owned.partition.allHaveCheckpointed(wave.checkpointed());
     if (wave.wantsCheckpoints()) {
       owned.checkpointSender.enable();
     }

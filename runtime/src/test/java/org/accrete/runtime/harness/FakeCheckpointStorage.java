@@ -50,6 +50,11 @@ final class FakeCheckpointStorage implements CheckpointStorage {
   }
 
   @Override
+  public boolean mustMakeRoom() {
+    return isFull;
+  }
+
+  @Override
   public void retain(Set<Long> stages) {
     streams.keySet().removeIf(stream -> !stages.contains(stream.stage()));
   }

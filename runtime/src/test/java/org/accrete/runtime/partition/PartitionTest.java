@@ -16,6 +16,7 @@ import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
 import org.accrete.core.plan.Store.Merge;
+import org.accrete.runtime.harness.Batches;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.state.ScratchBuffers;
 import org.junit.jupiter.api.Test;
@@ -39,7 +40,7 @@ class PartitionTest {
       assertEquals(5, partition.covers());
       assertTrue(partition.isFrozen());
 
-      partition.appendToBacklog(0, new long[][] {{9, 9, 9, 9}, {2, 3, 4, 5}}, 4);
+      partition.backlogs().append(Batches.of(new long[] {9, 9, 9, 9}, new long[] {2, 3, 4, 5}));
       assertEquals(0, partition.mergeBacklog(100));
       assertEquals(0, partition.stores().getFirst().pending().count());
 

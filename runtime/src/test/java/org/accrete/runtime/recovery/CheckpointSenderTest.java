@@ -120,6 +120,23 @@ class CheckpointSenderTest {
     assertEquals(2, sentOf(Chunk.class).size());
   }
 
+  @Test
+  void aFurtherBackupWaitsUntilTheMainOneHasItsCheckpoint() {
+    Chunk first = lastChunk();
+    checkpointSender.setBackups(2, List.of(BACKUP, REPLACEMENT), true);
+    pass(3);
+    assertEquals(List.of(first), sentOf(Chunk.class));
+
+    confirm(BACKUP);
+    assertEquals(1, checkpointSender.confirmedCovers());
+    pass(1);
+    assertEquals(
+        2,
+        sentOf(Chunk.class).stream()
+            .filter(chunk -> !chunk.stream().equals(first.stream()))
+            .count());
+  }
+
   private Chunk lastChunk() {
     return sentOf(Chunk.class).getLast();
   }

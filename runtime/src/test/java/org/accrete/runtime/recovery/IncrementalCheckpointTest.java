@@ -20,6 +20,7 @@ import org.accrete.core.memory.RowList;
 import org.accrete.core.plan.Route;
 import org.accrete.core.plan.StagePlan;
 import org.accrete.core.plan.Store;
+import org.accrete.runtime.harness.Batches;
 import org.accrete.runtime.operator.FragmentedPlan;
 import org.accrete.runtime.partition.Partition;
 import org.accrete.runtime.state.ScratchBuffers;
@@ -65,7 +66,7 @@ final class IncrementalCheckpointTest {
   @Test
   void aBatchThatIsMergedWhileHalfSavedCostsNoOtherRowsTheirPlace() {
     for (int batch = 0; batch < 100; batch++, arrived += 3) {
-      partition.appendToBacklog(0, new long[][] {{arrived, arrived + 1, arrived + 2}}, 3);
+      partition.backlogs().append(Batches.of(new long[] {arrived, arrived + 1, arrived + 2}));
     }
     IncrementalCheckpoint checkpoint = new IncrementalCheckpoint(partition);
     // Small batches are saved a vector at a time, so this chunk ends inside one.
@@ -82,7 +83,7 @@ final class IncrementalCheckpointTest {
   @Test
   void aCheckpointIsOutlivedOnceItsRowsHaveMergedIntoFarFewerFacts() {
     for (int batch = 0; batch < 100; batch++) {
-      partition.appendToBacklog(0, new long[1][VECTOR], VECTOR);
+      partition.backlogs().append(Batches.of(new long[VECTOR]));
     }
     writeCheckpoint();
     assertFalse(partition.hasOutlivedCheckpoint());
@@ -90,10 +91,24 @@ final class IncrementalCheckpointTest {
     assertTrue(partition.hasOutlivedCheckpoint());
   }
 
+  @Test
+  void aStreamOfManySmallCheckpointsIsRestoredInFewSteps() {
+    for (int checkpoints = 0; checkpoints < 100; checkpoints++) {
+      writeCheckpoint();
+    }
+    int bytes = stream.stream().mapToInt(chunk -> chunk.length).sum();
+
+    try (Partition restored = empty()) {
+      CheckpointRestorer restorer = new CheckpointRestorer(stream.iterator(), restored);
+      assertTrue(restorer.step(bytes / 2));
+      assertFalse(restorer.step(bytes / 2));
+    }
+  }
+
   private void arrive(int batches) {
     for (int batch = 0; batch < batches; batch++, arrived += VECTOR) {
       long[][] rows = {LongStream.range(arrived, arrived + VECTOR).toArray()};
-      partition.appendToBacklog(0, rows, VECTOR);
+      partition.backlogs().append(Batches.of(rows));
     }
   }
 

@@ -31,6 +31,7 @@ public final class DiskMonitor {
   private final StorageIo io;
   private final Disk disk;
   private volatile @Nullable Refusal latest;
+  private volatile @Nullable Refusal latestOfAPart;
   private DiskUsage usage = DiskUsage.UNLIMITED;
   private long nextSampleNanos;
 
@@ -56,10 +57,24 @@ public final class DiskMonitor {
     note(reason, false);
   }
 
+  /** As {@link #write}, for what a query or a load cannot do without. */
+  public void writePart(String name, long position, MemorySegment bytes) throws IOException {
+    try {
+      write(name, position, bytes);
+    } catch (IOException e) {
+      latestOfAPart = latest;
+      throw e;
+    }
+  }
+
+  /** Safe for any thread. */
+  public boolean hasJustRefusedAPart() {
+    return ifRecent(latestOfAPart).isPresent();
+  }
+
   /** Takes a sample, if one is due. */
   public DiskUsage usage() {
-    Optional<Refusal> refusal =
-        Optional.ofNullable(latest).filter(each -> io.nanos() - each.atNanos() < REFUSAL_NANOS);
+    Optional<Refusal> refusal = ifRecent(latest);
     boolean flipped = refusal.isPresent() != usage.refusal().isPresent();
     if (flipped || io.nanos() - nextSampleNanos >= 0) {
       nextSampleNanos = io.nanos() + SAMPLE_NANOS;
@@ -69,6 +84,10 @@ public final class DiskMonitor {
       }
     }
     return usage;
+  }
+
+  private Optional<Refusal> ifRecent(@Nullable Refusal refusal) {
+ return Optional.ofNullable(refusal).filter(each -> io.nanos() - each.atNanos() < REFUSAL_NANOS);
   }
 
   private void note(String reason, boolean despiteRoom) {

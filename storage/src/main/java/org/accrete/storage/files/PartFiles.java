@@ -48,7 +48,7 @@ public final class PartFiles {
     if (position == 0) {
       delete(part);
     }
-    monitor.write(name(part), position, bytes);
+    monitor.writePart(name(part), position, bytes);
   }
 
   /** Ends the writing of a part. If nobody is to wait for its fsync, that comes later. */

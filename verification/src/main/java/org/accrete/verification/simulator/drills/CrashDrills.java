@@ -5,9 +5,11 @@ import static org.accrete.verification.simulator.world.Timeline.SECOND;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
+import org.accrete.verification.programs.ExampleSize;
 import org.accrete.verification.simulator.DrillCluster;
 import org.accrete.verification.simulator.FaultType;
 
@@ -110,6 +112,24 @@ final class CrashDrills {
     cluster.finish(query);
   }
 
+  /**
+   * What ambush seed 5001 met. A leader that is back before the election may win it, and its wall
+   * clock is then wrong by up to two hours.
+   */
+  static void ofLeadersThatAreBackAtOnce(DrillCluster cluster) {
+    long query =
+        cluster.submit(DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 800, 60), 60));
+    long startNanos = cluster.timeline().now();
+    for (int crashes = 0; crashes < 12; crashes++) {
+      cluster.advance(5 * SECOND);
+      cluster.inject(FaultType.KILL, cluster.state().epoch().leader(), SECOND / 20);
+    }
+    QueryReport ended = cluster.finish(query);
+    double waited = (double) (cluster.timeline().now() - startNanos) / SECOND;
+    cluster.assertAtMost("seconds reported that never passed", ended.seconds() - waited, 1);
+    cluster.assertAtMost("seconds lost to one crash", mostLost(ended), MINUTE);
+  }
+
   /** One vertex's edges take longer than the time from one crash to the next. */
   static void throughoutALongFiring(DrillCluster cluster) {
     crashThroughout(
@@ -119,9 +139,45 @@ final class CrashDrills {
         FaultType.KILL);
   }
 
+  /** One fact lists a range for minutes. The crash may come just as that is first cut up. */
+  static void duringALongRange(DrillCluster cluster) {
+    String text =
+        """
+        .decl seed(limit: number)
+        .decl found(id: number) .output found
+        seed(50000).
+        found(x / 1000) :- seed(n), x = range(0, n), x % 1000 = 999.
+        """;
+    Example job = Example.of(text, Map.of(), ExampleSize.COMPONENTS);
+    double undisturbed = cluster.finish(cluster.submit(job)).seconds();
+    cluster.assertAtMost(
+        "seconds that the query is too short to tell", 1.5 * MINUTE - undisturbed, 0);
+    long query = cluster.submit(job);
+    cluster.advance(cluster.random().chance(0.5) ? cluster.random().logUniform(5 * SECOND, 8 * SECOND) : (long) (0.85 * undisturbed * SECOND));
+    cluster.inject(FaultType.KILL, cluster.random().pick(cluster.nodes()), 5 * SECOND);
+    cluster.assertAtMost(
+        "seconds that the crash cost", cluster.finish(query).seconds() - undisturbed, MINUTE / 2);
+  }
+
   /** Leaders crash too, while an index is built and while rows pass through an exchange. */
   static void throughoutAQuery(DrillCluster cluster) {
     Example job = DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 4_000, 2_000), 10);
+    crashThroughout(cluster, job, cluster.nodes(), FaultType.KILL, FaultType.POWER_CUT);
+  }
+
+  /** Three queries share the workers, so each redoes its work at a third of the pace. */
+  static void throughoutThreeQueries(DrillCluster cluster) {
+    List<Long> queries =
+        Stream.generate(() -> DrillPrograms.tree(cluster.random(), 800, 60))
+            .limit(3)
+            .map(edges -> cluster.submit(DrillPrograms.paths(edges, 120)))
+            .toList();
+    crashThroughout(cluster, queries, 60, cluster.nodes(), FaultType.KILL, FaultType.POWER_CUT);
+  }
+
+  /** The same as {@link #throughoutAQuery}, with four times the edges for a larger cluster. */
+  static void throughoutALargerQuery(DrillCluster cluster) {
+    Example job = DrillPrograms.leaps(DrillPrograms.tree(cluster.random(), 16_000, 8_000), 10);
     crashThroughout(cluster, job, cluster.nodes(), FaultType.KILL, FaultType.POWER_CUT);
   }
 
@@ -130,34 +186,62 @@ final class CrashDrills {
    * so that there is a derived table to lose.
    */
   static void ofBothHolders(DrillCluster cluster) {
+    long query = cluster.submit(depths(".pragma \"disable-passes\" \"inline-relations\"\n"));
+    double undone = emptyTwoDisksDuring(cluster, query);
+    cluster.assertAtMost(
+        "seconds lost and not reported", undone - mostLost(cluster.finish(query)), 0);
+  }
+
+  /**
+   * With the edges inlined no table is lost, only partitions and their checkpoints. The survivors
+   * keep their facts, so redoing may take a little less than the time that was undone.
+   */
+  static void ofAnOwnerAndItsBackup(DrillCluster cluster) {
+    double undisturbed = cluster.finish(cluster.submit(depths(""))).seconds();
+    long query = cluster.submit(depths(""));
+    double undone = emptyTwoDisksDuring(cluster, query);
+    QueryReport ended = cluster.finish(query);
+    cluster.assertAtMost("seconds that both disks cost", ended.seconds() - undisturbed, MINUTE);
+    cluster.assertAtMost("fraction of the loss that is not reported", 1 - mostLost(ended) / undone, 0.3);
+  }
+
+  private static Example depths(String pragmas) {
     String text =
         """
-        .pragma "disable-passes" "inline-relations"
         .decl edge(from: number, to: number)
         edge(x / 2, x) :- x = range(1, 400).
         .decl depth(vertex: number, min steps: number) .output depth
         depth(0, 0).
         depth(y, d + 1 + k) :- depth(x, d), edge(x, y), k = range(0, TRIES).
         """;
-    long query = cluster.submit(DrillPrograms.withRepeatedWork(text, Map.of(), 200));
+    return DrillPrograms.withRepeatedWork(pragmas + text, Map.of(), 200);
+  }
+
+  /** Returns the age of the query's stage, in seconds. */
+  private static double emptyTwoDisksDuring(DrillCluster cluster, long query) {
     cluster.advance(30 * SECOND);
     double undone = cluster.status(query).stages().getLast().seconds();
     cluster.twoHolders().forEach(holder -> cluster.inject(FaultType.EMPTY_DISK, holder, SECOND));
-    cluster.assertAtMost(
-        "seconds lost and not reported", undone - mostLost(cluster.finish(query)), 0);
+    return undone;
   }
 
   private static void crashThroughout(
       DrillCluster cluster, Example job, List<NodeId> among, FaultType... kinds) {
-    long query = cluster.submit(job);
+    crashThroughout(cluster, List.of(cluster.submit(job)), 20, among, kinds);
+  }
+
+  private static void crashThroughout(
+      DrillCluster cluster, List<Long> queries, int mostCrashes, List<NodeId> among, FaultType... kinds) {
     int crashes = 0;
     for (cluster.advance(15 * SECOND);
-        !cluster.status(query).state().ended();
+        !queries.stream().allMatch(query -> cluster.status(query).state().ended());
         cluster.advance(15 * SECOND)) {
-      cluster.assertAtMost("crashes before the query ends", ++crashes, 20);
+      cluster.assertAtMost("crashes before the query ends", ++crashes, mostCrashes);
       cluster.inject(cluster.random().oneOf(kinds), cluster.random().pick(among), 3 * SECOND);
     }
-    cluster.assertAtMost("seconds lost to one crash", mostLost(cluster.finish(query)), MINUTE);
+    for (long query : queries) {
+      cluster.assertAtMost("seconds lost to one crash", mostLost(cluster.finish(query)), MINUTE);
+    }
   }
 
   private static double mostLost(QueryReport status) {

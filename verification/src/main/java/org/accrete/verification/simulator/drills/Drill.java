@@ -17,13 +17,18 @@ public enum Drill {
   BLACKOUT_AFTER_A_LOAD(DrillSettings.of(4), CrashDrills::justAfterALoad),
   FAULT_IN_A_CLUSTERED_LOAD(DrillSettings.slow(5), CrashDrills::duringAClusteredLoad),
   CRASH_AFTER_HANDOVER(DrillSettings.slow(5), CrashDrills::justAfterAHandover),
+  LEADER_BACK_AT_ONCE(DrillSettings.slow(4), CrashDrills::ofLeadersThatAreBackAtOnce),
   INSTANT_RESTART(DrillSettings.slow(5), CrashDrills::overBeforeTheEviction),
   RUN_OF_CRASHES(DrillSettings.slow(5), CrashDrills::throughoutAQuery),
   RUN_OF_CRASHES_SHORT_OF_MEMORY(
       DrillSettings.slow(5).shortOfMemory(), CrashDrills::throughoutAQuery),
+  RUN_OF_CRASHES_AMONG_QUERIES(DrillSettings.slow(12), CrashDrills::throughoutThreeQueries),
+  RUN_OF_CRASHES_ON_24_NODES(DrillSettings.slow(24), CrashDrills::throughoutALargerQuery),
   LONG_FIRING(DrillSettings.slow(5), CrashDrills::throughoutALongFiring),
+  LONG_RANGE(DrillSettings.slow(5), CrashDrills::duringALongRange),
   STAGE_GIVEN_UP(DrillSettings.slow(6), CrashDrills::ofBothHolders),
 
+  OWNER_AND_BACKUP_EMPTIED(DrillSettings.slow(6), CrashDrills::ofAnOwnerAndItsBackup),
   DISKS_FILLED_BY_ONE_QUERY(DrillSettings.slow(8), DiskDrills::filledByOneQuery),
   DISKS_FILLED_BY_INDEXES(DrillSettings.slow(4), DiskDrills::filledByIndexes),
   DISKS_SHARED_BY_EIGHT(DrillSettings.slow(4), DiskDrills::sharedByEightQueries),

@@ -200,7 +200,7 @@ enum Flaw {
       drill(Drill.BLACKOUT), edit("StorageAgent", "backgroundSync.advance();", "")),
 
   LONG_FIRINGS_ARE_NOT_MATERIALIZED(
-      drill(Drill.LONG_FIRING), edit("DeltaScheduler", "isOverdue(current)", "false")),
+      drill(Drill.LONG_FIRING), edit("DeltaScheduler", "isOverdue(current, chains.get(current.started - 1))", "false")),
 
   TESTED_COUNT_JOINS_AT_EVERY_RISE(
       drill(Drill.RISING_COUNT_OF_A_COMPUTED_GROUP),
@@ -248,7 +248,10 @@ enum Flaw {
 
   WALL_CLOCK_EXPIRES_SNAPSHOTS(
       drill(Drill.SNAPSHOT_AND_WRONG_CLOCKS),
-      edit("SnapshotManager", "workingState.guessedMillis()", "0")),
+      edit("WorkingState", "published.atMillis() + skipped", "published.atMillis()")),
+
+  WALL_CLOCKS_MEASURE_A_LONE_RESTART(
+      drill(Drill.LEADER_BACK_AT_ONCE), edit("WorkingState", "time.boundOutage(idleNanos);", "")),
 
   NOTHING_NEW_PUSHES_SNAPSHOTS_OUT(
       drill(Drill.SNAPSHOT_OF_NOTHING_NEW),
@@ -270,6 +273,16 @@ enum Flaw {
           "IncrementalCheckpointTest",
           "aBatchThatIsMergedWhileHalfSavedCostsNoOtherRowsTheirPlace"),
       edit("Backlog", "Math.min(rows, saved - taken)", "taken < saved ? rows : 0")),
+
+  A_FURTHER_BACKUP_RESTARTS_THE_STREAM(
+      test("CheckpointSenderTest", "aFurtherBackupWaitsUntilTheMainOneHasItsCheckpoint"),
+      edit("CheckpointSender", "!window.backups().contains(backups.getFirst())", "!window.backups().containsAll(backups)")),
+
+  RANGES_ARE_NOT_SPLIT(
+      drill(Drill.LONG_RANGE), edit("OperatorChain", "depth == splitAt", "false")),
+
+  PARKED_ROWS_ARE_ADDED_AGAIN(
+      drill(Drill.LONG_RANGE), edit("Partition", "Store.Merge.SET, types", "Store.Merge.COLLECT, types")),
 
   ANY_SPILL_BEGINS_TURNS(
       transcript("spills-of-the-stage-before"),
