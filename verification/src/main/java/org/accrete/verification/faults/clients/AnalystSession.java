@@ -33,7 +33,8 @@ final class AnalystSession {
   private final RecordingTransport impostor;
   private final List<Client> clients = new ArrayList<>();
   private final Map<String, CheckedQuery> slowByKind = new TreeMap<>();
-  private final Set<String> dropped = new HashSet<>();
+  private final Set<String> loaded = new HashSet<>();
+  private final Set<String> changed = new HashSet<>();
   private int names;
 
   AnalystSession(
@@ -79,6 +80,9 @@ final class AnalystSession {
   /** Whether the load was acknowledged. */
   boolean load(String dataset, long rows, Function<Client, DatasetInfo> load) {
     long begun = Recorder.now();
+    if (!loaded.add(dataset)) {
+      noteChanged(dataset);
+    }
     boolean acknowledged = attempt(Event.Action.LOAD, dataset, load).isPresent();
     recorder.write(new Loaded(begun, Recorder.now(), dataset, rows, acknowledged));
     return acknowledged;
@@ -91,17 +95,22 @@ final class AnalystSession {
     slowByKind.put(query.kind(), query);
   }
 
-  /** Asks the last slow query of each kind again, if its data set is still there. */
+  /** What was once the right answer from this data set may be so no longer. */
+  void noteChanged(String dataset) {
+    changed.add(dataset);
+  }
+
+  /** Asks the last slow query of each kind again, unless its data set has ever changed. */
   void repeatSlowQueries() {
     for (CheckedQuery query : List.copyOf(slowByKind.values())) {
-      if (!dropped.contains(query.dataset())) {
+      if (!changed.contains(query.dataset())) {
         SubmittedQuery.submit(this, query, null).ifPresent(SubmittedQuery::awaitAndFetch);
       }
     }
   }
 
   void dropDataset(String dataset) {
-    dropped.add(dataset);
+    noteChanged(dataset);
     delete(dataset, client -> client.drop(dataset));
   }
 

@@ -1,16 +1,20 @@
 package org.accrete.verification.faults.clients;
 
 import java.io.IOException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.accrete.client.Client;
+import org.accrete.client.Loader;
 import org.accrete.client.ProgressListener;
 import org.accrete.client.api.DatasetInfo;
 import org.accrete.client.api.ProgramText;
+import org.accrete.core.columns.Hashing;
 import org.accrete.core.rows.RowSource;
 import org.accrete.server.library.RuleLibrary;
 import org.accrete.verification.faults.history.Expectation;
@@ -61,18 +65,46 @@ record GeneratedJob(GeneratorSpec spec, DirectSolver solver) {
         : Optional.empty();
   }
 
-  /** Has the nodes generate the data, or uploads it. False if the load was refused. */
+  /** Has the nodes generate the data, or uploads it, clustered or not. False if it was refused. */
   static boolean store(AnalystSession session, String dataset, GeneratorSpec spec, boolean append) {
     List<RowSource> sources = spec.sources();
-    AtomicLong rows = new AtomicLong();
-    sources.forEach(source -> source.readAll(block -> rows.addAndGet(block.rows())));
     boolean uploaded = session.random.chance(0.2);
+    List<String> clusterBy =
+        !append && session.random.chance(0.5)
+            ? List.of(session.random.pick(session.random.pick(sources).schema().columns()))
+            : List.of();
     Function<Client, DatasetInfo> load =
-        client ->
-            uploaded
-                ? client.load(dataset, append, ProgressListener.NONE).upload(sources)
-                : client.load(dataset, append, ProgressListener.NONE).generate(spec);
-    return session.load(dataset, rows.get(), load);
+        client -> {
+          Loader loader =
+              client.load(dataset, append, ProgressListener.NONE).clusteredBy(clusterBy);
+          return uploaded ? loader.upload(sources) : loader.generate(spec);
+        };
+    long rows =
+        ConcatenatedRows.byRelation(sources).stream()
+            .mapToLong(relation -> storedRows(relation, clusterBy))
+            .sum();
+    return session.load(dataset, rows, load);
+  }
+
+  /** A relation that is clustered drops its duplicates, and any other keeps them. */
+  private static long storedRows(RowSource relation, List<String> clusterBy) {
+    LongStream.Builder hashes = LongStream.builder();
+    relation.readAll(block -> {
+      for (int row = 0; row < block.rows(); row++) {
+        long hash = 0;
+        for (long[] column : block.columns()) {
+          hash = Hashing.extend(hash, column[row]);
+        }
+        hashes.add(hash);
+      }
+    });
+    if (Collections.disjoint(relation.schema().columns(), clusterBy)) {
+      return hashes.build().count();
+    }
+    long[] sorted = hashes.build().sorted().toArray();
+    return IntStream.range(0, sorted.length)
+        .filter(row -> row == 0 || sorted[row] != sorted[row - 1])
+        .count();
   }
 
   /** The solver's program, over a data set that holds the sources' rows. */

@@ -105,6 +105,7 @@ final class ReplacingAnalyst {
 
   private void note(long begun, Map<String, Long> after) {
     session.recorder.write(new Changed(begun, Recorder.now(), dataset, after));
+    session.noteChanged(dataset);
     stored.clear();
     stored.putAll(after);
   }

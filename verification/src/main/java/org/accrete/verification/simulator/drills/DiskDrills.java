@@ -115,7 +115,8 @@ final class DiskDrills {
 
   /** The input fits, but its index cannot. */
   static void tooSmallForAnIndex(DrillCluster cluster) {
-    tooSmallFor(cluster, DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 20_000, 20_000), 1));
+    tooSmallFor(
+        cluster, DrillPrograms.paths(DrillPrograms.tree(cluster.random(), 20_000, 20_000), 1));
   }
 
   /** The input fits, but its spanning forest cannot. */
