@@ -30,7 +30,8 @@ final class ExplainedTime {
 
   /**
    * By the faults other than crashes: the time for which any was in force, and a recovery from each
-   * that the cluster could notice. An outage may also lose the work since {@code workBegun}.
+   * that the cluster could notice. An outage may also lose the work since {@code workBegun}, or
+   * since the outage before.
    */
   static long byOtherKinds(History history, long from, long to, long workBegun) {
     List<Fault> faults =
@@ -48,7 +49,7 @@ final class ExplainedTime {
       if (fault.kind() == Fault.Kind.OUTAGE) {
         // Each machine may have written its own line for the same outage.
         if (fault.begun() > outageUntil) {
-          explained += MINUTE + Math.max(0, fault.begun() - workBegun);
+          explained += MINUTE + Math.max(0, fault.begun() - Math.max(workBegun, outageUntil));
         }
         outageUntil = Math.max(outageUntil, fault.ended());
       } else if (fault.kind() != Fault.Kind.NUISANCE && fault.isNoticeable()) {
