@@ -173,13 +173,14 @@ public final class Loader {
   private void awaitClustering(String load, int threads) {
     ApiRequest close =
         ApiRequest.post(load + "/close", new LoadApi.Commit(blocks.get())).asCostly();
-    for (LoadApi.Clustering status;
-        !(status = connection.call(close, LoadApi.Clustering.class)).ended(); ) {
+    LoadApi.Clustering status = connection.call(close, LoadApi.Clustering.class);
+    while (!status.ended()) {
       List<String> lost = status.lostSplits();
       ParallelJobs.forEach(
           lost.size(),
           threads,
           job -> connection.call(Objects.requireNonNull(tasksBySplit.get(lost.get(job))), job));
+      status = connection.call(close, LoadApi.Clustering.class);
     }
   }
 

@@ -91,11 +91,16 @@ public final class TextReports {
   }
 
   /** Repeats are not counted in a large relation, but the same rows appended again are noticed. */
-private static String rows(DatasetInfo.Stored relation) {
-if (relation.exact()) { return Long.toString(relation.rows()); }
-return relation.rows() == relation.loadedRows() ? relation.rows() + " loaded" : "at most " + relation.rows(); }
+  private static String rows(DatasetInfo.Stored relation) {
+    if (relation.exact()) {
+      return Long.toString(relation.rows());
+    }
+    return relation.rows() == relation.loadedRows()
+        ? relation.rows() + " loaded"
+        : "at most " + relation.rows();
+  }
 
-public static String datasets(List<DatasetInfo> datasets) {
+  public static String datasets(List<DatasetInfo> datasets) {
     TextTable grid = new TextTable().row("DATA SET", "OWNER", "ROWS", "SIZE", "RELATION");
     for (DatasetInfo dataset : datasets) {
       for (DatasetInfo.Stored relation : dataset.relations()) {

@@ -118,7 +118,7 @@ final class ChannelSender implements AutoCloseable {
     int kept = 0;
     for (int row = 0; row < count; row++) {
       chosen[kept] = row;
-      kept += targets[row] < 0 | wanted[Math.max(0, targets[row])] ? 1 : 0;
+      kept += targets[row] < 0 || wanted[targets[row]] ? 1 : 0;
     }
     if (wantedRows.length == 0) {
       wantedRows = new long[buffer.length][vectorRows];

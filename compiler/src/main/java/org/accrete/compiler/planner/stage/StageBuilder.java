@@ -151,7 +151,8 @@ public final class StageBuilder {
 
   /** A stage with no other work has room for any index. */
   public boolean hasRoomFor(Index index, double memoryBytes) {
-    return stores.isEmpty() || state.plus(storeOf(index), index.rows()).memoryBytes() <= memoryBytes;
+    return stores.isEmpty()
+        || state.plus(storeOf(index), index.rows()).memoryBytes() <= memoryBytes;
   }
 
   private static Store storeOf(Index index) {
@@ -161,15 +162,13 @@ public final class StageBuilder {
         stats.isShared()
             ? new Seal.Cached(stats.sources(), index.base().isEmpty())
             : new Seal.Temporary();
-    return        new Store(
-            "index of " + displayName(stats.name()),
-            table.types(),
-            index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows()
-                ? Merge.SET
-                : Merge.COLLECT,
-            table.route(),
-            List.of(),
-            Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
+    return new Store(
+        "index of " + displayName(stats.name()),
+        table.types(),
+        index.rows() * AccessPathEnumerator.MANY_REPEATS < stats.rows() ? Merge.SET : Merge.COLLECT,
+        table.route(),
+        List.of(),
+        Optional.of(new Seal(index.name(), table.key(), role, Optional.empty())));
   }
 
   public StagePlan plan() {
