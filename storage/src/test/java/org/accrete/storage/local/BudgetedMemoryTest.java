@@ -79,7 +79,7 @@ class BudgetedMemoryTest {
     for (long look = 1; look <= 100; look++) {
       assertFalse(pressure.judge(look * 1000, look * 1000, 0, cacheBytes));
     }
-    assertTrue(freed.get() > 0);
+    assertEquals(93, freed.get(), "at every look from the eighth on");
     assertTrue(pressure.judge(101_000, 101_000, 0, cacheBytes));
   }
 
