@@ -58,7 +58,12 @@ final class DiskCheckpoints implements CheckpointStorage {
               .thenComparingInt(Stream::partition)
               .thenComparingLong(Stream::id));
 
-  DiskCheckpoints(Disk disk, FileWriter writer, BooleanSupplier partsNeedRoom, BackgroundSync backgroundSync, String build) {
+  DiskCheckpoints(
+      Disk disk,
+      FileWriter writer,
+      BooleanSupplier partsNeedRoom,
+      BackgroundSync backgroundSync,
+      String build) {
     this.partsNeedRoom = partsNeedRoom;
     this.build = build.getBytes(UTF_8);
     this.backgroundSync = backgroundSync;

@@ -60,7 +60,9 @@ public final class Storage implements PartStorage {
     io = new StorageIo(self, scheduler, network, chunking);
     monitor = new DiskMonitor(io, disk);
     BackgroundSync backgroundSync = new BackgroundSync(disk, scheduler::nanos, scheduler::blocking);
-    checkpoints = new DiskCheckpoints(disk, monitor::write, monitor::hasJustRefusedAPart, backgroundSync, build);
+    checkpoints =
+        new DiskCheckpoints(
+            disk, monitor::write, monitor::hasJustRefusedAPart, backgroundSync, build);
     files = new PartFiles(disk, monitor, backgroundSync);
     local = new LocalParts(io, files);
     agent = new StorageAgent(io, files, local, monitor, backgroundSync, memory);

@@ -1,9 +1,11 @@
 package org.accrete.storage.files;
 
 import java.io.IOException;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.accrete.core.env.Disk;
@@ -17,24 +19,32 @@ public final class BackgroundSync {
   /** Most checkpoints are deleted sooner, and most answers do not have to queue behind an index. */
   private static final long DELAY_NANOS = 15_000_000_000L;
 
+  /** A file that is still growing by then will reach the disk anyway, and is synced this often. */
+  private static final long REPEAT_NANOS = DELAY_NANOS / 3;
+
   private final Disk disk;
   private final LongSupplier clock;
   private final Executor blocking;
 
-  /** Oldest first, and at most one for each file that was written to. */
+  /** For each file that has lately been written to or synced. */
   private final Map<String, Long> dueNanos = new LinkedHashMap<>();
 
+  private final Set<String> unsynced = new HashSet<>();
+
+  private long nextLookNanos;
   private volatile boolean syncing;
 
   public BackgroundSync(Disk disk, LongSupplier clock, Executor blocking) {
     this.disk = disk;
     this.clock = clock;
     this.blocking = blocking;
+    nextLookNanos = clock.getAsLong();
   }
 
   /** The file has been written to. */
   public synchronized void syncLater(String name) {
     dueNanos.putIfAbsent(name, clock.getAsLong() + DELAY_NANOS);
+    unsynced.add(name);
   }
 
   /** The file takes the place of others, which are deleted once it would survive a power cut. */
@@ -57,16 +67,22 @@ public final class BackgroundSync {
   }
 
   private synchronized List<String> takeDue() {
-    if (syncing || dueNanos.isEmpty()) {
+    long nowNanos = clock.getAsLong();
+    if (syncing || nowNanos - nextLookNanos < 0) {
       return List.of();
     }
-    long nowNanos = clock.getAsLong();
+    // There may be thousands of files, and this is called at every step.
+    nextLookNanos = nowNanos + REPEAT_NANOS / 20;
+    dueNanos
+        .entrySet()
+        .removeIf(file -> nowNanos - file.getValue() >= 0 && !unsynced.contains(file.getKey()));
     List<String> due =
         dueNanos.entrySet().stream()
-            .takeWhile(file -> nowNanos - file.getValue() >= 0)
+            .filter(file -> nowNanos - file.getValue() >= 0)
             .map(Map.Entry::getKey)
             .toList();
-    due.forEach(dueNanos::remove);
+    due.forEach(unsynced::remove);
+    due.forEach(name -> dueNanos.put(name, nowNanos + REPEAT_NANOS));
     syncing = !due.isEmpty();
     return due;
   }

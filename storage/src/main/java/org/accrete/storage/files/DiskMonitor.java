@@ -87,7 +87,7 @@ public final class DiskMonitor {
   }
 
   private Optional<Refusal> ifRecent(@Nullable Refusal refusal) {
- return Optional.ofNullable(refusal).filter(each -> io.nanos() - each.atNanos() < REFUSAL_NANOS);
+    return Optional.ofNullable(refusal).filter(each -> io.nanos() - each.atNanos() < REFUSAL_NANOS);
   }
 
   private void note(String reason, boolean despiteRoom) {

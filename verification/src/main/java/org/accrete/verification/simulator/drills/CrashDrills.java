@@ -7,6 +7,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.accrete.control.api.QueryReport;
+import org.accrete.core.query.QueryState;
 import org.accrete.core.env.NodeId;
 import org.accrete.verification.programs.Example;
 import org.accrete.verification.programs.ExampleSize;
@@ -29,6 +30,23 @@ final class CrashDrills {
   /** Only what was synced is left of the checkpoints. */
   static void ofEveryMachine(DrillCluster cluster) {
     injectLate(cluster, () -> FaultType.BLACKOUT);
+  }
+
+  /** Three queries restore at once, and each rewinds as far as its stalest synced checkpoint. */
+  static void ofEveryMachineAmongQueries(DrillCluster cluster) {
+    List<Long> queries =
+        Stream.generate(() -> DrillPrograms.tree(cluster.random(), 4_000, 2_000))
+            .limit(3)
+            .map(edges -> cluster.submit(DrillPrograms.leaps(edges, 5)))
+            .toList();
+    cluster.advance(cluster.random().logUniform(70 * SECOND, 100 * SECOND));
+    cluster.inject(FaultType.BLACKOUT, cluster.workers().getFirst(), 5 * SECOND);
+    long startNanos = cluster.timeline().now();
+    do {
+      cluster.advance(SECOND);
+    } while (queries.stream().anyMatch(query -> cluster.status(query).state() == QueryState.RECOVERING));
+    cluster.assertAtMost("seconds seen recovering", (cluster.timeline().now() - startNanos) / 1e9, MINUTE);
+    queries.forEach(cluster::finish);
   }
 
   /** Nothing has had time to reach a disk unless it was synced before the acknowledgement. */

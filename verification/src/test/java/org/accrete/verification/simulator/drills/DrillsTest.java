@@ -22,11 +22,12 @@ final class DrillsTest {
       Map.of(
           Drill.RUN_OF_CRASHES_SHORT_OF_MEMORY, List.of(10L, 17L, 45L),
           Drill.RUN_OF_CRASHES_AMONG_QUERIES, List.of(6L),
+ Drill.BLACKOUT_AMONG_QUERIES, List.of(16L),
           Drill.OWNER_AND_BACKUP_EMPTIED, List.of(13L, 26L));
 
-  /** A seed of these takes as long as ten of any other. */
+  /** A seed of these takes several times as long as one of any other. */
   private static final Set<Drill> COSTLY =
-      Set.of(Drill.RUN_OF_CRASHES_AMONG_QUERIES, Drill.RUN_OF_CRASHES_ON_24_NODES);
+      Set.of(Drill.BLACKOUT_AMONG_QUERIES, Drill.RUN_OF_CRASHES_AMONG_QUERIES, Drill.RUN_OF_CRASHES_ON_24_NODES);
 
   @ParameterizedTest
   @EnumSource
