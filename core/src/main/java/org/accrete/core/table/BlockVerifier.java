@@ -21,6 +21,7 @@ final class BlockVerifier {
   private final long address;
   private final long checksums;
   private final int bodyCrc;
+  private boolean isSound;
 
   /**
    * Reads only the footer.
@@ -51,9 +52,23 @@ final class BlockVerifier {
     checksums = address + BlockChecksums.checksumOffset(bodyBytes, 0);
   }
 
+  /** Checks all of a copy that is in the node's own memory, and from then on passes every read. */
+  static BlockVerifier ofCopy(Part part, MemorySegment copy) {
+    if (Checksums.of(copy) != part.checksum()) {
+      throw new CorruptBlock(part, 0);
+    }
+    BlockVerifier verifier = new BlockVerifier(part, copy);
+    verifier.isSound = true;
+    return verifier;
+  }
+
+  boolean isSound() {
+    return isSound;
+  }
+
   /** Checks bytes of the body that have just been read, or throws {@link CorruptBlock}. */
   void verify(long offset, long length) {
-    long last = length <= 0 ? -1 : blockOf(offset + length - 1);
+    long last = isSound || length <= 0 ? -1 : blockOf(offset + length - 1);
     for (long block = blockOf(offset); block <= last; block++) {
       verifyBlock(block);
     }
@@ -61,7 +76,7 @@ final class BlockVerifier {
 
   /** The same for all values of up to eight bytes that start in one block. */
   void verifyBlock(long block) {
-    if (BlockChecksums.of(address, block, bodyCrc) != checksum(block)) {
+    if (!isSound && BlockChecksums.of(address, block, bodyCrc) != checksum(block)) {
       throw new CorruptBlock(part, block << BLOCK_BITS);
     }
   }

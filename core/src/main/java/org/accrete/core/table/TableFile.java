@@ -37,11 +37,11 @@ public final class TableFile {
   private final boolean oneRowEach;
   private final long[] bucketBounds = new long[2];
 
-  private TableFile(Part part, MemorySegment file, SymbolDictionary symbols) {
+  private TableFile(
+      Part part, MemorySegment file, BlockVerifier verifier, SymbolDictionary symbols) {
     this.part = part;
     this.file = file;
     this.symbols = symbols;
-    BlockVerifier verifier = new BlockVerifier(part, file);
     header = TableHeader.read(file, verifier);
     int arity = header.types().size();
     columns = new VerifiedField[arity];
@@ -74,12 +74,22 @@ public final class TableFile {
     if (!file.isNative()) {
       throw new IllegalArgumentException("a table file must be in native memory");
     }
-    return new TableFile(part, file, symbols);
+    return new TableFile(part, file, new BlockVerifier(part, file), symbols);
   }
 
   /** Another reader of the same bytes, for another thread. */
   public TableFile reopen() {
-    return new TableFile(part, file, symbols);
+    return new TableFile(part, file, new BlockVerifier(part, file), symbols);
+  }
+
+  /** A reader of a copy in memory, which is verified whole and so needs no further checks. */
+  public TableFile copyTo(MemorySegment memory) {
+    memory.copyFrom(file);
+    return new TableFile(part, memory, BlockVerifier.ofCopy(part, memory), symbols);
+  }
+
+  public long bytes() {
+    return part.bytes();
   }
 
   public int rows() {

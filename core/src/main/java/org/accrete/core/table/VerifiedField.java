@@ -44,19 +44,24 @@ final class VerifiedField {
   void touch(int[] indexes, int from, int to) {
     long sum = 0;
     for (int i = from; i < to; i++) {
-      sum += verifier.touch(blockOf(Objects.checkIndex(indexes[i], size)));
+      sum +=
+          verifier.isSound()
+              ? values.get(indexes[i])
+              : verifier.touch(blockOf(Objects.checkIndex(indexes[i], size)));
     }
     touched = sum;
   }
 
   /** Reads scattered values. Neighbours that share a block are verified together. */
   void gather(int[] indexes, int count, long[] out) {
+    if (verifier.isSound()) {
+      gatherUnverified(indexes, 0, count, out);
+      return;
+    }
     for (int from = 0; from < count; from += TOUCHED_AT_ONCE) {
       int to = Math.min(count, from + TOUCHED_AT_ONCE);
       touch(indexes, from, to);
-      for (int i = from; i < to; i++) {
-        out[i] = values.get(indexes[i]);
-      }
+      gatherUnverified(indexes, from, to, out);
       verifyScattered(indexes, from, to);
     }
   }
@@ -70,6 +75,12 @@ final class VerifiedField {
   /** Verifies consecutive values that have just been read. */
   void verify(int from, int length) {
     verifier.verify(offset + from * stride, length == 0 ? 0 : (length - 1) * stride + width);
+  }
+
+  private void gatherUnverified(int[] indexes, int from, int to, long[] out) {
+    for (int i = from; i < to; i++) {
+      out[i] = values.get(indexes[i]);
+    }
   }
 
   private void verifyScattered(int[] indexes, int from, int to) {

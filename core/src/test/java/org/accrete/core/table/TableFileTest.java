@@ -111,6 +111,17 @@ class TableFileTest {
   }
 
   @Test
+  void aCopyIsVerifiedWholeAndOutlivesDamageToTheFile() {
+    TableImage image = image(numbers(0), List.of(0), 0);
+    TableFile file = open(image);
+    TableFile copy = file.copyTo(memory.allocate(file.bytes()));
+    var rows = rowsOf(file.read(0, file.rows()));
+    flip(image, file.bytes() / 2, 3);
+    assertEquals(rows, rowsOf(copy.read(0, copy.rows())));
+    assertThrows(CorruptBlock.class, () -> file.copyTo(memory.allocate(file.bytes())));
+  }
+
+  @Test
   void aScanVerifiesEveryTimeItReads() {
     TableImage image = TableWriter.segment(numbers(0), memory);
     TableFile file = open(image);

@@ -58,7 +58,7 @@ final class IndexLookup {
 
   /** Fills {@link #groups}, and returns the file that they are in. */
   @Nullable TableFile run(PartitionContext partition) {
-    TableFile file = partition.index(table);
+    TableFile file = partition.indexForProbes(table, vector.rows);
     passedFilter = -1;
     if (file == null) {
       Arrays.fill(groups, 0, vector.rows, TableFile.ABSENT);

@@ -15,6 +15,9 @@ public interface PartitionContext {
   /** This partition's part of a keyed table, or null if the catalogue says that it has no rows. */
   @Nullable TableFile index(long table);
 
+  /** The same rows, in which the caller will look up so many keys. */
+  @Nullable TableFile indexForProbes(long table, int keys);
+
   StoreIndex lookup(int store, int lookup);
 
   Optional<HeavyHitterSketch> heavyHitters(int store);

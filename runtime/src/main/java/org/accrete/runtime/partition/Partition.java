@@ -66,6 +66,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
   private final Set<EvaluationError> errors = new LinkedHashSet<>();
   private final List<NativeArray> arrays = new ArrayList<>();
   private final Memory memory;
+  private final ProbedTables probedTables;
   private final boolean uniqueFixpoint;
   private PartitionState state = PartitionState.RESTORING;
   private int attempt;
@@ -85,6 +86,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     plan = fragmentedPlan.plan();
     this.inputs = inputs;
     memory = scratch.memory;
+    probedTables = new ProbedTables(backlogMemory);
     uniqueFixpoint = fragmentedPlan.plan().hasUniqueFixpoint();
     for (Store store : fragmentedPlan.plan().stores()) {
       Optional<DenseKeys> dense =
@@ -201,6 +203,12 @@ public final class Partition implements PartitionContext, AutoCloseable {
       throw new IllegalStateException("table " + table + " has no index to probe");
     }
     return parts.isEmpty() ? null : parts.getFirst();
+  }
+
+  @Override
+  public @Nullable TableFile indexForProbes(long table, int keys) {
+    TableFile file = index(table);
+    return file == null ? null : probedTables.forProbes(file, keys);
   }
 
   @Override
@@ -397,6 +405,7 @@ public final class Partition implements PartitionContext, AutoCloseable {
     arrays.forEach(NativeArray::close);
     storesAndParked().forEach(StoreState::close);
     backlogs.close();
+    probedTables.close();
     forests.forEach(SpanningForestSource::close);
     indexes.forEach(each -> each.forEach(StoreIndex::close));
   }
