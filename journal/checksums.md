@@ -72,6 +72,22 @@ rot now strikes any file. Files grew by 3%. A probe that finds a key and fetches
 We expected the multiplications to halve the cost, and they barely changed it. A CRC is certain to catch a few flipped bits and
 this is only very likely to, so a test tries every pair of bits. It found at once that one word was multiplied by zero in a file whose own CRC was zero.
 
+### Small files are copied after all
+
+Verifying took 15 to 25% of the processor time of programs that mostly probe. So a partition now copies a file into memory once its probes have
+cost as much as that would, if the file is under 1/128 of the node's memory and two thirds of that are free (`ProbedTables`). The copy is verified once.
+First runs on one node of 16 threads, the two builds in turn on a quiet machine; each figure is the second run of a fresh process:
+
+| seconds | verifying every read | with copies |
+| --- | --- | --- |
+| `height`, 20 million edges | 2.01, 1.98, 1.96 | 1.72, 1.75, 1.62 |
+| transitive closure | 0.24, 0.27, 0.23 | 0.18, 0.20, 0.23 |
+| points-to | 0.40, 0.42, 0.45 | 0.37, 0.36, 0.40 |
+| `descendants` (best of three) | 4.74, 5.12, 5.46 | 5.01, 5.03, 5.22 |
+| `shortest-routes` (best of three) | 1.26, 1.44, 1.39 | 1.24, 1.46, 1.48 |
+
+It only just earns its place. The main job's indexes are too large to be copied, and the simulator never has ample memory, so only tests on real processes use it.
+
 ## What is still open
 
 - Spilled memory has no checksums. Stores change it in place and the kernel writes it back when it likes, so there is no moment at which to
