@@ -86,6 +86,7 @@ So the caps did not merely add up to too much: the largest users had none. We th
 | blocks of 64 MB, of 3 million symbols, of one 50 MB symbol, of 8 million columns | the decoded block | room is reserved from the block's header, before its body is read |
 | 99,000 facts, again and again | about ten copies on the leader | limits follow the smallest node, and the catalogue counts against the budget |
 | loads of 150 relations, and hundreds of indexes | samples of up to 768 KiB for each table | samples shrink, and both have a share of the catalogue |
+| 24 requests at once for the tasks of 10¹¹ generated rows | 79 MiB of tasks | they reserve room too |
 | 100 outputs in one stage | 64 MiB of send buffers | they are shorter when there are many, and charged to the stage |
 | 21 heavy recursions, with slow disks and pauses | 95 MiB of batches in inboxes | many stages share three credit windows (`SharedCredit`) |
 
@@ -94,6 +95,9 @@ for room in the middle of an operator, so stages have a guaranteed quarter. A re
 
 The first version let 100 connections that neither sent nor read hold all the room: others fetched 20 pages in 40 s. With slow
 clients cut off when someone waits, it was 2,147.
+
+One program of 14 rules of 1,024 alternatives took more than the whole of the coordinators' share, which was checked before its size was
+counted. Nobody else could submit anything for 49 s. A query is now admitted only if it leaves room.
 
 Shrinking every stage's window by the number of stages would have let 30 idle queries slow the main job. Sharing by what is really in flight does not.
 

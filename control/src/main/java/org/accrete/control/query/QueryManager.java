@@ -114,7 +114,7 @@ public final class QueryManager implements ClusteringQueries {
    * memory.
    */
   public void checkRoom(Caller caller) {
-    budget.checkRoom(caller.analyst());
+    budget.checkRoom(caller.analyst(), 0);
   }
 
   public DeferredReply submit(Caller caller, QueryRequest request) {

@@ -76,9 +76,17 @@ final class SubmissionBudget {
     bytesByAnalyst.merge(analyst, bytes, Long::sum);
   }
 
-  /** Refuses a submission or a load unless its analyst may hold more. */
-  void checkRoom(String analyst) {
-    if (!FairShare.allows(held(analyst), total(), capacityBytes())) {
+  /**
+   * Refuses a submission or a load unless its analyst may hold so many bytes more. However large it
+   * is, it must leave some room, or it would shut out everybody else.
+   */
+  void checkRoom(String analyst, long bytes) {
+    if (bytes > capacityBytes() / 2) {
+      throw Refusal.badRequest(
+          ("the program's rules and facts take %d MiB on the coordinators, where one query may have"
+               + " %d; give each `;` group a relation of its own, and load facts into a data set")
+              .formatted(bytes >> 20, (capacityBytes() / 2) >> 20));
+    } else if (!FairShare.allows(held(analyst) + bytes / 4, total() + bytes, capacityBytes())) {
       throw Refusal.unavailable(
           ("your recent requests, with their programs and facts, take %d MiB on the coordinators;"
                   + " wait a minute, drop some queries, or load the facts into a data set")

@@ -51,18 +51,19 @@ final class SubmissionIntake {
   /** Calls {@code accept} once the request is compiled and there is room for it in the log. */
   DeferredReply submit(
       Caller caller, QueryRequest request, Function<CompiledQuery, LeaderReply> accept) {
-    checkRoom(caller.analyst());
+    checkRoom(caller.analyst(), request.bytes());
     return whileCompiling(
         caller,
         request,
         compiled ->
             () -> {
-              checkRoom(caller.analyst());
+              long bytes = request.bytes() + compiled.heapBytes();
+              checkRoom(caller.analyst(), bytes);
               if (!workingState.tryReserveLog(request.bytes())) {
                 return Optional.empty();
               }
               LeaderReply reply = accept.apply(compiled);
-              budget.charge(caller.analyst(), request.bytes() + compiled.heapBytes());
+              budget.charge(caller.analyst(), bytes);
               return Optional.of(reply);
             });
   }
@@ -89,7 +90,7 @@ final class SubmissionIntake {
         });
   }
 
-  private void checkRoom(String analyst) {
+  private void checkRoom(String analyst, long bytes) {
     Collection<ActiveQuery> all = queryScheduler.all();
     long own = all.stream().filter(query -> query.analyst().equals(analyst)).count();
     if (!FairShare.allows(own, all.size(), MOST_UNFINISHED)) {
@@ -97,7 +98,7 @@ final class SubmissionIntake {
           "%d queries are unfinished, %d of them yours; try again later"
               .formatted(all.size(), own));
     }
-    budget.checkRoom(analyst);
+    budget.checkRoom(analyst, bytes);
   }
 
   /** Compiles, and then goes on with {@code next}. The request counts until it has its reply. */
@@ -105,12 +106,13 @@ final class SubmissionIntake {
       Caller caller, QueryRequest request, Function<CompiledQuery, DeferredReply> next) {
     budget.checkSize(request);
     String analyst = caller.analyst();
-    long total = compilingByAnalyst.values().stream().mapToLong(Long::longValue).sum();
+    long bytes = Math.max(request.bytes(), LEAST_REQUEST_BYTES);
+    long total = bytes + compilingByAnalyst.values().stream().mapToLong(Long::longValue).sum();
     long capacityBytes = workingState.state().view().catalogueBytes() / 4;
     if (!FairShare.allows(compilingByAnalyst.getOrDefault(analyst, 0L), total, capacityBytes)) {
       throw Refusal.unavailable("the leader is still compiling earlier requests; try again");
     }
-    long bytes = Math.max(request.bytes(), LEAST_REQUEST_BYTES);
+
     compilingByAnalyst.merge(analyst, bytes, Long::sum);
     CompletableFuture<DeferredReply> rest =
         context.planningPool().submit(analyst, () -> CompiledQuery.of(request)).thenApply(next);

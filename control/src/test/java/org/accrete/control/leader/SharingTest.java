@@ -3,6 +3,7 @@ package org.accrete.control.leader;
 import static org.junit.jupiter.api.Assertions.assertEquals;
 import static org.junit.jupiter.api.Assertions.assertTrue;
 
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +37,16 @@ class SharingTest extends QueryScenario {
     }
     assertEquals(
         QueryState.RUNNING, cluster.status(submit(LeaderFixture.BOB, request(ENDLESS))).state());
+  }
+
+  @Test
+  void aShortProgramThatExpandsHugelyCannotTakeAllTheRoom() {
+    String rule = "n(x) :- " + String.join(", ", Collections.nCopies(10, "(n(x); n(x))")) + ".\n";
+    LeaderRequest huge =
+        new LeaderRequest.Submit(LeaderFixture.ADA, request(ENDLESS + rule.repeat(14)));
+
+    assertEquals(Refusal.Kind.BAD_REQUEST, cluster.refusal(huge).kind());
+    submit(LeaderFixture.BOB, request(ENDLESS));
   }
 
   @Test

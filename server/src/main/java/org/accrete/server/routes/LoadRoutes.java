@@ -28,7 +28,10 @@ final class LoadRoutes {
   /** A task numbers its blocks from its split's number times this. */
   private static final int BLOCKS_PER_SPLIT = Integer.MAX_VALUE / LoadTaskPlanner.MAX_SPLITS;
 
-  private final ClusterService service;
+  /** For compiling a schema, listing files, and a reply of some 100,000 tasks. */
+private static final int SOURCE_HEAP_BYTES = 36 << 20;
+
+private final ClusterService service;
   private final ClusterRoutes cluster;
   private final LoadTaskPlanner tasks;
   private final ConcurrencyLimit limit;
@@ -50,23 +53,13 @@ final class LoadRoutes {
     routeTable.add("POST", "/api/v1/loads/{load}/close", this::close);
     routeTable.add("POST", "/api/v1/loads/{load}/commit", this::commit);
     routeTable.add("DELETE", "/api/v1/loads/{load}", this::abort);
-    routeTable.add(
-        "POST",
-        "/api/v1/sources/generated",
-        request -> tasks.plan(request.json(GeneratorSpec.class)));
-    routeTable.add(
-        "POST",
-        "/api/v1/sources/files",
-        request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
-    routeTable.add(
-        "POST",
-        "/api/v1/sources/simulation",
-        request -> tasks.plan(request.json(LoadApi.Simulation.class)));
-    routeTable.add(
-        "POST",
-        "/api/v1/sources/backup",
-        request -> tasks.plan(request.json(BackupApi.Restore.class)));
-  }
+    addSource(routeTable, "generated", request -> tasks.plan(request.json(GeneratorSpec.class)));
+addSource(routeTable, "files", request -> tasks.plan(request.json(LoadApi.ServerFiles.class)));
+addSource(routeTable, "simulation", request -> tasks.plan(request.json(LoadApi.Simulation.class)));
+addSource(routeTable, "backup", request -> tasks.plan(request.json(BackupApi.Restore.class))); }
+
+private static void addSource(RouteTable routeTable, String kind, RouteTable.Action plan) {
+routeTable.add("POST", "/api/v1/sources/" + kind, request -> { request.room().await(SOURCE_HEAP_BYTES); return plan.run(request); }); }
 
   private LoadApi begin(RouteRequest request) {
     LoadApi.Begin begin = request.json(LoadApi.Begin.class);

@@ -76,8 +76,9 @@ final class ResultPageRoutes {
     request.room().await(valueBytes + textHeapBytes(mostText(relation, count)));
     ThreadPriority.lower();
     RowBlock rows = rows(relation, from, count);
-    // One row may have more text than a page should.
-    request.room().resize(valueBytes + textHeapBytes(rows.textBytes()));
+    // One row may have far more text than a page should, and JSON may spell a byte with six.
+boolean swells = format.equals("json") && rows.textBytes() > 2 * MOST_TEXT_BYTES;
+request.room().resize(valueBytes + textHeapBytes(rows.textBytes()) * (swells ? 3 : 1));
     return switch (format) {
       case "block" -> new HttpReply(200, "application/octet-stream", rows.encode());
       case "text" -> new HttpReply(200, "text/tab-separated-values; charset=utf-8", text(rows));
